@@ -6,8 +6,11 @@
 
 **Cause.** Any `apply` of the restored spec accepted the rollback, and `annotate` and `label` send one.
 
-**Fix.** A request that changes only labels or annotations carries the rollback over to its generation.
+**Fix.** A patch that changes only labels or annotations is a command of its own, which carries the rollback over to its generation.
 
-**Cost.** A file with the restored spec and new labels must be applied twice to accept a rollback.
+**What failed.** Telling the two apart by their effect. An independent test of that fix showed that a reverted file with a new annotation then never accepted the
+rollback (`reverted_file_keeps_rollback`).
+
+**Cost.** None.
 
 **Tests.** `an_annotation_does_not_accept_a_rollback`, and the script of this name.

@@ -98,6 +98,11 @@ pub enum Command {
         manifests: Vec<Manifest>,
         if_generation: Option<u64>,
     },
+    /// An `Apply` whose sender changed only labels or annotations, and said nothing of the spec.
+    Relabel {
+        manifest: Box<Manifest>,
+        if_generation: Option<u64>,
+    },
     Scale {
         cluster: String,
         scale: Scale,

@@ -60,8 +60,8 @@ impl Situation<'_> {
             return Some((Hindrance::TooFewZones, text));
         }
         if reads_only && self.awaits_coordinators() {
-            let text = "reads only, until the other coordinators are seated; if too few zones are left for them, \
-                        lower coordinatorZones";
+            let text = "reads only, until the other coordinators are seated; if too few members or zones are \
+                        left for them, apply a spec with fewer `coordinators` or `coordinatorZones`";
             return Some((Hindrance::TooFewZones, text.into()));
         }
         let is_lost = |member: &MemberId| self.map.members.get(member).is_none_or(|member| member.lost);

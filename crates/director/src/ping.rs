@@ -45,6 +45,7 @@ struct Round {
     deadline: Time,
     /// How much longer than usual members may be silent, in a cluster that is slow all over.
     extension: Duration,
+    is_patient: bool,
     /// Set while it waits for those that it has asked again.
     next_look: Option<Time>,
     pause: Duration,
@@ -87,6 +88,7 @@ impl PingRounds {
             request,
             deadline: view.now + QUIET + extension,
             extension,
+            is_patient,
             next_look: None,
             pause: FIRST_PAUSE,
             awaited: BTreeMap::new(),
@@ -144,7 +146,11 @@ impl Round {
 
     /// Adds what the answers show, and returns the members whose word could improve them.
     fn look(&mut self, view: View, has_time: bool) -> BTreeSet<MemberId> {
-        self.answers.retain(|member, (session, _)| session_of(view, *member) == Some(*session));
+        // A long wait for one member must not let another's answer outlive it.
+        let lately = view.now.saturating_sub(LONGEST_WAIT - QUIET);
+        let stands = |member| !self.is_patient || view.roster.is(member, |member| member.is_heard(lately));
+        self.answers
+            .retain(|&member, (session, _)| session_of(view, member) == Some(*session) && stands(member));
         let is_silent = |it: &MemberId| session_of(view, *it).is_some() && !self.answers.contains_key(it);
         self.confirmed.silent = view.roster.members.keys().copied().filter(is_silent).collect();
         self.confirmed.shards.resize(view.map.shards.len(), Condition::default());

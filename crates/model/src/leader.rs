@@ -49,11 +49,16 @@ impl Leader {
 
 impl<H: Hardware> World<H> {
     pub fn request(&mut self, request: AdminRequest) -> AdminReply {
+        self.request_and(request, |_| {})
+    }
+
+    pub fn request_and(&mut self, request: AdminRequest, meanwhile: impl FnOnce(&mut Self)) -> AdminReply {
         while !self.leader.is_elected() {
             self.run_next();
         }
         let event = ebb_director::Event::Admin { id: 0, request };
         self.deliver_to_leader(self.leader.term, LeaderInput::Event(event.into()));
+        meanwhile(self);
         loop {
             match self.leader.reply.take() {
                 Some(reply) => return reply,

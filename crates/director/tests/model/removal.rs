@@ -114,6 +114,23 @@ fn a_patient_ping_waits_for_a_late_witness_only_in_a_cluster_that_is_slow() {
 }
 
 #[test]
+fn a_patient_ping_counts_no_witness_that_has_frozen_while_it_waited_for_another() {
+    let mut cluster = Cluster::new(&[2; 4], 32, MIB);
+    let disks = cluster.members.keys().map(|member| (*member, millis(1500))).collect();
+    cluster.timing = Some(Timing { disks, ..Timing::default() });
+    cluster.run_for(seconds(10));
+    let (late, frozen) = (cluster.in_zone('d')[1], cluster.in_zone('c')[1]);
+    cluster.pause(late, seconds(3));
+    let reply = cluster.request_and(AdminRequest::PatientPing, |cluster| {
+        cluster.run_for(millis(300));
+        cluster.pause(frozen, seconds(60));
+    });
+    let AdminReply::Observation(seen) = reply else { panic!() };
+    let down = seen.members.iter().filter(|member| !member.up).map(|member| member.spec.id);
+    assert_eq!(Vec::from_iter(down), [frozen]);
+}
+
+#[test]
 fn a_zone_that_froze_unnoticed_fails_the_proof() {
     let (mut cluster, leavers) = drained();
     cluster.in_zone('c').into_iter().for_each(|member| cluster.disturb(member, |it| it.frozen = true));

@@ -22,6 +22,7 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
         Command::Apply { manifests, .. } => {
             manifests.iter().map(|manifest| manifest.metadata.name.clone()).collect()
         }
+        Command::Relabel { manifest, .. } => [manifest.metadata.name.clone()].into(),
         Command::Scale { cluster, .. } | Command::Replace { cluster, .. } | Command::Cancel { cluster } => {
             [cluster.clone()].into()
         }
@@ -91,6 +92,9 @@ impl Transaction<'_> {
                 let applied =
                     manifests.into_iter().map(|manifest| self.apply(manifest, if_generation, asker));
                 judged(applied.collect::<Result<_>>()?)
+            }
+            Command::Relabel { manifest, if_generation } => {
+                judged(vec![self.relabel(*manifest, if_generation, asker)?])
             }
             Command::Scale { cluster, scale } => {
                 self.check_generation(&cluster, scale.if_generation)?;

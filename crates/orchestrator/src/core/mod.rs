@@ -41,6 +41,7 @@ use jiff::Timestamp;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use rollouts::clusters_in_turn;
 pub use saved::{Entry, Grave};
+pub use specs::LAST_APPLIED;
 use transaction::Transaction;
 
 /// Fresh observations of the clusters that a command or a deletion concerns, by name. One that is down is absent.

@@ -15,7 +15,7 @@ use crate::lookup;
 
 const SCALED_SPECS_KEPT: usize = 8;
 /// Where `kubectl apply` keeps a copy of its file. No person sets it.
-const LAST_APPLIED: &str = "kubectl.kubernetes.io/last-applied-configuration";
+pub const LAST_APPLIED: &str = "kubectl.kubernetes.io/last-applied-configuration";
 
 /// Who is asking, and what the databases looked like a moment ago.
 #[derive(Clone, Copy)]
@@ -58,6 +58,23 @@ impl Transaction<'_> {
             self.note_relabelled(&labelled, &relabelled);
         } else {
             preview.warnings.extend(self.note_asked(name, None, asker));
+        }
+        Ok(preview)
+    }
+
+    /// It doesn't ask for the spec, so it doesn't accept a rollback.
+    pub(super) fn relabel(
+        &mut self,
+        manifest: Manifest,
+        if_generation: Option<u64>,
+        asker: Asker,
+    ) -> Result<Preview> {
+        let undone = lookup::cluster(self.objects(), &manifest.metadata.name)?.state.rollback.clone();
+        let preview = self.apply(manifest, if_generation, asker)?;
+        if let Some(undone) = undone {
+            let mut cluster = lookup::cluster(self.objects(), &preview.name)?.clone();
+            cluster.state.rollback = Some(Rollback { to_generation: preview.generation, ..undone });
+            self.put_cluster(cluster);
         }
         Ok(preview)
     }
@@ -163,9 +180,8 @@ impl Transaction<'_> {
         cluster.requests.deleted = false;
         cluster.requests.adopted &= is_only_relabelled;
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
+        cluster.state.rollback = None;
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
-        let reported = cluster.state.rollback.take().filter(|_| is_only_relabelled);
-        cluster.state.rollback = reported.map(|undone| Rollback { to_generation: generation, ..undone });
         if effect == Effect::Created {
             self.note_settled(&cluster);
         } else {

@@ -151,9 +151,13 @@ fn an_annotation_does_not_accept_a_rollback() {
     story.write([Write::RollBack { spec: spec.clone(), layout, reason: "no start".into() }]).unwrap();
     let mut manifest = Manifest::new("db", spec);
     manifest.metadata.annotations.insert("note".into(), "peak".into());
-    story.command(Command::Apply { manifests: vec![manifest], if_generation: None }).unwrap();
+    story.command(Command::Relabel { manifest: manifest.clone().into(), if_generation: None }).unwrap();
     let undone = story.cluster().state.rollback.clone().unwrap();
     assert_eq!((undone.from_generation, undone.to_generation), (1, story.cluster().metadata.generation));
+
+    manifest.metadata.annotations.insert("note".into(), "reverted".into());
+    story.command(Command::Apply { manifests: vec![manifest], if_generation: None }).unwrap();
+    assert_eq!(story.cluster().state.rollback, None, "a whole file asks for its spec");
 }
 
 #[test]

@@ -73,7 +73,12 @@ fn manifest(object: Value) -> Answer<Manifest> {
 }
 
 async fn apply(app: &App, options: &WriteOptions, manifest: Manifest, if_generation: Option<u64>) -> Answer {
-    options.run(app, Command::Apply { manifests: vec![manifest.clone()], if_generation }).await?;
+    let command = Command::Apply { manifests: vec![manifest.clone()], if_generation };
+    store(app, options, manifest, command).await
+}
+
+async fn store(app: &App, options: &WriteOptions, manifest: Manifest, command: Command) -> Answer {
+    options.run(app, command).await?;
     let stored = read::complete(app, Kind::Cluster, &manifest.metadata.name).await.map(|item| item.object);
     if options.dry_run.is_none() {
         return stored.map(Json);
@@ -115,11 +120,26 @@ pub async fn update_cluster(
     let before = current(&app, Kind::Cluster, &name)
         .or_else(|missing| if creates { Ok(Value::Null) } else { Err(missing) })?;
     let generation = before["metadata"]["generation"].as_u64();
-    let manifest = manifest(updated(before, &headers, &body)?)?;
+    let after = updated(before.clone(), &headers, &body)?;
+    let is_relabelling = only_relabels(&headers, &before, &after);
+    let manifest = manifest(after)?;
     if manifest.metadata.name != name {
         return Err(Error::invalid("a cluster cannot be renamed").into());
     }
+    if is_relabelling {
+        let command = Command::Relabel { manifest: Box::new(manifest.clone()), if_generation: generation };
+        return store(&app, &options, manifest, command).await;
+    }
     apply(&app, &options, manifest, generation).await
+}
+
+/// A whole file asks for its spec, even if only its annotations are new.
+fn only_relabels(headers: &HeaderMap, before: &Value, after: &Value) -> bool {
+    let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let file = |object: &Value| object["metadata"]["annotations"][crate::core::LAST_APPLIED].clone();
+    content_type.is_some_and(|it| it.contains("-patch+json"))
+        && (&before["spec"], file(before)) == (&after["spec"], file(after))
+        && before["metadata"] != after["metadata"]
 }
 
 fn scale_of(app: &App, name: &str) -> Answer<Value> {
