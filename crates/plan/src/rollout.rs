@@ -83,16 +83,15 @@ fn killed_by_the_spec<'w, 'a>(world: &'w World<'a>) -> Option<&'w Member<'a>> {
     let mut bystanders = others.iter().filter(|member| !was_just_restarted(world, member)).peekable();
     let is_peaceful = bystanders.peek().is_some() && !bystanders.any(|member| has_just_ended(world, member));
     let spares_none = !others.iter().any(has_it);
-    victims
-        .into_iter()
-        .find(|member| spares_none || has_looped_from_the_start(member))
-        .filter(|_| is_peaceful)
+    victims.into_iter().find(|member| spares_none || is_killed_from_the_start(member)).filter(|_| is_peaceful)
 }
 
-/// Its exits began with its pod, and so with its config.
-fn has_looped_from_the_start(member: &Member) -> bool {
+/// Its exits began with its pod, and it doesn't end of its own accord, as it would for a failed disk.
+fn is_killed_from_the_start(member: &Member) -> bool {
     let began = |pod: &Pod| Some(pod.status.streak?.since.duration_since(pod.metadata.creation_timestamp));
-    member.pod.and_then(began).is_some_and(|after| after.unsigned_abs() < PodStatus::STEADY)
+    let last_exit = member.pod.and_then(|pod| pod.status.last_exit.as_ref());
+    last_exit.is_some_and(|exit| exit.code.is_none())
+        && member.pod.and_then(began).is_some_and(|after| after.unsigned_abs() < PodStatus::STEADY)
 }
 
 fn was_just_restarted(world: &World, member: &Member) -> bool {

@@ -186,6 +186,22 @@ fn a_config_is_rolled_back_if_it_ends_the_members_of_a_later_zone_soon_after_the
 }
 
 #[test]
+fn a_member_that_has_passed_its_trial_and_then_keeps_failing_rolls_nothing_back() {
+    let mut model = Model::cluster("members: 10");
+    model.ask(apply("members: 10, config: {logLevel: debug}"));
+    model.run_until("the first batch", |model| !on_the_new_config(model).is_empty());
+    let victim = *on_the_new_config(&model).first().unwrap();
+    model.run_until("the third batch", |model| on_the_new_config(model).len() == 6);
+    model.ask(pause(true));
+    model.run_for(2);
+    (0..8).for_each(|_| model.end_member(victim, Some(1)));
+    assert!(model.status().rollback.is_none());
+    model.ask(pause(false));
+    model.converge();
+    assert_eq!(on_the_new_config(&model), model.members());
+}
+
+#[test]
 fn one_death_only_delays_a_config() {
     let mut model = Model::cluster("members: 10");
     model.ask(apply("members: 10, config: {logLevel: debug}"));

@@ -231,10 +231,15 @@ impl Model {
 
     /// Its process ends and starts again, and the coordinators miss it for one step.
     pub fn crash_member(&mut self, member: MemberId) {
+        self.end_member(member, None);
+    }
+
+    /// With no exit code, it was ended by a signal.
+    pub fn end_member(&mut self, member: MemberId, code: Option<i32>) {
         let Some(Pod { metadata, host, mut status, .. }) = self.snapshot().pods.remove(&member) else {
             return;
         };
-        status.note_exit(Exit { at: clock(self.elapsed).wall, code: None, message: "aborted".into() });
+        status.note_exit(Exit { at: clock(self.elapsed).wall, code, message: "aborted".into() });
         for pid in [None, Some(1)] {
             let (name, status) = (metadata.name.clone(), PodStatus { pid, ..status.clone() });
             let pods = vec![PodReport { name, uid: metadata.uid, status }];
