@@ -23,6 +23,4 @@ These came from readings and single sightings by models. Each was checked agains
 - **A gateway's port that is blocked for clients alone** (`gateway_port_blocked_for_clients`). No process of Ebb's stands where the clients do, so none can see it. A rejected
   packet never reaches the gateway, which looks the same as one that no client wants. Probes from other hosts would find a port that is shut to everybody, but not one
   that is shut to clients.
-- **`DBSIZE` counts the first release's receipts** (`dbsize_counts_old_receipts`): for each shard, as many as the `proxy` user once had writes under way. Tables store their
-  counts, so leaving them out takes a lookup for each shard at each count, in every cluster. That wasn't thought worth it for an estimate.
 - **Requests failed on one overloaded disk** while a dozen clusters grew, rolled a config and retired hosts. This was seen once, and hasn't been repeated.

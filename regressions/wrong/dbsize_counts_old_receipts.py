@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`DBSIZE` must not count the keys in which the first release kept the `proxy` user's receipts, which `SCAN` hides.
 
 The script writes such keys itself, as an upgraded cluster has them. With --control it writes none.
@@ -15,7 +14,10 @@ with Lab() as lab:
     link.call("AUTH", "proxy", url.password)
     keys = [b"mine"]
     if "--control" not in sys.argv:
-        keys += [b"\0\xffebb-receipt\x01{\0\0}" + lane.to_bytes(4, "big") for lane in range(1, 51)]
+        # That release took the highest two-byte tag of the shard's first slot.
+        tags = (number.to_bytes(2, "big") for number in range(1 << 16))
+        tag = max(tag for tag in tags if b"}" not in tag and binascii.crc_hqx(tag, 0) % 16384 == 0)
+        keys += [b"\0\xffebb-receipt\x01{" + tag + b"}" + lane.to_bytes(4, "big") for lane in range(1, 51)]
     lab.expect(all(link.call("SET", key, "v") == "OK" for key in keys), "the keys are written")
     count = link.call("DBSIZE")
     lab.expect(count == 1, "DBSIZE counts the user's one key")

@@ -11,11 +11,14 @@ use ebb_net::{Handshake, NetError};
 use ebb_protocol::control::Report;
 use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::slots::slot_of_rank;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::Routing;
+use ebb_resp::old_receipt_key;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
+use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use crate::member::Member;
@@ -38,6 +41,9 @@ pub struct MapFeed {
     own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
     has_had_another_gateway: Cell<bool>,
     checked_in: Notify,
+    /// How many of the first release's receipts have been found in each shard. Nothing deletes them, and a split
+    /// leaves them where they are.
+    old_receipts: RefCell<BTreeMap<ShardId, u32>>,
 }
 
 impl MapFeed {
@@ -114,7 +120,10 @@ pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) -> Resul
                 member.map_feed.checked_in.notify_one();
                 writer.send(&led_keys(member)).await?;
             }
-            Question::Keys => writer.send(&led_keys(member)).await?,
+            Question::Keys => {
+                count_old_receipts(member).await;
+                writer.send(&led_keys(member)).await?;
+            }
         }
     }
 }
@@ -139,7 +148,27 @@ fn view(member: &Member) -> Option<View> {
 }
 
 fn led_keys(member: &Member) -> u64 {
-    let node = member.node.borrow();
+    let (node, old_receipts) = (member.node.borrow(), member.map_feed.old_receipts.borrow());
     let led = node.store().shards().into_iter().filter(|&shard| node.is_serving(shard));
-    led.map(|shard| node.store().usage(shard).keys).sum()
+    let hidden = |shard| old_receipts.get(&shard).copied().unwrap_or(0);
+    led.map(|shard| node.store().usage(shard).keys.saturating_sub(hidden(shard).into())).sum()
+}
+
+/// Goes on from the last one found, so it usually takes one lookup for each shard.
+async fn count_old_receipts(member: &Member) {
+    let find_next = |shard| {
+        let (mut node, mut found) = (member.node.borrow_mut(), member.map_feed.old_receipts.borrow_mut());
+        let slot = slot_of_rank(node.routing().sharding().ranks(shard).start)?;
+        let lane = found.get(&shard).unwrap_or(&0) + 1;
+        node.is_serving(shard).then(|| node.store_mut().get(shard, &old_receipt_key(slot, lane)))?.ok()??;
+        found.insert(shard, lane);
+        Some(())
+    };
+    let shards = member.node.borrow().store().shards();
+    for shard in shards {
+        while find_next(shard).is_some() {
+            consume_budget().await;
+        }
+        consume_budget().await;
+    }
 }

@@ -8,6 +8,7 @@ mod command;
 mod discovery;
 mod glob;
 mod inline;
+mod old_receipts;
 mod parser;
 mod reply;
 mod request;
@@ -18,6 +19,7 @@ mod topology;
 
 use std::sync::Arc;
 
+pub use old_receipts::old_receipt_key;
 pub use parser::Skimmer;
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR};
 use crate::table::is;
-use crate::{Server, glob};
+use crate::{Server, glob, old_receipts};
 
 /// A page is read while the member does nothing else, so `COUNT` is capped.
 const MAX_COUNT: i64 = 1000;
@@ -19,9 +19,6 @@ const MAX_MATCH_STEPS: usize = 32 << 20;
 /// Stands for the start, and is no key's rank. A client may get another node's first page only by retrying with a new
 /// map, and then skips the nodes that have answered. So this one says whether it has keys only after that round.
 const SECOND_ROUND: u64 = 1 << 52;
-
-/// Begins the keys in which an earlier release kept the outcomes of proxied writes. They are none of the user's.
-const OLD_RECEIPTS: &[u8] = b"\0\xffebb-receipt\x01";
 
 /// What a node does with a scan, of which the client may be asking other nodes too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +97,9 @@ impl Page {
             return Ok(finished());
         }
         let mut found = keys.scan(self.cursor, self.count)?;
-        found.keys.retain(|key| !key.starts_with(OLD_RECEIPTS) && first_rank(slot_of(key)) < self.shard_end);
+        found.keys.retain(|key| {
+            !key.starts_with(old_receipts::PREFIX) && first_rank(slot_of(key)) < self.shard_end
+        });
         if let Some(pattern) = &self.pattern {
             end_within_steps(&mut found, pattern);
             found.keys.retain(|key| glob::matches(pattern, key));

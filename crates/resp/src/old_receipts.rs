@@ -1,0 +1,22 @@
+//! The keys in which the first release kept the outcomes of proxied writes. They are none of the user's.
+//!
+//! Each shard had one in its first slot for each *lane*, and lanes were numbered from 1.
+
+use std::sync::LazyLock;
+
+use ebb_protocol::slots::{SLOTS, slot_of};
+
+pub(crate) const PREFIX: &[u8] = b"\0\xffebb-receipt\x01";
+
+/// The hash tag that it used for each slot.
+static TAGS: LazyLock<Vec<[u8; 2]>> = LazyLock::new(|| {
+    let mut tags = vec![[0; 2]; SLOTS];
+    for tag in (0..=u16::MAX).map(u16::to_be_bytes).filter(|tag| !tag.contains(&b'}')) {
+        tags[usize::from(slot_of(&tag))] = tag;
+    }
+    tags
+});
+
+pub fn old_receipt_key(slot: u16, lane: u32) -> Vec<u8> {
+    [PREFIX, b"{", &TAGS[usize::from(slot)], b"}", &lane.to_be_bytes()].concat()
+}
