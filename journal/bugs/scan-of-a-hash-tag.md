@@ -11,9 +11,20 @@ A scan of every node with such a pattern gave each key twice, even on a new clus
 the shard is in its first epoch, and the primary's own gateway has never been absent. A gateway that doesn't know a primary's gateway shows those slots
 at itself, and answers for any slot from then on, as it does after a restart. The page now reads only the slot, and not its whole shard.
 
-**Cost.** Once a slot's shard has had a second epoch, a scan of every node with such a pattern gives its keys once for each node. Some repeats can't be
-avoided: a client with an old map that asks one node, and a client with a new map that asks all, send a former owner the same bytes. A redirect or an error would fail the second client's scan, and an empty answer would make the first miss keys.
-Only a new address for a gateway each time that it loses a slot would tell them apart. `regressions/wrong/tag_scan_repeats_after_a_move.py` is expected to fail.
+**Cost.** Once a slot's shard has had a second epoch, a scan of every node with such a pattern gives its keys once for each node. `regressions/wrong/tag_scan_repeats_after_a_move.py` is expected to fail.
+
+**Why no answer removes the repeats.** After a growth from 5 members to 8, one redis-py client kept its old map and scanned a tag at its former owner alone. Another loaded
+a new map and scanned every node. For each of the 7 tags whose former owner was still in the map, the two sent that node the same bytes, from the login to the last page.
+So it must give both the same answer:
+
+| Answer | The old map, at one node | The new map, at every node |
+|---|---|---|
+| The keys, or a redirect to them | Right | Repeats, since the present owner must answer too |
+| Nothing | Misses keys, with no error | Right |
+| An error | Fails | Fails on a healthy cluster, and so does every retry |
+
+The first does the least harm. Only the map could tell the two apart. That takes a new port for a gateway each time that it loses a slot, with all the old ones kept open, or maps
+that never follow a move, so that new hosts' gateways would get no clients.
 
 **Attempts that failed**, on paper. A gateway's own record of the slots that it has had would repeat less. But it may skip a view that another gateway has
 shown to a client, and then it misses keys. Only a record kept by the coordinators would be both sound and small.
