@@ -7,6 +7,6 @@
 **Cause.** The gateway can't tell that request from the first of a longer pipeline which the network cut there, so it waits for more.
 
 **Why it stands.** Running it at once would let it run twice if the rest of a pipeline then took too long to send. A shorter wait would only make that likelier. Dropping the wait and always reading on doesn't help, since the link
-may be what is slow. Refusing a resend by its bytes fails too, since the client loads a new map first and may send it to another gateway. redis-py before version 8 no longer waits.
+may be what is slow. Refusing a resend by its bytes fails too, since the client loads a new map first and may send it to another gateway.
 
 **Test.** The script of this name, which is expected to fail.

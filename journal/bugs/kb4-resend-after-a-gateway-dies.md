@@ -4,7 +4,7 @@ Known from the project's own tests, and still open in part.
 
 **What was removed.** A gateway no longer [exits by itself](agent-restart-kills-gateway.md) when its agent joins another controller, or [closes a client that reads](steady-reader-is-cut-off.md).
 One that wakes from a freeze [runs nothing](unread-request-runs-later.md) that its clients have given up on, so that can neither double a write nor overwrite a later one.
-A retired host [sends redis-py away](retired-hosts-double-writes.md) before it is switched off.
+Sending redis-py away from a retired host [was tried, and did more harm](retired-hosts-double-writes.md).
 
 **What is left.** A write has run, and its gateway dies or freezes before the reply leaves. redis-py, ioredis, redis-rs and `redis-cli -c` then send it again on a new connection.
 A [very slow link](slow-link-makes-redis-py-resend.md) has the same effect.

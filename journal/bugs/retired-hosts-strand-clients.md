@@ -9,8 +9,9 @@ Found by an independent test of the gateway's fixes, by a model.
 **Fix.** redis-py's `CLUSTER SLOTS` gives the first range a second time, with the endpoint as a replica. Both of its clients keep every node named, and route a slot by its first mention. So the endpoint gets no keys and no scans, even with
 `read_from_replicas`, and is asked for the next map.
 
-Writes that were under way when the host went could still [run twice](retired-hosts-double-writes.md).
+**What is left.** The client still uses a retired host until it goes, so writes that are under way just then can run twice, as when any gateway dies: 5 of 43,291 in one run. The last release had redirected it by then.
+A redirect at retired hosts alone would cure that, but any change of map can reorder a shared client's pipeline, and this one would do so with every gateway alive.
 
 **Cost.** `get_nodes()` lists the endpoint. While the control machine is off, loading a map may first wait for a connection there. A gateway's `served.json` has one more optional field.
 
-**Tests.** `every_map_of_redis_py_names_the_endpoint_...` in `crates/cli/tests/clients/redis_py.rs`, and `regressions/outage/retired_hosts_strand_clients.py`.
+**Tests.** `every_map_of_redis_py_names_the_endpoint_...` in `crates/cli/tests/clients/redis_py.rs`, and `regressions/outage/retired_hosts_strand_clients.py`. `regressions/wrong/retired_hosts_double_writes.py` is expected to fail.

@@ -10,7 +10,7 @@ Found by an independent test of clients and gateways, by a model.
 
 **What is left.** redis-py also loads a map when a gateway dies, and no server can see a pipeline that is being split then.
 
-**Cost.** A client keeps its map until it loses a node, so keys that have moved take one more hop, and it uses no new host. Retired hosts later became
-[an exception](retired-hosts-double-writes.md). `ebb bench` now loads the map each second.
+**Cost.** A client keeps its map until it loses a node, so keys that have moved take one more hop, and it uses no new host. redis-py no longer leaves a retired host by itself: it must connect anew before that is
+switched off, as the other libraries always had to. See `retired-hosts-strand-clients.md`. `ebb bench` now loads the map each second.
 
 **Tests.** `no_library_is_redirected_...` in `crates/cli/tests/clients/giving_up.rs`, `a_redirect_always_leads_to_a_gateway_that_gives_none`, and `regressions/wrong/shared_client_splits_a_pipeline.py`.

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open. It shows in about one retirement in nine.
-"""retired_hosts_split_a_pipeline.py with a hash tag, so that the node which redirects the GETs has seen no pipeline."""
+"""retired_hosts_split_a_pipeline.py with a hash tag, so that a node which redirected the GETs would have seen no pipeline."""
 
 import pathlib
 import runpy

@@ -76,20 +76,6 @@ impl Command {
         Self::Answered(error.to_bytes(Protocol::Resp2))
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
-        let (words, step) = match self {
-            Self::Get(key)
-            | Self::GetDel(key)
-            | Self::StrLen(key)
-            | Self::Add(key, _)
-            | Self::Set { key, .. } => (std::slice::from_ref(key), 1),
-            Self::Del(keys) | Self::Exists(keys) | Self::MGet(keys) => (&keys[..], 1),
-            Self::MSet(pairs) | Self::MSetNx(pairs) => (&pairs[..], 2),
-            Self::Answered(_) => (&[][..], 1),
-        };
-        words.iter().step_by(step)
-    }
-
     pub fn may_write(&self) -> bool {
         !matches!(self, Self::Get(_) | Self::Exists(_) | Self::StrLen(_) | Self::MGet(_) | Self::Answered(_))
     }

@@ -43,16 +43,6 @@ impl Request {
         self.bytes
     }
 
-    /// Those that it names.
-    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
-        let commands = match &self.work {
-            Work::One(command) => std::slice::from_ref(command),
-            Work::Transaction(commands) => commands,
-            Work::Scan(_) => &[],
-        };
-        commands.iter().flat_map(Command::keys)
-    }
-
     /// Clients don't follow a redirected `SCAN`.
     pub fn is_scan(&self) -> bool {
         matches!(self.work, Work::Scan(_))

@@ -40,7 +40,6 @@ pub struct Session {
     transaction: Option<Transaction>,
     is_proxied: bool,
     library: Option<Bytes>,
-    library_major: Option<u32>,
     has_asked_for_notices: bool,
     logs_in_in_lower_case: bool,
 }
@@ -65,11 +64,6 @@ impl Session {
     /// only libraries do when they connect.
     pub fn library(&self) -> Option<&[u8]> {
         self.library.as_deref()
-    }
-
-    /// The first number of the version that it has given with `CLIENT SETINFO`.
-    pub fn library_major(&self) -> Option<u32> {
-        self.library_major
     }
 
     /// Whether it has sent `CLIENT MAINT_NOTIFICATIONS`.
@@ -302,11 +296,6 @@ impl Session {
             [name] if is(subcommand, "setname") => self.set_name(name)?,
             [field, name] if is(subcommand, "setinfo") && is(field, "lib-name") => {
                 self.library = Some(Bytes::copy_from_slice(&name[..name.len().min(MAX_CLIENT_NAME_BYTES)]));
-                OK
-            }
-            [field, version] if is(subcommand, "setinfo") && is(field, "lib-ver") => {
-                self.library_major =
-                    str::from_utf8(version).ok().and_then(|it| it.split('.').next()?.parse().ok());
                 OK
             }
             [_, _] if is(subcommand, "setinfo") => OK,

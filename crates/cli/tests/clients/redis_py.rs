@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ebb_check::{Connection, Endpoint, Value};
 
-use crate::support::{Ebb, eventually, gateways, log_in, log_in_as_proxy, text};
+use crate::support::{eventually, gateways, log_in, log_in_as_proxy};
 
 const NOTICES: &[u8] = b"CLIENT MAINT_NOTIFICATIONS ON\r\n";
 const NAME: &[u8] = b"CLIENT SETINFO LIB-NAME redis-py\r\n";
@@ -37,11 +37,13 @@ fn the_blocking_clients_pipeline_is_answered_as_it_arrives() {
 }
 
 #[test]
-fn a_version_with_no_timeout_has_its_pipeline_answered_as_it_arrives() {
+fn nothing_runs_of_an_unfinished_pipeline_of_an_old_version_which_may_have_a_timeout() {
     let (_ebb, url) = crate::small_cluster();
     let mut connection = greeted(log_in_as_proxy(&url), &[&[NAME, b"CLIENT SETINFO LIB-VER 7.4.1\r\n"]]);
     connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
-    assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 2].map(Value::Integer));
+    assert!(
+        matches!(connection.receive().unwrap(), Value::Error(error) if error.starts_with("UNCERTAIN not run"))
+    );
 }
 
 #[test]
@@ -98,36 +100,4 @@ fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
         let page = standby.call(&["SCAN", "0"]).unwrap();
         assert_eq!((items(&page)[0].text(), items(&items(&page)[1])), (Some("0"), &[][..]));
     }
-}
-
-#[test]
-fn an_empty_retired_host_runs_nothing_of_redis_py_and_its_redirects_outlast_an_undo() {
-    let ebb = Ebb::up_with("a=2,b=1,c=1");
-    ebb.create("db", "members: 3, coordinators: 3, shards: 6");
-    let url = ebb.endpoint("db");
-    let before = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
-    let pods = ebb.member_pods();
-    let host = text(&pods.iter().find(|pod| pod["zone"] == "a").unwrap()["host"]);
-    ebb.ok(&format!("retire {host}"));
-    ebb.wait("db");
-
-    let redis_py = |address| greeted(log_in(address, &url), &[&[NOTICES, NAME]]);
-    let redirects = |address| is_moved(redis_py(address).call(&["GET", "k"]).unwrap());
-    let retired = eventually("a redirect", || before.iter().copied().find(|&address| redirects(address)));
-    assert_eq!(before.iter().filter(|&&address| redirects(address)).count(), 1);
-    let mut connection = redis_py(retired);
-    connection.send_bytes(b"INCR a\r\nINCR b\r\nGET c\r\nINCR").unwrap();
-    assert!((0..3).all(|_| is_moved(connection.receive().unwrap())));
-
-    ebb.ok(&format!("retire --undo {host}"));
-    eventually("the end of the redirects", || (!redirects(retired)).then_some(()));
-    connection.send_bytes(b" k\r\n").unwrap();
-    assert!(is_moved(connection.receive().unwrap()));
-
-    let mut ordered = redis_py(retired);
-    ordered.send_bytes(b"INCR k\r\nINCR k\r\n").unwrap();
-    assert_eq!([(); 2].map(|()| ordered.receive().unwrap()), [1, 2].map(Value::Integer));
-    ebb.ok(&format!("retire {host}"));
-    sleep(Duration::from_secs(1));
-    assert!(!redirects(retired), "a pipeline from this address counts on its order");
 }

@@ -11,7 +11,6 @@ use ebb_resp::{Request, Session, Step};
 use mio::net::TcpStream;
 
 use super::budget::{ALLOWANCE, Charge};
-use super::departure::Departure;
 use super::gathering::{Gathering, LONGEST_QUIET, MOST_GATHERED_BYTES};
 use super::greeting::Greeting;
 use super::hold::{Hold, TO_CATCH_UP};
@@ -80,7 +79,6 @@ pub struct Client {
     /// It sent a request on keys without waiting for its login's reply. `redis-benchmark` does that, and it counts a
     /// `MOVED` as a finished request.
     ignores_redirects: bool,
-    departure: Departure,
     library: Library,
     /// As the forwarder knows it.
     patience: Patience,
@@ -122,7 +120,6 @@ impl Client {
             taken: 0,
             has_been_answered: false,
             ignores_redirects: false,
-            departure: Departure::default(),
             patience: Patience::of(PATIENCE),
         }
     }
@@ -308,8 +305,6 @@ impl Client {
         match self.socket.read(scratch) {
             Ok(0) => self.is_ending = true,
             Ok(count) => {
-                // No pipeline outlasts such a silence.
-                self.departure.is_redirected &= !(self.is_idle() && now > self.last_heard() + 2 * PATIENCE);
                 if self.library.sends_in_parts {
                     self.hold.note_read(count, now);
                 }
@@ -350,9 +345,6 @@ impl Client {
         }
         if self.replies.output.is_empty() {
             self.taken = 0;
-            if self.is_idle() {
-                self.departure.end_pipeline();
-            }
             release(&mut self.replies.output);
         }
         Ok(())
@@ -391,12 +383,6 @@ impl Client {
                 let replies = (&mut self.replies, &service.kept_replies);
                 self.greeting.pass(step, &self.session, self.has_been_answered, replies, now)
             });
-            let step = match step {
-                Some(step) if self.library.leaves_retired_hosts => {
-                    Some(self.departure.pass(step, self.source, service))
-                }
-                step => step,
-            };
             let is_small = |reply: &[u8]| {
                 reply.len() <= SHORT_REPLY_BYTES && self.replies.held_bytes() < 2 * BACKLOG_BYTES
             };

@@ -280,7 +280,7 @@ impl EventLoop {
                 }
                 self.redial_stray_links(id);
             }
-            Event::Members(members) => service.map.set_members(&members),
+            Event::Endpoint(address) => service.map.set_endpoint(address),
             Event::Keys(member, keys) => service.note_keys(member, keys),
             Event::Counted => {
                 service

@@ -25,8 +25,6 @@ pub struct Library {
     /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
     /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
     pub is_redirected: bool,
-    /// The one exception: see `departure.rs`.
-    pub leaves_retired_hosts: bool,
 }
 
 const PATIENT: Library = Library {
@@ -37,7 +35,6 @@ const PATIENT: Library = Library {
     is_pooled: false,
     is_read_ahead: false,
     is_redirected: false,
-    leaves_retired_hosts: false,
 };
 const UNKNOWN: Library =
     Library { patience: Patience::of(PATIENCE), times_out: true, is_read_ahead: true, ..PATIENT };
@@ -51,7 +48,7 @@ const KNOWN: [(&str, Library); 6] = [
     ("ioredis", PATIENT),
     ("node-redis", Library { is_read_ahead: true, ..PATIENT }),
     ("redis-rs", PATIENT),
-    ("redis-py", Library { sends_in_parts: true, leaves_retired_hosts: true, ..POOLED }),
+    ("redis-py", Library { sends_in_parts: true, ..POOLED }),
     // It has one deadline for all of a pipeline's replies.
     (
         "go-redis",
@@ -86,13 +83,7 @@ impl Library {
         }
         let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
         let library = known.map_or(UNKNOWN, |(_, library)| *library);
-        // Only redis-py's asyncio client times a whole send, and by default only since version 8.
-        let is_old = session.library_major().is_some_and(|major| major < 8);
-        let may_send_slowly = library.sends_in_parts && (is_old || greeting.is_pipelined());
-        Self {
-            is_gathered: library.is_gathered && !may_send_slowly,
-            leaves_retired_hosts: library.leaves_retired_hosts && !session.is_proxied(),
-            ..library
-        }
+        let is_blocking_redis_py = library.sends_in_parts && greeting.is_pipelined();
+        Self { is_gathered: library.is_gathered && !is_blocking_redis_py, ..library }
     }
 }

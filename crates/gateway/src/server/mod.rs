@@ -9,7 +9,6 @@ mod admission;
 mod budget;
 mod client;
 mod contacts;
-mod departure;
 mod event_loop;
 mod feed;
 mod gathering;
@@ -72,7 +71,7 @@ pub struct Members {
     /// The address that outlasts the hosts. It is the quiet port, if the endpoint has one.
     #[serde(default)]
     pub endpoint: Option<SocketAddr>,
-    /// The gateway's own host is retired, so it will be switched off once it has no members.
+    /// Nothing reads it.
     #[serde(default)]
     pub is_host_retired: bool,
 }
@@ -117,7 +116,7 @@ enum Event {
     Close,
     Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
     News(News),
-    Members(Members),
+    Endpoint(Option<SocketAddr>),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
     Keys(MemberId, u64),
@@ -154,7 +153,7 @@ impl Gateway {
         let members = watch::Sender::new(members);
         let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
         contacts.tell(Event::Open(contacts.clone(), entrance));
-        contacts.tell(Event::Members(members.borrow().clone()));
+        contacts.tell(Event::Endpoint(members.borrow().endpoint));
         let tasks = tokio::spawn(feed::run(contacts.clone())).abort_handle();
         Service { contacts, members, tasks, adoptions: Arc::new(Semaphore::new(ADOPTIONS_AT_ONCE)) }
     }
@@ -179,7 +178,7 @@ impl Service {
     }
 
     pub fn set_members(&self, members: Members) {
-        self.contacts.tell(Event::Members(members.clone()));
+        self.contacts.tell(Event::Endpoint(members.endpoint));
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 

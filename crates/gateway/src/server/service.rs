@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -32,8 +32,6 @@ pub struct Service {
     pub redialling: BTreeSet<MemberId>,
     pub metrics: GatewayMetrics,
     pub kept_replies: KeptReplies,
-    /// The addresses whose pipelines count on a key's order, and whose maps must therefore stay as they are.
-    pub order_keepers: BTreeSet<IpAddr>,
     /// When the forwarder is next to be flushed.
     pub due: Option<Time>,
     is_cut_off: bool,
@@ -61,7 +59,6 @@ impl Service {
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
             kept_replies: KeptReplies::default(),
-            order_keepers: BTreeSet::new(),
             due: None,
             is_cut_off: false,
             keys: FxHashMap::default(),

@@ -16,7 +16,7 @@ use ebb_protocol::{ClusterId, MemberId, ShardId};
 use ebb_resp::{Duty, SlotRange, Topology};
 
 use super::view::{MemberView, Presence, View};
-use super::{Members, Role, scans};
+use super::{Role, scans};
 
 #[derive(Clone, Copy, Default)]
 struct Shard {
@@ -59,8 +59,6 @@ pub struct SlotMap {
     shards: Vec<Shard>,
     members: BTreeMap<MemberId, MemberView>,
     endpoint: Option<SocketAddr>,
-    /// Its host is retired and has no member left, so it may be switched off at any moment.
-    is_vacated: bool,
     /// As the main port shows it, and as the quiet one does. Each is without the endpoint, and with it.
     topologies: [[Arc<Topology>; 2]; 2],
     /// Slots are shown here only because their primary's gateway is not known.
@@ -86,7 +84,6 @@ impl SlotMap {
             shards,
             members,
             endpoint: None,
-            is_vacated: false,
             topologies,
             is_standing_in,
             has_stood_in,
@@ -133,9 +130,8 @@ impl SlotMap {
         has_new_primary
     }
 
-    pub fn set_members(&mut self, members: &Members) {
-        self.endpoint = members.endpoint;
-        self.is_vacated = members.is_host_retired && members.local.is_empty();
+    pub fn set_endpoint(&mut self, endpoint: Option<SocketAddr>) {
+        self.endpoint = endpoint;
         self.show();
     }
 
@@ -212,18 +208,11 @@ impl SlotMap {
         self.members.get(&member).is_some_and(|member| member.gateway == Presence::At(self.myself))
     }
 
-    /// Where the slot is shown, or else at any other host's gateway, since a client that is redirected here stays so.
+    /// Where the slot is shown, or else at any host's gateway, since a client that is redirected here stays so.
     pub fn redirect_for(&self, slot: u16) -> SocketAddr {
-        let shown = match self.role {
-            // Its clients add the node to a map that has a scanner already.
-            Role::Host => self.shard(slot).and_then(|shard| Some(scans::node(shard.gateway?, None))),
-            _ => self.topologies[0][0].node_of(slot),
-        };
-        let shown = shown.filter(|_| !self.is_here(slot));
+        let shown = self.topologies[0][0].node_of(slot).filter(|_| !self.is_here(slot));
         let known = self.members.values().filter_map(|member| match member.gateway {
-            Presence::At(gateway) if gateway != self.myself => {
-                Some((!member.is_up, scans::node(gateway, None)))
-            }
+            Presence::At(gateway) => Some((!member.is_up, scans::node(gateway, None))),
             _ => None,
         });
         shown.or_else(|| Some(known.min()?.1)).unwrap_or(self.myself.main)
@@ -239,11 +228,6 @@ impl SlotMap {
         let Some(shard) = self.shard(slot) else { return false };
         let is_own = matches!(self.role, Role::Member(member) if shard.primary == Some(member));
         self.role != Role::Host && shard.is_up && !is_own && !self.is_here(slot)
-    }
-
-    /// Whether the slot's clients are about to lose this gateway, and would then resend the writes that it has run.
-    pub fn must_leave(&self, slot: u16) -> bool {
-        self.is_vacated && !self.is_here(slot)
     }
 
     /// `slot` is that of every key that the scan's pattern matches.

@@ -134,22 +134,6 @@ fn clients_of_one_host_are_spread_by_the_endpoint_and_then_stay() {
 }
 
 #[test]
-fn only_an_empty_retired_host_sends_its_clients_away_and_never_to_itself_or_a_scanner() {
-    let mut map = map_at(3, view([1, 2]));
-    for (is_host_retired, local) in [(false, None), (true, Some(MemberId(3))), (true, None)] {
-        map.set_members(&Members {
-            is_host_retired,
-            local: local.into_iter().collect(),
-            ..Members::default()
-        });
-        assert_eq!(map.must_leave(0), is_host_retired && local.is_none());
-    }
-    assert_eq!(Some(map.redirect_for(0)), gateway(1).quiet());
-    let back = map_at(1, view([1, 1]));
-    assert_eq!(Some(back.redirect_for(0)), gateway(2).quiet());
-}
-
-#[test]
 fn a_stand_in_with_no_quiet_port_is_the_only_scanner_of_its_map() {
     let mut unknown = view([1, 2]);
     unknown.members[1].gateway = Presence::Unknown;
