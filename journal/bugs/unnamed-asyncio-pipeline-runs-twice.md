@@ -6,7 +6,7 @@ Found by an independent test of stock clients, by a model.
 
 **Cause.** Only a client that named itself had its pipelines [gathered](asyncio-pipeline-runs-twice.md).
 
-**Fix.** So does one with no name that awaits its login and then `CLIENT MAINT_NOTIFICATIONS`. node-redis and ioredis send those two together, and are left out, since their streams need never fall silent.
+**Fix.** So does one with no name that awaits its login and then `CLIENT MAINT_NOTIFICATIONS`. node-redis sends those two together, and ioredis [logs in in lower case](unnamed-ioredis-proxy-is-refused.md). Both are left out, since their streams need never fall silent.
 
 **What is left.** redis-py under a name of the user's own passes for an unknown library, which may be such a stream too. With `protocol=2` as well it [shows no sign at all](unnamed-redis-py-outwaits.md).
 

@@ -74,6 +74,17 @@ fn nothing_runs_of_an_unfinished_pipeline_of_the_asyncio_client_with_its_name_tu
 }
 
 #[test]
+fn ioredis_with_no_name_is_not_taken_for_the_asyncio_client() {
+    let (_ebb, url) = crate::small_cluster();
+    let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
+    let login = format!("auth proxy {password}\r\n");
+    let connection = Connection::open(address, Duration::from_secs(30)).unwrap();
+    let mut connection = greeted(connection, &[&[login.as_bytes()], &[NOTICES]]);
+    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
+    assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 2].map(Value::Integer));
+}
+
+#[test]
 fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
     let (_ebb, url) = crate::small_cluster();
     let endpoint = Endpoint::parse(&url).unwrap().address;

@@ -77,8 +77,8 @@ impl Library {
         let Some(name) = session.library() else {
             return if session.is_proxied() || ignores_redirects { PATIENT } else { Self::NAMELESS };
         };
-        // redis-py's asyncio client or go-redis, with its name turned off.
-        if name.is_empty() && greeting.is_awaited() {
+        // redis-py's asyncio client with its name turned off. ioredis may seem to await its greeting too.
+        if name.is_empty() && greeting.is_awaited() && !session.logs_in_in_lower_case() {
             return POOLED;
         }
         let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
