@@ -301,7 +301,6 @@ impl Front {
         let local = objects.volumes_of(name).filter(|(_, volume)| volume.address.is_some_and(is_here));
         let published = cluster.endpoint.filter(|_| self.host.is_none()).map(|address| address.port());
         let own = self.clusters.get(name).and_then(|known| known.port);
-        let host = self.host.as_ref().and_then(|host| objects.hosts.get(host));
         Some(Served {
             port: if self.has_peers { published.or(own) } else { own.or(published) },
             quiet_port: self.clusters.get(name).and_then(|known| known.quiet_port),
@@ -316,7 +315,6 @@ impl Front {
                 endpoint: cluster
                     .endpoint
                     .map(|it| SocketAddr::new(it.ip(), cluster.quiet_port.unwrap_or(it.port()))),
-                is_host_retired: host.is_some_and(|host| host.retiring),
             },
             is_deleted: cluster.requests.deleted,
         })

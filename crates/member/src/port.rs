@@ -154,7 +154,7 @@ fn start_gateway(launch: &MemberLaunch) -> std::io::Result<Service> {
     let members = Members {
         addresses: [(launch.member, launch.address)].into(),
         local: [launch.member].into(),
-        ..Members::default()
+        endpoint: None,
     };
     Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member())?.serve(
         access,

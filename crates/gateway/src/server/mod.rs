@@ -71,9 +71,6 @@ pub struct Members {
     /// The address that outlasts the hosts. It is the quiet port, if the endpoint has one.
     #[serde(default)]
     pub endpoint: Option<SocketAddr>,
-    /// Nothing reads it.
-    #[serde(default)]
-    pub is_host_retired: bool,
 }
 
 /// Where one cluster's clients come in.
