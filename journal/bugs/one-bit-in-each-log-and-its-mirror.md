@@ -17,7 +17,7 @@ A mirror that couldn't be read also stopped a sound member. It is now passed ove
 which a half's tree would pass for the whole. So each manifest now follows a record of the sharding, and counts past a gap only if that is unchanged. Earlier logs have no such record, and get fragments alone.
 We didn't manage to show this half on real processes: in three runs with 12 shards, the older manifests sufficed.
 
-**Limit.** A split logs the new half's entries again before its manifest, so their fragments break at each change of epoch. One between the damage and the split ends that half's recovery. A test of this is expected to fail.
+**Later fixes.** See [idle shards](idle-shard-loses-its-fragments.md), [splits past the damage](recover-forgets-a-split-past-the-damage.md) and [a sibling's fragments](recover-gives-a-half-its-siblings-fragments.md).
 
 **Tests.** `a_recovery_joins_logs_...` and `a_recovery_takes_nothing_past_...` in `crates/replication/tests/damage.rs`, those of fragments and manifests in `crates/storage/tests/storage/mirrors.rs`, and the script of this name. The simulator's damaged
 logs now leave fragments.

@@ -81,9 +81,12 @@ impl Survey {
     }
 
     /// The copy that has the slots of `shard`, though the member may have missed the split that made it.
-    pub fn copy_of(&self, shard: ShardId, sharding: Sharding) -> Option<&Held> {
+    /// Fragments go by the shard's own id: its parent's may be from after that split, and so the other half's.
+    pub fn copy_of(&self, shard: ShardId, sharding: Sharding) -> Option<Held> {
         let own = sharding.with_count(self.sharding.count()).shard_of(*sharding.slots(shard).start())?;
-        self.copies.get(&own)
+        let fragments = self.copies.get(&shard).map_or(Vec::new(), |held| held.fragments.clone());
+        let copy = self.copies.get(&own).or(self.copies.get(&shard))?;
+        Some(Held { fragments, ..copy.clone() })
     }
 }
 
@@ -253,6 +256,18 @@ mod tests {
         let tail = copy(false, at(1, 9), &[at(2, 20)]);
         assert_eq!(best(std::slice::from_ref(&tail)), (None, vec![], Position::default()));
         assert_eq!(best(&[tail, copy(false, at(0, 0), &[at(1, 9)])]), (None, vec![2, 1], at(2, 20)));
+    }
+
+    #[test]
+    fn a_member_that_missed_a_split_offers_each_half_only_its_own_fragments() {
+        let fragments = |last| vec![LogShape { base: at(1, 9), ends: vec![at(1, last)] }];
+        let parent = Held { fragments: fragments(100), ..copy(true, at(1, 0), &[at(1, 8)]) };
+        let half = Held { fragments: fragments(30), ..Held::default() };
+        let survey =
+            Survey { copies: [(ShardId(0), parent.clone()), (ShardId(1), half)].into(), ..Survey::default() };
+        let copy_of = |id| survey.copy_of(ShardId(id), Sharding::even(1).with_count(3)).unwrap();
+        let with = |fragments| Held { fragments, ..parent.clone() };
+        assert_eq!([0, 1, 2].map(copy_of), [fragments(100), fragments(30), Vec::new()].map(with));
     }
 
     #[test]

@@ -34,7 +34,8 @@ fn plan(cluster: &mut Cluster) -> Vec<Ruling> {
     let ruling = |Impasse { record, .. }| {
         let copies =
             surveys.iter().filter_map(|(id, survey)| Some((*id, survey.copy_of(record.id, sharding)?)));
-        let best = best_copy(&Vec::from_iter(copies));
+        let copies = Vec::from_iter(copies);
+        let best = best_copy(&Vec::from_iter(copies.iter().map(|(id, copy)| (*id, copy))));
         let active = record.active.map(|active| active.epoch.number);
         Ruling {
             shard: record.id,

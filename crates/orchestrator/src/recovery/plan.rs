@@ -126,13 +126,14 @@ impl<'a> Plan<'a> {
         let latest =
             last_map.filter(|map| map.records.len() == sharding.count() && has_every_commit(answers));
         let copies_of = |id| {
-            let copy = |(member, answer): (&MemberId, &'a Answer)| -> Option<(MemberId, &Held)> {
+            let copy = |(member, answer): (&MemberId, &Answer)| -> Option<(MemberId, Held)> {
                 Some((*member, answer.survey.copy_of(id, sharding)?))
             };
             Vec::from_iter(answers.iter().filter_map(copy))
         };
         let mut shards = Vec::from_iter(stuck.into_iter().map(|(id, impasse)| {
             let copies = copies_of(id);
+            let copies = Vec::from_iter(copies.iter().map(|(member, copy)| (*member, copy)));
             let found = copies.iter().map(|(member, copy)| (*member, copy.log.last())).collect();
             let best = best_copy(&copies);
             let lost = best.unreadable(&copies, sharding.ranks(id));
@@ -145,7 +146,8 @@ impl<'a> Plan<'a> {
         // Its primary asks only those that the record names. A recovery adds any other holder to them.
         let can_mend = |shard: &mut ShardPlan| {
             let Some(Impasse { record, is_only_damaged: true, .. }) = &shard.impasse else { return false };
-            let mut copies = copies_of(shard.id);
+            let copies = copies_of(shard.id);
+            let mut copies = Vec::from_iter(copies.iter().map(|(member, copy)| (*member, copy)));
             copies.retain(|(member, _)| record.names(*member) || record.former.contains(member));
             let best = best_copy(&copies);
             best.source.is_some() && best.unreadable(&copies, sharding.ranks(shard.id)).is_empty()

@@ -11,12 +11,15 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::recovery::predates_recovery;
+use ebb_protocol::sharding::Sharding;
 
 use super::block::{self, invalid};
 use super::log::frame::{Salt, sound_frames};
 use super::log::mirror::read_segment;
 use super::log::record::{self, Record};
 use super::recovery::Recovered;
+use super::validate::check_sharding;
 use super::volume::{Kind, Volume};
 use crate::rules;
 
@@ -27,18 +30,47 @@ fn path(volume: &Volume) -> PathBuf {
     volume.dir().join("fragments")
 }
 
-/// Those of earlier starts, and this one's. It comes before the new disk id, after which no start sees the damage.
-pub fn recover(volume: &Volume, found: &Recovered) -> io::Result<Fragments> {
+/// What the log has shown so far that no gap can undo.
+struct Settled {
+    sharding: Sharding,
+    /// Each shard's last committed entry.
+    commits: BTreeMap<ShardId, Position>,
+}
+
+impl Settled {
+    fn split(&mut self, sharding: Sharding) -> io::Result<()> {
+        if sharding.count() > self.sharding.count() {
+            self.sharding = check_sharding(sharding)?;
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, shard: ShardId, log: &LogShape, index: u64) {
+        self.commits.extend(log.position_at(index).map(|position| (shard, position)));
+    }
+
+    /// Only a recovery replaces a committed entry, so short of one, whatever has the next index follows it.
+    fn entry_before(&self, shard: ShardId, Position { epoch, index }: Position) -> Option<Position> {
+        let committed = *self.commits.get(&shard)?;
+        (index.checked_sub(1) == Some(committed.index) && !predates_recovery(committed, epoch))
+            .then_some(committed)
+    }
+}
+
+/// Those of earlier starts and this one's, and the latest sharding in the log. It comes before the new disk id, after
+/// which no start sees the damage.
+pub fn recover(volume: &Volume, found: &Recovered) -> io::Result<(Fragments, Sharding)> {
     let mut fragments = Fragments::default();
     load(volume, &mut fragments).unwrap_or_else(warn);
     if !found.damaged {
-        return Ok(fragments);
+        return Ok((fragments, found.sharding));
     }
+    let mut settled = Settled { sharding: found.sharding, commits: BTreeMap::new() };
     let mut buffer = Vec::new();
     for number in volume.list(Kind::Segment)? {
         let salt = Salt::new(volume.first_disk_id, number);
         let read = read_segment(volume, number, &mut buffer);
-        read.and_then(|_| search(salt, &buffer, found, &mut fragments)).unwrap_or_else(warn);
+        read.and_then(|_| search(salt, &buffer, found, &mut settled, &mut fragments)).unwrap_or_else(warn);
     }
     if !fragments.is_empty() {
         let block = |(shard, previous, entry): (_, _, &Entry)| {
@@ -47,7 +79,7 @@ pub fn recover(volume: &Volume, found: &Recovered) -> io::Result<Fragments> {
         let bytes = Vec::from_iter(fragments.all().flat_map(block));
         ebb_files::replace(&path(volume), &bytes).unwrap_or_else(warn);
     }
-    Ok(fragments)
+    Ok((fragments, settled.sharding))
 }
 
 pub fn forget(volume: &Volume, fragments: &mut Fragments, shard: ShardId) {
@@ -79,7 +111,13 @@ fn load(volume: &Volume, fragments: &mut Fragments) -> io::Result<()> {
 }
 
 /// Adds the segment's entries that the start has left out of the replicas.
-fn search(salt: Salt, segment: &[u8], found: &Recovered, fragments: &mut Fragments) -> io::Result<()> {
+fn search(
+    salt: Salt,
+    segment: &[u8],
+    found: &Recovered,
+    settled: &mut Settled,
+    fragments: &mut Fragments,
+) -> io::Result<()> {
     // Each shard's log, as far as the frames since the last gap show it.
     let mut logs = BTreeMap::<ShardId, LogShape>::new();
     let mut end = 0;
@@ -87,7 +125,10 @@ fn search(salt: Salt, segment: &[u8], found: &Recovered, fragments: &mut Fragmen
         if std::mem::replace(&mut end, frame.end()) != frame.offset {
             logs.clear();
         }
+        // Entries that are repeated in a row come from one log.
+        let mut repeated = None::<(ShardId, Position)>;
         for record in record::decode(frame.records) {
+            let just_repeated = repeated.take();
             let (shard, encoded, is_new) = match record.map_err(io::Error::other)? {
                 Record::Append(shard, encoded) => (shard, encoded, true),
                 Record::Repeat(shard, encoded) => (shard, encoded, false),
@@ -95,11 +136,23 @@ fn search(salt: Salt, segment: &[u8], found: &Recovered, fragments: &mut Fragmen
                     if manifest.state == rules::UNKNOWN {
                         fragments.remove(shard);
                     }
+                    settled.commit(shard, &manifest.state.log, manifest.state.committed);
                     logs.insert(shard, manifest.state.log);
                     continue;
                 }
-                Record::Checkpoint(.., all) => {
+                Record::Checkpoint(_, sharding, all) => {
+                    settled.split(sharding)?;
+                    all.iter()
+                        .for_each(|(shard, it)| settled.commit(*shard, &it.state.log, it.state.committed));
                     logs = all.into_iter().map(|(shard, manifest)| (shard, manifest.state.log)).collect();
+                    continue;
+                }
+                Record::Split(sharding) => {
+                    settled.split(sharding)?;
+                    continue;
+                }
+                Record::Commit(shard, index) if logs.contains_key(&shard) => {
+                    settled.commit(shard, &logs[&shard], index);
                     continue;
                 }
                 _ => continue,
@@ -108,7 +161,16 @@ fn search(salt: Salt, segment: &[u8], found: &Recovered, fragments: &mut Fragmen
             let position = entry.position;
             let log = logs.get(&shard).filter(|log| is_new || log.contains(position));
             let shown = log.and_then(|log| log.position_at(position.index.checked_sub(1)?));
-            let previous = shown.unwrap_or(in_same_epoch(position));
+            let in_a_row = just_repeated
+                .filter(|(of, last)| {
+                    !is_new && *of == shard && position.index.checked_sub(1) == Some(last.index)
+                })
+                .map(|(_, last)| last);
+            repeated = (!is_new).then_some((shard, position));
+            let previous = shown
+                .or(in_a_row)
+                .or(settled.entry_before(shard, position))
+                .unwrap_or(in_same_epoch(position));
             if is_new && previous < position && position.index > 0 {
                 if shown.is_none() {
                     logs.insert(shard, LogShape::starting_after(previous));

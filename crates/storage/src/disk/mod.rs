@@ -122,7 +122,8 @@ impl DiskStore {
 
     pub fn open_with(options: Options, limits: Limits) -> io::Result<Self> {
         let start = std::time::Instant::now();
-        let mut store = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
+        let (mut store, latest_sharding) =
+            Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables().map_err(in_context(&options.dir))?;
         store.summarize();
         store.start_cold_if_deep();
@@ -131,12 +132,17 @@ impl DiskStore {
             store.catch_up(shard, budget as usize);
             budget = budget.saturating_sub(store.replicas[&shard].unflushed_cost);
         }
+        // The damage hid a split. If no member made it again, a restarted quorum would leave out the new halves.
+        if latest_sharding.has_split() && latest_sharding.count() > store.sharding.count() {
+            store.split(latest_sharding);
+        }
         tracing::info!("opened {} shards in {:.0?}", store.replicas.len(), start.elapsed());
         store.look_again_soon();
         Ok(store)
     }
 
-    fn recover(options: &Options, limits: Limits) -> io::Result<Self> {
+    /// Also gives the latest sharding that the log shows, which may lie past its damage.
+    fn recover(options: &Options, limits: Limits) -> io::Result<(Self, Sharding)> {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
         let found = recovery::recover(&table_cache)?;
@@ -149,12 +155,12 @@ impl DiskStore {
             tracing::error!("synced writes are missing from this disk, so it takes a new id: {}", mark.disk);
             aside::keep_what_the_log_has_lost(&volume, &found)?;
         }
-        let fragments = fragments::recover(&volume, &found)?;
+        let (fragments, latest_sharding) = fragments::recover(&volume, &found)?;
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
         let segments = Segments::new(volume, Reach { boot: options.boot, ..reach }, mark_file)?;
         let mut housekeeping = Housekeeping::default();
         housekeeping.last_scrubbed = rand::random();
-        Ok(Self {
+        let store = Self {
             sync_cycle: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
             mends: Mends::new(),
@@ -181,7 +187,8 @@ impl DiskStore {
             read_back: ReadBack::default(),
             damage_news: Vec::new(),
             housekeeping,
-        })
+        };
+        Ok((store, latest_sharding))
     }
 
     /// Suspects tables that are missing, and removes those that a crash left unfinished or replaced.

@@ -4,8 +4,10 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use ebb_protocol::log::{Entry, LogShape};
+use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::recovery::next_era;
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{DiskId, ShardId};
 use ebb_storage::Limits;
@@ -226,6 +228,30 @@ fn a_fragment_joins_an_epoch_to_the_one_before_only_where_the_log_shows_it() {
     assert_eq!(ends, [(at(1, 2), at(1, 4)), (at(1, 3), at(2, 5)), (at(4, 5), at(4, 7))]);
 }
 
+/// What a shard's entry 4 is taken to follow, if the frame before it is lost and seems to hold only another shard's entry.
+fn predecessor_after_a_gap(committed: u64, epoch: u64) -> Position {
+    let (home, idle, busy) = (Home::new(), ShardId(0), ShardId(1));
+    let mut running = home.open(Limits::default());
+    running.store.append(idle, &[1, 2, 3].map(numbered));
+    running.store.commit(idle, committed);
+    running.sync();
+    let lost = put(at(1, 1), "lost", Some("value".into()));
+    for (shard, entry) in [(busy, lost.clone()), (idle, put(at(epoch, 4), "key", None))] {
+        running.store.append(shard, &[entry]);
+        running.sync();
+    }
+    drop(running);
+    spoil_everywhere(&home, &lost);
+    home.open(Limits::default()).store.fragments().logs(idle)[0].base
+}
+
+#[test]
+fn an_epoch_that_opens_after_a_gap_is_joined_only_to_an_entry_that_the_gap_cannot_have_replaced() {
+    assert_eq!(predecessor_after_a_gap(3, 5), at(1, 3));
+    assert_eq!(predecessor_after_a_gap(2, 5), at(5, 3));
+    assert_eq!(predecessor_after_a_gap(3, next_era(1)), at(next_era(1), 3));
+}
+
 #[test]
 fn a_replica_is_taken_up_again_at_its_first_manifest_after_the_damage() {
     let (home, source_home) = (Home::new(), Home::new());
@@ -258,9 +284,32 @@ fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
     running.sync();
     drop(running);
     spoil_everywhere(&home, &numbered(21));
+    assert_halves_hold(&home, 20);
+}
+
+#[track_caller]
+fn assert_halves_hold(home: &Home, entries: u64) {
+    let (mut running, halves) = (home.open(Limits::default()), Sharding::even(1).with_count(2));
+    assert_eq!(running.store.sharding(), halves);
+    for index in 1..=entries {
+        let rank = rank_of(format!("key {index}").as_bytes());
+        let half = ShardId(halves.ranks(ShardId(1)).contains(&rank).into());
+        running.store.commit(half, entries);
+        running.assert_holds(half, index..=index);
+    }
+    running.sync();
+}
+
+#[test]
+fn a_split_past_the_damage_is_made_again_for_good() {
+    let home = Home::new();
     let mut running = home.open(Limits::default());
-    running.store.commit(whole, 20);
-    running.assert_holds(whole, 1..=20);
+    running.write(ShardId(0), 1..=30);
+    running.store.split(Sharding::even(1).with_count(2));
+    running.sync();
+    drop(running);
+    spoil_everywhere(&home, &numbered(15));
+    (0..2).for_each(|_| assert_halves_hold(&home, 10));
 }
 
 /// Whether the new half of a split has a fragment that leads from before the damage to an entry of this epoch.
@@ -283,7 +332,6 @@ fn the_new_half_of_a_split_after_the_damage_has_a_fragment() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
 fn that_fragment_spans_an_epoch_that_began_between_the_damage_and_the_split() {
     assert!(new_half_is_joined_up_to(2));
 }
