@@ -13,4 +13,6 @@ A reply of over 9 MiB is not stored in a receipt.
 
 **Cost.** Large writes wait for each other sooner, also behind a shard that is stalled. A member whose flushes hang stops syncing, and is left out like any hung disk.
 
+**Still open.** On a busy machine, one member reached 323 MiB in one run of four. The others peaked at 247 to 258. It isn't traced, and the script is marked as expected to fail.
+
 **Tests.** `no_write_is_synced_while_memory_is_full_...` in `crates/storage/tests/storage/space.rs`, and `regressions/outage/large_writes_pass_memory_bound.py`.
