@@ -51,6 +51,11 @@ impl Situation<'_> {
             ));
         }
         if self.active().is_some_and(|epoch| self.is_best_left(epoch.primary)) {
+            if self.unreadable().next().is_some() {
+                let text = "no copy that is up can be read in full, but one may be sound, on a disk that fails its \
+                            reads; check that disk";
+                return Some((Hindrance::Unreadable, text.into()));
+            }
             let text = "every copy that is up is damaged; keys that none of them can read get an error";
             return Some((Hindrance::Damaged, text.into()));
         }
@@ -104,8 +109,9 @@ impl Observer<'_> {
         let mut by_cause: BTreeMap<(Hindrance, String), Blockage> = BTreeMap::new();
         // The plan that is on its way may end any other.
         let stands = |(kind, _): &(Hindrance, String)| {
-            use Hindrance::{Damaged, Impasse, SoleWitness, Unresponsive};
-            !self.planning.is_outdated() || matches!(kind, Impasse | SoleWitness | Unresponsive | Damaged)
+            use Hindrance::{Damaged, Impasse, SoleWitness, Unreadable, Unresponsive};
+            !self.planning.is_outdated()
+                || matches!(kind, Impasse | SoleWitness | Unresponsive | Damaged | Unreadable)
         };
         for &shard in self.view.unfinished {
             let situation = self.view.situation(shard);
@@ -121,6 +127,7 @@ impl Observer<'_> {
             entry.shards.push(shard);
             match entry.kind {
                 Hindrance::Unresponsive => entry.members.extend(situation.unresponsive()),
+                Hindrance::Unreadable => entry.members.extend(situation.unreadable()),
                 Hindrance::Damaged => {
                     entry.members.extend(situation.absent(entry.kind).chain(situation.senders()))
                 }

@@ -76,7 +76,7 @@ impl Facts {
         let known = self.known_mut(child);
         (known.bytes, known.holders, known.damaged) = (bytes, holders, damaged);
         // They may all be in the other half. If not, they are reported again.
-        known.damaged.retain(|_, harm| *harm != Harm::Holes);
+        known.damaged.retain(|_, harm| *harm == Harm::NoTree);
         watchers.into_iter().for_each(|member| self.watch(member, child));
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Knowledge {
 pub(crate) enum Harm {
     NoTree,
     Holes,
+    /// Holes that may only be those of a disk that fails its reads.
+    Unreadable,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

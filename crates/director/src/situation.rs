@@ -58,7 +58,14 @@ impl<'a> Situation<'a> {
 
     /// Whether it is up and has a tree of which some can't be read. That is no copy, but is better than none.
     pub fn has_holes(&self, member: MemberId) -> bool {
-        self.roster.is_up(member) && self.known.damaged.get(&member) == Some(&Harm::Holes)
+        self.roster.is_up(member)
+            && matches!(self.known.damaged.get(&member), Some(Harm::Holes | Harm::Unreadable))
+    }
+
+    /// Holders that are up, on disks that fail their reads. Their copies may well be sound.
+    pub fn unreadable(&self) -> impl Iterator<Item = MemberId> {
+        let failing = self.known.damaged.iter().filter(|(_, harm)| **harm == Harm::Unreadable);
+        failing.map(|(member, _)| *member).filter(|member| self.roster.is_up(*member))
     }
 
     /// Whether it has holes, and no replica that is up is any better.

@@ -39,7 +39,9 @@ pub fn doubts(world: &World) -> Vec<Wait> {
 
 fn harm_of(kind: Hindrance) -> Harm {
     match kind {
-        Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged => Harm::Data,
+        Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged | Hindrance::Unreadable => {
+            Harm::Data
+        }
         Hindrance::TooFewZones | Hindrance::CatchingUp | Hindrance::Unresponsive | Hindrance::Full => {
             Harm::Writes
         }
@@ -76,7 +78,7 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             text += " (`ebb recover` goes on without, and may lose writes)";
             Some(format!("ebb recover {name} --dry-run"))
         }),
-        Hindrance::Unresponsive => {
+        Hindrance::Unresponsive | Hindrance::Unreadable => {
             concerned.first().map(|member| format!("ebb logs {}", world.name(member.id)))
         }
         Hindrance::SoleWitness => Some(format!("ebb recover {name} --dry-run")),

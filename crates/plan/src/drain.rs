@@ -195,6 +195,7 @@ fn is_held(world: &World) -> bool {
         Hindrance::Impasse,
         Hindrance::SoleWitness,
         Hindrance::Damaged,
+        Hindrance::Unreadable,
         Hindrance::TooFewZones,
         Hindrance::NoRoom,
         Hindrance::Paused,

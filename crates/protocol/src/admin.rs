@@ -234,6 +234,8 @@ pub enum Hindrance {
     Damaged,
     /// A slow member is in the epochs, and may be about to be left out of them.
     InDoubt,
+    /// As [`Self::Damaged`], but a copy is on a disk that fails its reads, and may be sound.
+    Unreadable,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

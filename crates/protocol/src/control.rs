@@ -172,6 +172,8 @@ pub enum ShardNews {
     /// From a copy's target, or a holder whose damage has gone, once: it is full, and its log ends here. It matters if the primary is lost before
     /// it can say [`Filled`](Self::Filled).
     Installed { last: Position },
+    /// In place of [`HasHoles`](Self::HasHoles), while [`crate::store::Store::is_unreadable`] holds.
+    Unreadable,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -83,7 +83,8 @@ fn explains(blockage: &Blockage, seen: &Observation, record: &ShardRecord) -> bo
         | Hindrance::SoleWitness
         | Hindrance::TooFewZones
         | Hindrance::Unresponsive
-        | Hindrance::Damaged => names_it,
+        | Hindrance::Damaged
+        | Hindrance::Unreadable => names_it,
     }
 }
 

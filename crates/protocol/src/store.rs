@@ -185,6 +185,9 @@ pub trait Store {
     /// Whether some of a full replica's tree failed a read or a checksum, and hasn't passed since. No call hides a
     /// hole: one that needs what was there fails, and all others work as ever. A restart, a split and a copy keep it.
     fn has_holes(&self, shard: ShardId) -> bool;
+    /// Whether, at the last check, the disk gave nothing at all of a file with a hole. That shows no damage: the bytes may
+    /// all be there.
+    fn is_unreadable(&self, shard: ShardId) -> bool;
     /// The last entry in a part of the log that failed in the same way, or 0.
     fn last_unreadable_entry(&self, shard: ShardId) -> u64;
     /// A full replica's rows up to about `max_bytes`, or up to its next hole. It fails if `from` is in one.

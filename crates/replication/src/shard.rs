@@ -537,7 +537,9 @@ impl<O: Operation> Shard<O> {
             local.report(*term, news.clone());
             self.reported_at = local.now;
         }
-        self.was_damaged |= news.iter().any(|(_, it)| matches!(it, ShardNews::Damaged | ShardNews::HasHoles));
+        self.was_damaged |= news
+            .iter()
+            .any(|(_, it)| matches!(it, ShardNews::Damaged | ShardNews::HasHoles | ShardNews::Unreadable));
         self.reported = news;
     }
 
@@ -566,7 +568,9 @@ impl<O: Operation> Shard<O> {
         if local.store.has_holes(self.id)
             && (self.record.names(local.me) || self.record.former.contains(&local.me))
         {
-            news.push((term(self.promised), ShardNews::HasHoles));
+            let holes =
+                if local.store.is_unreadable(self.id) { ShardNews::Unreadable } else { ShardNews::HasHoles };
+            news.push((term(self.promised), holes));
         }
         if let Some(latest) = proposed.or(active)
             && matches!(self.role, Role::Bystander)

@@ -417,6 +417,10 @@ impl Store for MemoryStore {
         self.visible.replicas.get(&shard).is_some_and(|replica| replica.is_suspect)
     }
 
+    fn is_unreadable(&self, shard: ShardId) -> bool {
+        self.fails_reads && self.has_holes(shard)
+    }
+
     fn last_unreadable_entry(&self, _: ShardId) -> u64 {
         0
     }

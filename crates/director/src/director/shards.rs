@@ -179,10 +179,13 @@ impl Director {
                     });
                 }
             }
-            ShardNews::Damaged | ShardNews::HasHoles => {
-                known
-                    .damaged
-                    .insert(from, if news == ShardNews::Damaged { Harm::NoTree } else { Harm::Holes });
+            ShardNews::Damaged | ShardNews::HasHoles | ShardNews::Unreadable => {
+                let harm = match news {
+                    ShardNews::HasHoles => Harm::Holes,
+                    ShardNews::Unreadable => Harm::Unreadable,
+                    _ => Harm::NoTree,
+                };
+                known.damaged.insert(from, harm);
                 known.filled.remove(&from);
                 let holder = known.holders.entry(from).or_default();
                 (holder.full, holder.has_installed) = (false, false);

@@ -274,3 +274,28 @@ impl World {
         (0..1u32 << self.scenario.zones).filter(|lost| lost.count_ones() == losses).all(survives_without)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::environment::millis;
+    use crate::faults::{DiskFault, Fault};
+    use crate::salvage;
+    use crate::scenario::{Plot, Scenario};
+
+    #[test]
+    fn status_names_no_recovery_while_every_replica_fails_its_reads_for_a_while() {
+        let broken = |seed| {
+            let (faults, length) = (vec![Fault::Disk(DiskFault::ReadErrors)], millis(4000));
+            let plot = Plot::Storm { faults, length, mean_gap: millis(1000), during_creation: false };
+            let mut end = None;
+            let outcome = salvage::play_with(Scenario { plot, ..Scenario::random(seed) }, move |world| {
+                for until in world.nemesis.losses.reads_fail_until.values_mut() {
+                    *until = *end.get_or_insert(world.env.now + 3 * super::LONGEST_LAG);
+                }
+            });
+            outcome.err().map(|broken| format!("seed {seed}: {broken}"))
+        };
+        let failures = Vec::from_iter((0..20).filter_map(broken));
+        assert!(failures.is_empty(), "{failures:#?}");
+    }
+}

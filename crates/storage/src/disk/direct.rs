@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use aligned_vec::{AVec, ConstAlign};
@@ -24,6 +25,12 @@ fn zeroed(bytes: usize) -> Blocks {
 /// A file system that has no such path, as tmpfs on older kernels, goes on using the cache.
 pub fn bypass_cache(file: &File) {
     let _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
+}
+
+/// Whether the device answers for the block with this byte.
+pub fn can_read(file: &File, offset: u64) -> bool {
+    bypass_cache(file);
+    file.read_at(&mut zeroed(BLOCK_BYTES), offset - offset % BLOCK_BYTES as u64).is_ok()
 }
 
 /// The kernel then reads only what is asked for. Its own read-ahead may be megabytes for each file, even for a lookup

@@ -275,7 +275,9 @@ impl Jobs {
                 let verdict = match table.recheck().map_err(|_| table.rebuild(&writer.table_cache)) {
                     Ok(()) => Rechecked::Sound,
                     Err(Some(tables)) => Rechecked::Rebuilt(tables),
-                    Err(None) => Rechecked::BadAt(table.bad_ranks()),
+                    Err(None) => {
+                        Rechecked::Bad { ranks: table.bad_ranks(), is_unreadable: table.is_unreadable() }
+                    }
                 };
                 (table.meta.number, verdict)
             };

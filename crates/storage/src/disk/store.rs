@@ -157,6 +157,11 @@ impl Store for DiskStore {
         full.is_some_and(|replica| replica.tree.runs.iter().any(|run| self.suspects.are_in(run)))
     }
 
+    fn is_unreadable(&self, shard: ShardId) -> bool {
+        let full = self.replicas.get(&shard).filter(|replica| !replica.state.log_only);
+        full.is_some_and(|replica| replica.tree.runs.iter().any(|run| self.suspects.are_unreadable_in(run)))
+    }
+
     fn last_unreadable_entry(&self, shard: ShardId) -> u64 {
         self.replicas.get(&shard).map_or(0, |replica| self.suspects.last_entry(replica))
     }

@@ -29,7 +29,7 @@ const LASTING: Duration = Duration::from_secs(3);
 pub enum Rechecked {
     Sound,
     Rebuilt(Vec<Arc<Table>>),
-    BadAt(Vec<Range<u64>>),
+    Bad { ranks: Vec<Range<u64>>, is_unreadable: bool },
 }
 
 struct Suspect {
@@ -39,6 +39,7 @@ struct Suspect {
     next_check: Option<Instant>,
     /// As the last check found them, once they have lasted.
     bad_ranks: Vec<Range<u64>>,
+    is_unreadable: bool,
 }
 
 /// By their tables' numbers.
@@ -52,6 +53,10 @@ impl Suspects {
 
     pub fn are_in(&self, run: &Run) -> bool {
         !self.0.is_empty() && run.tables.iter().any(|table| self.contains(table))
+    }
+
+    pub fn are_unreadable_in(&self, run: &Run) -> bool {
+        run.tables.iter().any(|table| self.0.get(&table.meta.number).is_some_and(|it| it.is_unreadable))
     }
 
     pub fn holes_in(&self, run: &Run) -> Vec<Range<u64>> {
@@ -102,8 +107,13 @@ impl DiskStore {
         let found = self.replicas.values().flat_map(Replica::tables_in_use).find(is_it).map(Arc::downgrade);
         let Some(table) = found else { return };
         let since = Instant::now();
-        let suspect =
-            Suspect { table, since, next_check: Some(since + RECHECK_GAPS.0), bad_ranks: Vec::new() };
+        let suspect = Suspect {
+            table,
+            since,
+            next_check: Some(since + RECHECK_GAPS.0),
+            bad_ranks: Vec::new(),
+            is_unreadable: false,
+        };
         self.suspects.0.insert(bad.number, suspect);
         // Each check tries again. If a loss of power takes the note, the damage is only found anew.
         let _ = self.table_cache.volume.note_suspicion(bad.number);
@@ -159,7 +169,7 @@ impl DiskStore {
     }
 
     pub(super) fn finish_recheck(&mut self, number: u64, checked: Rechecked) {
-        let bad_ranks = match checked {
+        let (bad_ranks, is_unreadable) = match checked {
             Rechecked::Sound => {
                 self.suspects.0.remove(&number);
                 self.table_cache.volume.clear_suspicion(number);
@@ -170,13 +180,14 @@ impl DiskStore {
             }
             Rechecked::Rebuilt(tables) => {
                 self.replace_table(number, &tables);
-                Vec::new()
+                (Vec::new(), false)
             }
-            Rechecked::BadAt(ranks) => ranks,
+            Rechecked::Bad { ranks, is_unreadable } => (ranks, is_unreadable),
         };
         if let Some(suspect) = self.suspects.0.get_mut(&number) {
             let gap = (suspect.since.elapsed() / 4).clamp(RECHECK_GAPS.0, RECHECK_GAPS.1);
             suspect.next_check = Some(Instant::now() + gap);
+            suspect.is_unreadable = is_unreadable;
             suspect.bad_ranks = if suspect.since.elapsed() >= LASTING { bad_ranks } else { Vec::new() };
         }
     }

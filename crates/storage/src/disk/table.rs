@@ -329,6 +329,14 @@ impl Table {
         self.open().map(|_| self.set_walked(None))
     }
 
+    /// Whether the file is there, and the device gives neither end of it. A bad sector would leave one.
+    pub fn is_unreadable(&self) -> bool {
+        match open_for_small_reads(&self.path()) {
+            Ok(file) => [0, self.meta.bytes.saturating_sub(1)].iter().all(|&at| !direct::can_read(&file, at)),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
+    }
+
     /// With the length and checksum that the file has now.
     pub fn meta_as_it_is(&self) -> Result<TableMeta, BadTable> {
         let measure = || {

@@ -133,6 +133,26 @@ fn a_split_leaves_the_hole_with_the_half_that_has_its_keys() {
 }
 
 #[test]
+fn only_a_table_that_is_there_and_gives_nothing_is_unreadable() {
+    let home = Home::in_memory();
+    drop(filled(&home, SHARD));
+    let (table, offset) = place_of(&home, 7);
+    flip_bit(&table, offset, 0);
+    let mut running = home.open(LIMITS);
+    assert_eq!(unreadable(&mut running.store, |_| SHARD), [7]);
+    running.until(|store| !store.holes(SHARD).is_empty());
+    assert!(!running.store.is_unreadable(SHARD));
+
+    // Every read of a folder fails.
+    fs::remove_file(&table).unwrap();
+    fs::create_dir(&table).unwrap();
+    running.until(|store| store.is_unreadable(SHARD));
+    fs::remove_dir(&table).unwrap();
+    running.until(|store| !store.is_unreadable(SHARD));
+    assert!(running.store.has_holes(SHARD));
+}
+
+#[test]
 fn a_table_that_is_away_for_a_while_costs_nothing() {
     for is_away_at_the_start in [false, true] {
         let home = Home::in_memory();
