@@ -26,12 +26,13 @@ with Lab() as lab:
     lab.ebb("chaos", "heal")
 
     told = []
+    cause, blamed = ("no full copy", []) if CONTROL else ("is damaged", [last])
     for _ in range(6):
         time.sleep(10)
         blockers = lab.status()["blockers"]
-        cause = "no full copy" if CONTROL else "is damaged"
-        told.append(bool(blockers) and all(cause in it["cause"] and "ebb recover" in it["help"] for it in blockers))
-        lab.say(str([(blocker["cause"], blocker["help"]) for blocker in blockers]))
+        is_true = lambda it: cause in it["cause"] and "ebb recover" in it["help"] and it["members"] == blamed
+        told.append(bool(blockers) and all(map(is_true, blockers)))
+        lab.say(str([(it["cause"], it["help"], it["members"]) for it in blockers]))
     lab.expect(lab.status()["shards"]["byCopies"][0] == 1, "the shard still has no sound copy")
     lab.expect(lab.status()["shards"]["writable"] == (0 if CONTROL else 1), "it serves only around a hole")
     lab.expect(all(told), "every status names the cause, and no other")
