@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """After `ebb recover`, shards serve reads while the other coordinators can't be seated. All three members that are left have a full
 copy of each. Two of them then lose their disks, and the third stays up.
 

@@ -241,7 +241,14 @@ impl Candidate {
         let heard = self.testimonies.values().map(Testimony::witness).chain(self.relayed.values().copied());
         let commits = heard.map(|it| it.latest_commit).chain([local.commits.of(self.term.shard)]);
         let committed = commits.filter(|committed| committed.epoch == old.epoch.number).max();
-        witnesses.iter().map(|witness| witness.last).max().filter(|last| enough && Some(*last) >= committed)
+        // That holds for a learner's log too. But it confirmed no reads, so the replicas must be sealed or have restarted.
+        let by_a_learner = || {
+            let start = old.activation.start;
+            let is_reached = self.testimonies.values().any(|theirs| theirs.witness().last >= start);
+            (!old.epoch.takes_writes() && have_all_answered && is_reached).then_some(start)
+        };
+        let last = witnesses.iter().map(|witness| witness.last).max().or_else(by_a_learner);
+        last.filter(|last| enough && Some(*last) >= committed)
     }
 
     fn decision(&self) -> Option<Decision> {

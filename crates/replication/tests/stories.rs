@@ -318,6 +318,51 @@ fn one_witness_is_enough_for_an_epoch_that_took_no_writes() {
     assert_eq!(cluster.ask(1, Increment), Some(Done(2)));
 }
 
+/// Members 1 and 2 have an epoch that takes no writes, and 3 has the files and all but the last write.
+fn read_only_without_member_3() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    assert_eq!(cluster.ask(1, Increment), Some(Done(2)));
+    assert!(cluster.change_epoch(&[1, 2]));
+    cluster
+}
+
+#[test]
+fn a_learner_outlives_both_disks_of_an_epoch_that_took_no_writes() {
+    let mut cluster = read_only_without_member_3();
+    cluster.order_copy(3, 2);
+    [1, 2, 4].into_iter().for_each(|member| cluster.restart_empty(member));
+    assert!(cluster.change_epoch(&[3, 1, 2]));
+    assert_eq!(cluster.ask(3, Increment), Some(Done(3)));
+}
+
+#[test]
+fn a_learner_does_not_take_over_from_replicas_that_may_still_serve_reads() {
+    let mut cluster = read_only_without_member_3();
+    cluster.order_copy(3, 2);
+    cluster.cut_off.extend([1, 2]);
+    assert!(!cluster.change_epoch(&[3, 4, 5]));
+}
+
+#[test]
+fn a_holder_that_never_heard_from_an_epoch_that_took_no_writes_does_not_vouch_for_it() {
+    let mut cluster = read_only_without_member_3();
+    [1, 2, 4].into_iter().for_each(|member| cluster.restart_empty(member));
+    assert!(!cluster.change_epoch(&[3, 1, 2]));
+}
+
+#[test]
+fn a_learner_does_not_vouch_for_an_epoch_that_took_writes() {
+    let mut cluster = Cluster::new();
+    cluster.order_copy(4, 2);
+    cluster.cut_off.insert(4);
+    assert_eq!(cluster.ask(1, Increment), Some(Done(1)));
+    (1..=3).for_each(|member| cluster.restart_empty(member));
+    cluster.cut_off.clear();
+    assert!(!cluster.change_epoch(&[4, 1, 2]));
+}
+
 #[test]
 fn a_former_holder_is_rebuilt_from_a_stand_ins_log() {
     let mut cluster = Cluster::new();
