@@ -2,7 +2,7 @@
 """A power cut takes two of a default cluster's five machines for good, and `ebb recover` restarts the quorum. Three members are left,
 in three zones. The person does what `status` and the runbook say, and lowers `coordinatorZones` as far as it goes.
 
-Shards must then take writes, or `status` must name what else to change. With --control the person lowers `coordinators` too.
+Shards must then take writes, under 3 coordinators in 3 zones. With --control the person lowers `coordinators` too.
 """
 
 from harness import *
@@ -26,7 +26,5 @@ with Lab() as lab:
     is_writable = lab.until(lambda: writable() == 12, 45)
     lab.show()
     lab.figure = f"{writable()} of 12 shards take writes, under {len(lab.status()['coordinators'])} coordinators"
-    lab.expect(
-        is_writable or "fewer `coordinators`" in lab.complaints(),
-        "writes go on, or status says to ask for fewer coordinators",
-    )
+    lab.expect(is_writable, "every shard takes writes")
+    lab.expect(sorted(lab.status()["coordinators"]) == sorted(set(members) - set(gone)), "all three have seats")

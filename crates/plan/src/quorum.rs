@@ -7,7 +7,7 @@ use ebb_api::Host;
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Hindrance, Standing};
 
-use crate::coordinators::{Candidate, Merit, choose};
+use crate::coordinators::{Candidate, Merit, Spread, choose};
 use crate::membership::Membership;
 use crate::target::spread_of;
 use crate::world::{Member, World, down_for};
@@ -28,7 +28,8 @@ pub fn seated(world: &World) -> BTreeSet<MemberId> {
 pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<MemberId>> {
     let staying = |member: &Member| plan.keeps(member) && member.standing == Some(Standing::Active);
     let is_expected = |member: &Member| member.down_for() < PATIENCE_WITH_A_LEARNER;
-    let wanted = choose(&candidates(world, staying, is_expected), spread_of(&world.cluster.spec))?;
+    let candidates = candidates(world, staying, is_expected);
+    let wanted = acceptable_spreads(world).find_map(|spread| choose(&candidates, spread))?;
     let seated = seated(world);
     let is_awaited = |id: &MemberId| {
         let keeps_its_seat =
@@ -36,6 +37,15 @@ pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<Member
         !keeps_its_seat && world.members.get(id).is_some_and(|member| !member.is_up() && is_expected(member))
     };
     (!wanted.iter().any(is_awaited)).then_some(wanted)
+}
+
+/// The spec's, and then smaller sets in as many zones if `ebb recover` has left one voter, for whom all writes wait.
+fn acceptable_spreads(world: &World) -> impl Iterator<Item = Spread> {
+    let Spread { coordinators, zones } = spread_of(&world.cluster.spec);
+    let is_restarted =
+        world.observation.is_some_and(|seen| seen.quorum.voters.len() == 1 && seen.shards.total > 0);
+    let fewest = if is_restarted { zones } else { coordinators };
+    (fewest..=coordinators).rev().step_by(2).map(move |coordinators| Spread { coordinators, zones })
 }
 
 /// The set that [`wanted_voters`] comes to once the plan is carried out.

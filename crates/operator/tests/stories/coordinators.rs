@@ -66,3 +66,28 @@ fn their_number_and_spread_change_on_a_live_cluster() {
         assert!(before.is_subset(&model.voters()) || before.is_superset(&model.voters()));
     }
 }
+
+/// As `ebb recover` leaves a cluster of five whose zones `d` and `e` are gone.
+fn restarted_in_three_zones(keys: &str) -> Model {
+    let mut model = Model::cluster(keys);
+    model.dark.extend(["d-1", "d-2", "d-3", "e-1", "e-2", "e-3"].map(String::from));
+    let founder = *model.members_where(|volume| volume.host.starts_with('a')).first().unwrap();
+    (model.database.seen.quorum.voters, model.database.seen.quorum.leader) = ([founder].into(), founder);
+    model.run_for(10);
+    model
+}
+
+#[test]
+fn a_restarted_quorum_that_is_short_of_members_seats_fewer_until_the_rest_return() {
+    let mut model = restarted_in_three_zones("members: 5, coordinatorZones: 3");
+    assert_eq!(model.voters().len(), 3);
+    model.assert_waits_on("enough members to be up for 5 coordinators");
+    model.dark.clear();
+    model.converge();
+    assert_eq!(model.voters().len(), 5);
+}
+
+#[test]
+fn a_restarted_quorum_seats_none_in_fewer_zones_than_the_spec_asks_for() {
+    assert_eq!(restarted_in_three_zones("members: 5").voters().len(), 1);
+}
