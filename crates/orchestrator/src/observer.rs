@@ -29,7 +29,7 @@ use crate::{
     Evidence,
     feed::Feed,
     lookup,
-    probe::{self, Leaderless},
+    probe::{self, Found, Leaderless},
     progress::Progress,
     recovery::{Plan, survey_with_logs},
 };
@@ -69,8 +69,8 @@ pub struct Observer {
     last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
     /// The bytes that each had copied, also by an answer that lacked other figures.
     pub progress: Progress,
-    /// The coordinators that had no leader when they were last probed, since the cluster's last answer.
-    leaderless: Mutex<BTreeMap<ClusterId, BTreeMap<MemberId, Leaderless>>>,
+    /// What each member said when it was last probed, since the cluster's last answer.
+    probed: Mutex<BTreeMap<ClusterId, BTreeMap<MemberId, Found>>>,
     /// The clusters for which that probe also found that `ebb recover` would lose nothing.
     lossless: Mutex<BTreeSet<ClusterId>>,
 }
@@ -139,10 +139,10 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        let (lines, followed, last_words, progress, leaderless, lossless) = Default::default();
+        let (lines, followed, last_words, progress, probed, lossless) = Default::default();
         // A search for the leader dials every coordinator.
         let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
-        Observer { feed, askers, lines, followed, last_words, progress, leaderless, lossless }
+        Observer { feed, askers, lines, followed, last_words, progress, probed, lossless }
     }
 
     pub async fn observe(self: &Arc<Self>, cluster: &str) -> Option<Arc<Observation>> {
@@ -197,7 +197,8 @@ impl Observer {
             },
             never = self.keep_probing(&cluster, &contact) => match never {},
         };
-        let was_down = seen.is_some() && self.probed().remove(&contact.id).is_some_and(|it| !it.is_empty());
+        let probed = seen.as_ref().and_then(|_| self.probed().remove(&contact.id));
+        let was_down = probed.iter().flat_map(BTreeMap::values).any(|it| it.leaderless.is_some());
         line.last = Some((if seen.is_some() { asked } else { Instant::now() }, seen.clone()));
         seen.iter().for_each(|seen| self.progress.note(contact.id, seen.copied_bytes));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
@@ -240,12 +241,7 @@ impl Observer {
         let endpoint = contact.endpoint();
         let probe = async |(member, address)| {
             let answer = timeout(PROBE_INTERVAL, probe::ask(&endpoint, member, address)).await;
-            let mut probed = self.probed();
-            let leaderless = probed.entry(contact.id).or_default();
-            match answer {
-                Ok(Some(found)) => leaderless.insert(member, found),
-                _ => leaderless.remove(&member),
-            }
+            self.probed().entry(contact.id).or_default().insert(member, answer.unwrap_or_default());
         };
         loop {
             sleep(PROBE_INTERVAL).await;
@@ -282,25 +278,32 @@ impl Observer {
     }
 
     pub fn leaderless(&self, cluster: ClusterId) -> Vec<MemberId> {
-        self.probed().get(&cluster).into_iter().flat_map(BTreeMap::keys).copied().collect()
+        self.leaderless_where(cluster, |_| true)
     }
 
     pub fn lost_logs(&self, cluster: ClusterId) -> Vec<MemberId> {
-        let probed = self.probed();
-        let found = probed.get(&cluster).into_iter().flatten();
-        found.filter(|(_, found)| found.has_lost_its_log).map(|(member, _)| *member).collect()
+        self.leaderless_where(cluster, |found| found.has_lost_its_log)
     }
 
     pub fn suspects_old_disk(&self, cluster: ClusterId) -> bool {
-        self.probed()
-            .get(&cluster)
-            .into_iter()
-            .flat_map(BTreeMap::values)
-            .any(|found| found.suspects_old_disk)
+        !self.leaderless_where(cluster, |found| found.suspects_old_disk).is_empty()
     }
 
-    fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, BTreeMap<MemberId, Leaderless>>> {
-        self.leaderless.lock().expect("a panic ends the process")
+    /// Everyone whom a member took for a coordinator, since the last answer of a leader.
+    pub fn named_coordinators(&self, cluster: ClusterId) -> BTreeSet<MemberId> {
+        let probed = self.probed();
+        let found = probed.get(&cluster).into_iter().flat_map(BTreeMap::values);
+        found.flat_map(|found| &found.coordinators).copied().collect()
+    }
+
+    fn leaderless_where(&self, cluster: ClusterId, test: fn(&Leaderless) -> bool) -> Vec<MemberId> {
+        let probed = self.probed();
+        let found = probed.get(&cluster).into_iter().flatten();
+        found.filter(|(_, it)| it.leaderless.as_ref().is_some_and(test)).map(|(member, _)| *member).collect()
+    }
+
+    fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, BTreeMap<MemberId, Found>>> {
+        self.probed.lock().expect("a panic ends the process")
     }
 
     /// The newest observation that had every figure, however old. It is for showing, never for deciding.

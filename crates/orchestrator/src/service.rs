@@ -367,12 +367,21 @@ impl Service {
         age: Option<Duration>,
         name: &str,
     ) -> Result<Status> {
-        let (snapshot, version) = {
+        let (mut snapshot, version) = {
             let objects = &self.feed.read().objects;
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
         };
         if observed.is_none() || age.is_some() {
             self.observer.follow(name);
+        }
+        let lost_logs = self.observer.lost_logs(snapshot.cluster.id);
+        let state = &mut snapshot.cluster.state;
+        // A new store learns who the coordinators are from their leader, and without their logs they elect none.
+        if state.coordinators.is_empty() && !state.presumed && observed.is_none() {
+            let named = self.observer.named_coordinators(snapshot.cluster.id);
+            if 2 * lost_logs.iter().filter(|member| named.contains(member)).count() > named.len() {
+                state.coordinators = Vec::from_iter(named);
+            }
         }
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
         let unseen = || snapshot.hosts.iter().filter(|(name, _)| !self.relay.has_joined(name));
@@ -391,7 +400,7 @@ impl Service {
             operator_away: self.operator.away_for(),
             suspects_old_disk: self.observer.suspects_old_disk(snapshot.cluster.id),
             recovery_loses_nothing: self.observer.recovery_loses_nothing(snapshot.cluster.id),
-            lost_logs: &self.observer.lost_logs(snapshot.cluster.id),
+            lost_logs: &lost_logs,
             leaderless: &self.observer.leaderless(snapshot.cluster.id),
             is_unconfirmed: evidence == Evidence::Heartbeats,
             age,
