@@ -61,17 +61,15 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         if let Some(mut manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
         {
+            let mut past_damage =
+                PastDamage { sharding: &mut recovered.sharding, manifests: &mut manifests, split: None };
             for &later in segments.range(number..).filter(|_| recovered.damaged) {
                 if buffered.replace(later) != Some(later) {
                     read_segment(volume, later, &mut buffer)?;
                 }
                 let from = recovered.end.as_ref().filter(|_| later == number).map_or(0, |(_, last)| last.end);
                 let frames = sound_frames(Salt::new(volume.first_disk_id, later), &buffer);
-                replay_past_damage(
-                    frames.skip_while(|it| it.offset < from as usize),
-                    recovered.sharding,
-                    &mut manifests,
-                )?;
+                past_damage.replay(frames.skip_while(|it| it.offset < from as usize))?;
             }
             let mut tables = BTreeMap::new();
             let replicas = manifests
@@ -180,36 +178,66 @@ fn replay(
     Ok(manifests)
 }
 
-/// Takes each replica up again at its next manifest, since the files that its last one needs may have gone. That holds
-/// only while shards have the same ranks, or a half's tree would pass for the whole.
-fn replay_past_damage<'a>(
-    frames: impl Iterator<Item = Frame<'a>>,
-    sharding: Sharding,
-    manifests: &mut BTreeMap<ShardId, Manifest>,
-) -> io::Result<()> {
-    let (mut end, mut is_unsplit, mut taken_up) = (0, false, BTreeSet::new());
-    for frame in frames {
-        if std::mem::replace(&mut end, frame.end()) != frame.offset {
-            (is_unsplit, taken_up) = (false, BTreeSet::new());
-        }
-        for record in record::decode(frame.records) {
-            match record.map_err(unreadable)? {
-                Record::Split(later) if later != sharding => return Ok(()),
-                Record::Split(_) => is_unsplit = true,
-                record @ Record::Manifest(shard, _) if is_unsplit => {
-                    taken_up.insert(shard);
-                    change(manifests, record)?
+/// Takes each replica up again at its next manifest, since the files that its last one needs may have gone.
+struct PastDamage<'a> {
+    sharding: &'a mut Sharding,
+    manifests: &'a mut BTreeMap<ShardId, Manifest>,
+    /// A later sharding and its manifests. They wait until every half has one, or a half's tree would pass for the whole.
+    split: Option<(Sharding, BTreeMap<ShardId, Manifest>)>,
+}
+
+impl PastDamage<'_> {
+    fn replay<'a>(&mut self, frames: impl Iterator<Item = Frame<'a>>) -> io::Result<()> {
+        let (mut end, mut knows_sharding, mut taken_up) = (0, false, BTreeSet::new());
+        for frame in frames {
+            if std::mem::replace(&mut end, frame.end()) != frame.offset {
+                (knows_sharding, taken_up) = (false, BTreeSet::new());
+            }
+            let mut has_manifest = false;
+            for record in record::decode(frame.records) {
+                let record = record.map_err(unreadable)?;
+                match record {
+                    Record::Split(sharding) => {
+                        if sharding != self.split.as_ref().map_or(*self.sharding, |(later, _)| *later) {
+                            self.finish_split();
+                            self.split = Some((validate::check_sharding(sharding)?, BTreeMap::new()));
+                            taken_up.clear();
+                        }
+                        knows_sharding = true;
+                        continue;
+                    }
+                    Record::Manifest(shard, _) if knows_sharding => {
+                        taken_up.insert(shard);
+                        has_manifest = true;
+                    }
+                    Record::Append(shard, _) | Record::Commit(shard, _) if taken_up.contains(&shard) => {}
+                    _ => continue,
                 }
-                record @ (Record::Append(shard, _) | Record::Commit(shard, _))
-                    if taken_up.contains(&shard) =>
-                {
-                    change(manifests, record)?
-                }
-                _ => {}
+                change(self.split.as_mut().map_or(&mut *self.manifests, |(_, later)| later), record)?;
+            }
+            if has_manifest {
+                self.finish_split();
             }
         }
+        Ok(())
     }
-    Ok(())
+
+    fn finish_split(&mut self) {
+        let count = self.sharding.count();
+        let is_whole = |(later, halves): &mut (Sharding, BTreeMap<ShardId, Manifest>)| {
+            let mut held = self.manifests.iter().filter(|(_, manifest)| manifest.state != rules::UNKNOWN);
+            later.count() >= count
+                && held.all(|(parent, _)| {
+                    later
+                        .descendants(*parent, count)
+                        .all(|half| halves.contains_key(&half) && halves.contains_key(parent))
+                })
+        };
+        if let Some((later, halves)) = self.split.take_if(is_whole) {
+            *self.sharding = later;
+            self.manifests.extend(halves);
+        }
+    }
 }
 
 fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> io::Result<()> {

@@ -312,26 +312,63 @@ fn a_split_past_the_damage_is_made_again_for_good() {
     (0..2).for_each(|_| assert_halves_hold(&home, 10));
 }
 
-/// Whether the new half of a split has a fragment that leads from before the damage to an entry of this epoch.
+/// Whether the new half of a split has a log that leads from before the damage to an entry of this epoch. It is a
+/// fragment if the damage hides another shard's removal, since the split then seems unfinished and is made again.
 fn new_half_is_joined_up_to(epoch: u64) -> bool {
-    let (home, whole) = (Home::new(), ShardId(0));
-    let mut running = home.open(Limits::default());
-    running.write(whole, 1..=30);
-    running.store.append(whole, &[put(at(epoch, 31), "key", None)]);
-    running.store.split(Sharding::even(1).with_count(2));
-    running.sync();
-    drop(running);
-    spoil_everywhere(&home, &numbered(15));
-    let logs = home.open(Limits::default()).store.fragments().logs(ShardId(1));
-    logs.iter().any(|log| log.contains(at(1, 10)) && log.last() == at(epoch, 31))
+    [false, true].into_iter().all(|hides_a_removal| {
+        let (home, whole, other, half) = (Home::new(), ShardId(0), ShardId(1), ShardId(2));
+        let mut running = home.open(Limits::default());
+        running.write(whole, 1..=10);
+        if hides_a_removal {
+            running.write(other, 1..=1);
+            running.store.discard(other);
+        }
+        running.write(whole, 11..=30);
+        running.store.append(whole, &[put(at(epoch, 31), "key", None)]);
+        running.store.split(Sharding::even(2).with_count(4));
+        running.sync();
+        drop(running);
+        spoil_everywhere(&home, &numbered(15));
+        let store = home.open(Limits::default()).store;
+        let logs =
+            if hides_a_removal { store.fragments().logs(half) } else { vec![store.state(half).log.clone()] };
+        logs.iter().any(|log| log.contains(at(1, 10)) && log.last() == at(epoch, 31))
+    })
 }
 
 #[test]
-fn the_new_half_of_a_split_after_the_damage_has_a_fragment() {
+fn the_new_half_of_a_split_after_the_damage_has_its_log_or_a_fragment() {
     assert!(new_half_is_joined_up_to(1));
 }
 
 #[test]
 fn that_fragment_spans_an_epoch_that_began_between_the_damage_and_the_split() {
     assert!(new_half_is_joined_up_to(2));
+}
+
+/// Flushes most of 500 entries, logs 20 more, splits in the frame of the next, and lets both halves trim their tables.
+fn split_and_trim(home: &Home) {
+    let (mut running, whole) = (home.open(TINY), ShardId(0));
+    running.store.hold_log(whole, false);
+    running.write(whole, 1..=500);
+    running.eventually(|| !home.files("table").is_empty());
+    running.sync();
+    drop(running);
+    let mut running = home.open(Limits::default());
+    running.write(whole, 501..=520);
+    let shared = home.files("table");
+    running.store.append(whole, &[numbered(521)]);
+    running.store.split(Sharding::even(1).with_count(2));
+    running.sync();
+    running.eventually(|| shared.iter().any(|table| !table.exists()));
+}
+
+#[test]
+fn halves_that_have_trimmed_their_tables_keep_them_whether_the_damage_is_before_the_split_or_hides_it() {
+    for (lost, kept) in [(515, 510), (521, 400)] {
+        let home = Home::new();
+        split_and_trim(&home);
+        spoil_everywhere(&home, &numbered(lost));
+        (0..2).for_each(|_| assert_halves_hold(&home, kept));
+    }
 }
