@@ -202,6 +202,19 @@ fn a_member_that_has_passed_its_trial_and_then_keeps_failing_rolls_nothing_back(
 }
 
 #[test]
+fn a_pod_that_its_host_cannot_start_rolls_nothing_back() {
+    for reach in [1, 3] {
+        let mut model = Model::cluster("members: 5");
+        model.ask(apply("members: 5, config: {logLevel: debug}"));
+        model.run_until("its batch", |model| on_the_new_config(model).len() == reach);
+        model.ask(pause(true));
+        let victim = *on_the_new_config(&model).last().unwrap();
+        (0..8).for_each(|_| model.fail_to_start(victim));
+        assert!(model.status().rollback.is_none(), "{reach}");
+    }
+}
+
+#[test]
 fn one_death_only_delays_a_config() {
     let mut model = Model::cluster("members: 10");
     model.ask(apply("members: 10, config: {logLevel: debug}"));

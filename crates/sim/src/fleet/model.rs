@@ -236,10 +236,19 @@ impl Model {
 
     /// With no exit code, it was ended by a signal.
     pub fn end_member(&mut self, member: MemberId, code: Option<i32>) {
+        self.report_exit(member, code, "aborted");
+    }
+
+    /// As when its host's disk is read-only.
+    pub fn fail_to_start(&mut self, member: MemberId) {
+        self.report_exit(member, None, Exit::NOT_STARTED);
+    }
+
+    fn report_exit(&mut self, member: MemberId, code: Option<i32>, message: &str) {
         let Some(Pod { metadata, host, mut status, .. }) = self.snapshot().pods.remove(&member) else {
             return;
         };
-        status.note_exit(Exit { at: clock(self.elapsed).wall, code, message: "aborted".into() });
+        status.note_exit(Exit { at: clock(self.elapsed).wall, code, message: message.into() });
         for pid in [None, Some(1)] {
             let (name, status) = (metadata.name.clone(), PodStatus { pid, ..status.clone() });
             let pods = vec![PodReport { name, uid: metadata.uid, status }];
