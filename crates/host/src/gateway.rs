@@ -3,6 +3,7 @@
 //! It follows the orchestrator by itself, so it needs no agent once it runs. It keeps what it knows in a file, so it
 //! serves on, and starts again on the same ports, while the orchestrator is down.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
@@ -67,7 +68,7 @@ pub(crate) async fn keep_running(executable: PathBuf, role: process::Role, path:
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Remembered {
     format: u32,
     clusters: BTreeMap<String, Served>,
@@ -172,6 +173,11 @@ fn remembered_file(folder: &Path) -> PathBuf {
     folder.join("served.json")
 }
 
+fn remembered(folder: &Path) -> BTreeMap<String, Served> {
+    let read = files::read_json(&remembered_file(folder)).ok().filter(|it: &Remembered| it.format == FORMAT);
+    read.map(|it| it.clusters).unwrap_or_default()
+}
+
 fn port_owners(folder: &Path) -> PathBuf {
     folder.join("ports")
 }
@@ -182,8 +188,7 @@ impl Front {
         files::create_private_dir(&folder)?;
         let lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
         files::keep_log_bounded(folder.join("log"))?;
-        let remembered =
-            files::read_json(&remembered_file(&folder)).ok().filter(|it: &Remembered| it.format == FORMAT);
+        let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
         let front = Self {
             host,
@@ -193,7 +198,7 @@ impl Front {
             ports,
             planned: Vec::new(),
             gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
-            clusters: remembered.unwrap_or_default().clusters,
+            clusters,
             services: BTreeMap::new(),
             meters: watch::Sender::default(),
             saver: Saver::start()?,
@@ -375,16 +380,10 @@ impl Front {
     /// Without it a scan of every node only repeats keys, so a full range is no error.
     fn listen_quietly(&self, cluster: &str) -> Result<Option<TcpListener>> {
         let quiet_port = self.clusters[cluster].quiet_port;
-        // After a reboot these aren't reserved until their owners have started.
-        let known =
-            self.clusters.values().flat_map(|it| it.members.addresses.values().chain(&it.members.endpoint));
-        let mut needed =
-            BTreeSet::from_iter(known.filter(|it| it.ip() == self.ports.ip).map(SocketAddr::port));
-        needed.extend(self.clusters.values().filter_map(|served| served.port));
         let owner = self.port_owner(cluster);
         let has_room = self.ports.range.count() >= self.ports_wanted() + PORTS_LEFT_FOR_MEMBERS
             && self.ports.has_more_than(PORTS_LEFT_FOR_MEMBERS, &owner);
-        let is_wanted = |port| has_room && may_be_quiet(port) && !needed.contains(&port);
+        let is_wanted = |port| has_room && may_be_quiet(port);
         let listener = self.keep_or_choose(&owner, quiet_port, is_wanted)?;
         if listener.is_none() {
             warn!("{} has no odd port to spare for {cluster}, so scans repeat keys", self.ports.range);
@@ -420,8 +419,27 @@ impl Front {
             |&port: &u16| ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, owner);
         match known.filter(may_keep).map(|port| ports.bind_again(port, owner)).transpose()?.flatten() {
             Some(kept) => Ok(Some(kept)),
-            None => ports.bind_where(owner, |port| Some(port) != known && is_wanted(port)),
+            None => {
+                let needed = LazyCell::new(|| self.ports_remembered());
+                ports.bind_where(owner, |port| {
+                    Some(port) != known && is_wanted(port) && !needed.contains(&port)
+                })
+            }
         }
+    }
+
+    /// Those of this home's gateways, endpoints and members. After a reboot none is reserved until its owner has started.
+    fn ports_remembered(&self) -> BTreeSet<u16> {
+        let hosts = children(&self.home.hosts_dir()).map(|host| folder_beside(&HostDir(host).settings()));
+        let others = hosts.chain([endpoint_folder(&self.home)]).filter(|folder| *folder != self.folder);
+        let others = others.flat_map(|folder| remembered(&folder).into_values());
+        let mut ports = BTreeSet::new();
+        for Served { port, quiet_port, members, .. } in others.chain(self.clusters.values().cloned()) {
+            let addresses = members.addresses.values().chain(&members.endpoint);
+            ports.extend(addresses.filter(|it| it.ip() == self.ports.ip).map(SocketAddr::port));
+            ports.extend(port.into_iter().chain(quiet_port));
+        }
+        ports
     }
 
     async fn publish_endpoints(&self, client: &Client, objects: &Objects) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Keeps files current from a thread of its own, for callers that can't wait for a disk.
 //!
-//! Replacing a file takes seconds on a crowded disk, even with no sync: ext4 writes the new one out at the rename.
+//! Each is synced, since a power cut could otherwise empty it, and a gateway's is the only record of its ports.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -46,7 +46,7 @@ fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>) {
                 let _ = std::fs::remove_file(path);
                 return false;
             };
-            let Err(error) = files::write_json(path, content) else { return false };
+            let Err(error) = files::save_json(path, content) else { return false };
             if last_error != error.root_cause().to_string() {
                 warn!("{error:#}");
                 last_error = error.root_cause().to_string();
