@@ -13,6 +13,10 @@ A floor wasn't possible, since the generations were in the rows that are lost. W
 
 **Cost.** The mark is for good: in those slots, a gateway's first write gets `UNCERTAIN` if a failover leaves it in doubt. A list's page has a new variant, written only by a salvage.
 
-**Limit.** A request's first copy counts as new. It could still run twice if it were held up in the network for the whole recovery, while a later copy ran, and yet arrived within its lifetime. A test of this is expected to fail.
+**A first copy that comes late.** It counts as new, though a later copy may have run before the recovery. A write's first copy was already stopped by the [fence](kb16-uncertain-lands-later.md),
+since an epoch takes no copy that was sent before it began. The test that said otherwise left the fence out. But a numbered read, or a request to drop receipts, didn't have to pass it. Such a copy got its
+session a seat, and the next copy of a write that had followed it then ran again. Now every numbered request passes the fence. So those two kinds also take one more round trip when they come first in an
+epoch, or race with another gateway's write on their slot.
 
-**Tests.** `a_request_whose_receipt_is_given_up_does_not_run_again` in `crates/replication/tests/damage.rs`, and `a_restarted_list_...` in `crates/replication/src/receipts/tests.rs`.
+**Tests.** `a_request_whose_receipt_is_given_up_does_not_run_again` in `crates/replication/tests/damage.rs`, `a_restarted_list_...` in `crates/replication/src/receipts/tests.rs`, and
+`a_first_copy_that_arrives_after_its_receipt_is_given_up_...` in `crates/member/tests/stopped_clock.rs`.

@@ -1,4 +1,4 @@
-//! A write that its gateway has given up reaches the primary late, after a later write to another slot.
+//! A copy reaches the primary late: after a later write to another slot, or after a recovery.
 
 use bytes::Bytes;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
@@ -6,9 +6,11 @@ use ebb_member::core::{Command, Core, Identity, Outputs};
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Proposal, Replica, ShardRecord};
 use ebb_protocol::operation::{Keys, Lifetime, Operation, Serials, Session, Stamp, Turn};
+use ebb_protocol::recovery::{Decision, next_era};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::Damage;
-use ebb_protocol::{BootId, DiskId, MemberId, Time};
+use ebb_protocol::slots::first_rank;
+use ebb_protocol::store::{Damage, Ranks, Store};
+use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
 use ebb_replication::Output;
 use ebb_storage::{MemoryDisk, MemoryStore};
 
@@ -54,15 +56,15 @@ impl Command for Op {
     }
 }
 
-/// Three members with one shard, which the first leads.
+/// One shard, which the first member leads. The last two are spare.
 struct Cluster {
-    members: [Core<MemoryStore, Op>; 3],
+    members: [Core<MemoryStore, Op>; 5],
     record: ShardRecord,
 }
 
 impl Cluster {
     fn new() -> Self {
-        let members = [0, 1, 2].map(|id| {
+        let members = [0, 1, 2, 3, 4].map(|id| {
             let (member, address) = (MemberId(id), ([127, 0, 0, 1], 1).into());
             let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BOOT);
             Core::new(Identity { member, boot: BOOT, address, config: Default::default() }, store)
@@ -86,9 +88,9 @@ impl Cluster {
         self.members.iter_mut().for_each(|member| member.obey(Order::Map(map.clone())));
     }
 
-    fn run(&mut self) -> Option<Answer> {
+    fn run(&mut self) -> Vec<Answer> {
         let mut outputs = Outputs::default();
-        for from in (0..3).cycle().take(60) {
+        for from in (0..5).cycle().take(100) {
             self.members[from].store_mut().sync_all();
             self.members[from].flush(&mut outputs);
             for output in std::mem::take(&mut outputs.others) {
@@ -107,17 +109,44 @@ impl Cluster {
                 }
             }
         }
-        outputs.answers.pop().map(|(_, answer)| answer)
+        outputs.answers.into_iter().map(|(_, answer)| answer).collect()
     }
 
-    fn ask(&mut self, gateway: u64, op: Op, turn: Option<Turn>) -> Answer {
-        let stamp = Stamp { slot: op.slot, session: Session { generation: 1, id: gateway }, after: 0, turn };
+    /// As `ebb recover` does, when no replica can read the slot's receipts.
+    fn give_up_receipts(&mut self, slot: u16) {
+        let (shard, ranks) = (ShardId(0), first_rank(slot)..first_rank(slot + 1));
+        self.members.iter_mut().for_each(|member| member.set_time(Time::from_secs(1)));
+        self.run();
+        for member in &mut self.members[..3] {
+            member.store_mut().damage_ranks(shard, ranks.clone());
+            member.store_mut().scrub();
+        }
+        let position = self.members[0].store().state(shard).log.last();
+        let decision = Decision { source: Some(MemberId(0)), position };
+        self.members[0].obey(Order::Salvage { shard, decision, lost: Ranks::from_iter(Some(ranks)) });
+        let replica = |id| Replica { member: MemberId(id), boot: BOOT, disk: DiskId(1), full: false };
+        let epoch =
+            Epoch { number: next_era(1), primary: MemberId(0), replicas: [0, 3, 4].map(replica).into() };
+        self.record.proposed = Some(Proposal { epoch, forced: Forced::From(decision) });
+        self.publish();
+        self.members.iter_mut().for_each(|member| member.set_time(Time::from_secs(2)));
+        self.run();
+        assert!(self.record.proposed.is_none(), "the recovery's epoch is active");
+    }
+
+    fn send(&mut self, (link, gateway): (u64, u64), op: Op, turn: Option<Turn>) {
+        let after = turn.map_or(0, |turn| turn.number - 1);
+        let stamp = Stamp { slot: op.slot, session: Session { generation: 1, id: gateway }, after, turn };
         self.members[0].take(
-            0,
+            link,
             Forward { id: CopyId { request: 0, copy: 0 }, stamp, operation: Some(op) },
             false,
         );
-        self.run().expect("it is answered")
+    }
+
+    fn ask(&mut self, gateway: u64, op: Op, turn: Option<Turn>) -> Answer {
+        self.send((gateway, gateway), op, turn);
+        self.run().pop().expect("it is answered")
     }
 
     /// The turn of a gateway's first write, after it has read the slot.
@@ -163,4 +192,37 @@ fn a_running_clock_keeps_the_order_across_slots() {
 #[should_panic(expected = "it took effect after the later write")]
 fn a_clock_that_stood_still_lets_it_land_after_a_later_write() {
     deliver_a_given_up_write(Time::ZERO);
+}
+
+/// Request 1's first copy is held up, while its second copy runs and so does request 2, whose answer is lost.
+#[test]
+fn a_first_copy_that_arrives_after_its_receipt_is_given_up_lets_no_write_run_again() {
+    for first in [write, read] {
+        let mut cluster = Cluster::new();
+        cluster.write(9, 9);
+        let (_, held) = cluster.read(1, 1);
+        let repeat = |cluster: &mut Cluster, number, op| {
+            let turn = Turn { number, is_repeat: true, ..cluster.read(1, 1).1 };
+            cluster.ask(1, op, Some(turn)).verdict
+        };
+        assert_eq!(repeat(&mut cluster, 1, first(1)), found(""));
+        assert!(matches!(repeat(&mut cluster, 2, write(1)), Verdict::Done(_)));
+        cluster.give_up_receipts(1);
+        cluster.write(8, 8);
+        let late = cluster.ask(1, first(1), Some(held)).verdict;
+        assert_eq!(repeat(&mut cluster, 2, write(1)), Verdict::Uncertain, "request 2 ran twice");
+        assert_eq!(late, Verdict::Late);
+    }
+}
+
+fn read(slot: u16) -> Op {
+    Op { slot, writes: None }
+}
+
+fn write(slot: u16) -> Op {
+    Op { slot, writes: Some("new") }
+}
+
+fn found(value: &'static str) -> Verdict {
+    Verdict::Done(value.into())
 }

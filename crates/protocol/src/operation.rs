@@ -38,7 +38,7 @@ pub trait Receipts: Keys {
     /// Records a numbered request that is [`Recall::Due`], atomically with its writes. Nothing may fail after this.
     /// With no receipt, it only drops those that are no longer needed.
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage>;
-    /// Whether a write that is [`Recall::Due`] may follow those of other gateways. `serial` is a new one.
+    /// Whether a numbered request that is [`Recall::Due`] may follow those of other gateways. `serial` is a new one.
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced>;
     /// Takes back all that the operation has written to keys.
     fn discard(&mut self);

@@ -171,13 +171,6 @@ fn with_receipts_given_up() -> Cluster {
     cluster
 }
 
-/// It would have to be held up for the whole recovery, and not expire.
-#[test]
-#[ignore = "expected to fail"]
-fn a_first_copy_that_arrives_after_its_receipt_is_given_up_does_not_run_again() {
-    assert_eq!(with_receipts_given_up().ask(1, IncrementOnce { number: 1, is_repeat: false }), Some(Done(0)));
-}
-
 #[test]
 fn a_request_whose_receipt_is_given_up_does_not_run_again() {
     let mut cluster = with_receipts_given_up();

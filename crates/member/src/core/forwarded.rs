@@ -108,7 +108,8 @@ impl<C: Command> Forwarded<C> {
         if turn.is_some_and(|turn| turn.lifetime.expires <= self.clock.now()) && Guard::Lifetimes.holds() {
             return Ok(Verdict::Late);
         }
-        if let Some(turn) = turn.filter(|_| self.command.as_ref().is_some_and(C::may_write))
+        // Not only writes: any late first copy would give its session a seat in a list that was restarted.
+        if let Some(turn) = turn
             && Guard::WriteFences.holds()
             && let Err(fenced) = shard.pass_fence(&self.stamp, turn.serials, self.clock.next_serial())
         {
