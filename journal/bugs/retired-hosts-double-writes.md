@@ -16,7 +16,16 @@ An independent test of the change, by a model, found the first two of these.
 
 On paper, `ASK` would keep the map as it is, but the client follows it only to a node that it knows. That is the endpoint, on which every write would then depend.
 
-So clients must connect anew before a retired host is switched off.
+**Why the operator can't fix it.** Only a redirect or a broken connection makes redis-py leave a gateway, and while it stays, the switch-off can fall between a write and its reply.
+
+| Option | Verdict |
+| --- | --- |
+| `ebb wait` waits until the gateway has no clients | A default client never leaves, so no retirement would end. `converged` is also defined by members and shards alone |
+| The retired gateway answers what it has run, and then closes | That is safe for a lone command. But redis-py resends a whole pipeline, whose end a gateway can't see, and the asyncio client closes its other connections too. It would double writes with every host still on |
+| The retired gateway stops serving, and stays open | Its clients get errors for good, or time out and resend |
+| Ebb refuses to stop the host | Ebb doesn't switch hosts off, and gets no notice of it |
+
+So clients must connect anew before a retired host is switched off. No command says that a host may go. The runbook did, once its volumes had left, and now asks for the clients to be checked first.
 
 **Tests**, in `regressions/wrong/`. `retired_hosts_double_writes` and `retired_hosts_double_pipelines` are expected to fail. `retire_doubles_a_shared_asyncio_client`, `retire_breaks_scans_and_transactions`,
 `retired_hosts_split_a_pipeline` and `retired_hosts_split_a_tagged_pipeline` guard against the failed attempt.
