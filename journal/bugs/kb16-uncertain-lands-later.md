@@ -19,10 +19,19 @@ hot key, so a refusal also makes writes that arrive later wait for the next copy
 **What still needs a running clock.** Only the order against later writes to *other* slots, which the lifetime gives. Another shard's primary hears nothing of the
 later write. `a_clock_that_stood_still_...`, in `crates/member/tests/stopped_clock.rs`, shows it and is expected to fail.
 
-A fix with no clock exists, and isn't built. A late write can be seen to be late only by a request that ran on its own slot after it was given up. With none, it may as well have
-run before the later write. So it is enough that *reads* raise a slot's fence too. But reads would then have to wait behind a refused write's claim, or they would starve it. Every write to a key that is
-read often would take two round trips, and hold up that key's reads for one of them, or for a second if its gateway died. That is a lasting cost in plain use, for a fault that is outside the
-model: a member's clock that stops.
+**The attempt with no clock, which caused an outage.** A late write can be seen to be late only by a request that ran on its own slot after it was given up. With none, it may as well have
+run before the later write. So reads were made to raise the fence too, and to wait at the member behind a refused write's claim, for 2 s at most. That passed the test, and 2,000 seeds with a check to match.
+On real processes, with debug builds on a busy machine, one client raised a counter that two others read through other gateways:
+
+| The writer's round trip to the member | Without the attempt | With it |
+|---|---|---|
+| Local | 810 writes a second | 710 |
+| 1.5 s | 10 writes in 15 s, and reads within 0.02 s | 5 writes, and reads wait up to 1.5 s |
+| 2.5 s | 6 writes in 15 s, and reads within 0.02 s | No write gets through, and reads wait up to 2.1 s |
+
+No length of claim avoids that. With no clock, a member can't tell a distant gateway that still waits from one that has given up. So it must either hold the slot's reads for that gateway's round trip, however long,
+or let them overtake its write each time. And redis-py's 4.5 s don't cover two such trips. A slow network is within the fault model, and a clock that stops is not, so the attempt was left out.
+`regressions/outage/distant_writer_beside_readers.py` guards against it.
 
 **Cost.** One more round trip for the first write on a new link or one that was idle for over 30 s, for the first write in an epoch, and for a write that races with another
 gateway's on its slot. The last also waits for one more commit. A gateway that dies just then holds that slot's writes up for a second. Messages are about 30 bytes longer.
