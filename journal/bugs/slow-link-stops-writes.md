@@ -11,7 +11,7 @@
 
 **Fix.**
 
-1. Where no zone is to spare, a stall counts only if it stands out from what that member's links have lately taken, or has lasted 5 s. It is timed for each shard,
+1. Where no zone is to spare and [no quicker member can stand in](slow-member-is-waited-for-despite-zone-mates.md), a stall counts only if it stands out from what that member's links have lately taken, or has lasted 5 s. It is timed for each shard,
    since two members' short stalls on different shards run together. A quick link that is cut is given up on as soon as before.
 2. If the nonce isn't committed within 200 ms, the primary starts asking. A replica still vouches only once it has synced the nonce, and the primary only once it is
    committed.

@@ -202,7 +202,7 @@ impl Director {
         }
     }
 
-    /// Believes the primary, unless it has now blamed two members that seem well.
+    /// Believes the primary, unless its own links are the slow ones, or it has now blamed two members that seem well.
     pub(super) fn on_overdue_stall(&mut self, map: &ClusterMap, stall: Stall, lasted: Duration) {
         let (now, Stall { shard, epoch, primary, late: accused }) = (self.facts.now, stall);
         let (active, proposed) = self.facts.known(shard).epochs;
@@ -214,18 +214,21 @@ impl Director {
         let is_well =
             |it| self.facts.roster.is(it, |it| it.is_heard(now)) && !self.facts.health.waits_for_its_disk(it);
 
-        // With no zone to spare, giving up on a slow link turns slow writes into none.
+        // With no quicker member to stand in, giving up on a slow link turns slow writes into none.
         let silence = situation.known.attempt.stalled_for();
-        if accused != primary
+        let is_slow_link = accused != primary
             && is_well(accused)
             && silence < HUNG_DISK
             && !situation.has_a_zone_to_spare()
-            && [primary, accused].iter().any(|end| self.facts.health.is_usual_for(*end, silence))
-        {
-            return;
-        }
-        let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
-        let culprit = if blamed_another && is_well(accused) { primary } else { accused };
+            && [primary, accused].iter().any(|end| self.facts.health.is_usual_for(*end, silence));
+        let culprit = if is_slow_link {
+            let end = self.facts.health.replaceable_end(now, &self.facts.roster, primary, accused);
+            let Some(end) = end else { return };
+            end
+        } else {
+            let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
+            if blamed_another && is_well(accused) { primary } else { accused }
+        };
 
         // A member that is only late must not cost the shard its second full copy.
         let is_cleared = |it| culprit == primary && situation.has(it, Fault::Stalled { of: primary });

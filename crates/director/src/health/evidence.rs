@@ -19,6 +19,8 @@ pub(super) struct Evidence {
     members: BTreeMap<MemberId, Record>,
     /// The least that each member has ever taken to reach each zone.
     quickest: BTreeMap<(MemberId, usize), Duration>,
+    /// What each took to reach each zone when it was last timed.
+    latest: BTreeMap<(MemberId, usize), Duration>,
     /// The longest that each has lately been held up for lack of a core. It outlasts the session that this may cost.
     starved: BTreeMap<MemberId, Duration>,
     reviewed_at: Time,
@@ -152,6 +154,7 @@ impl Evidence {
                 if let Some(partner) = roster.get(partner) {
                     let quickest = self.quickest.entry((end, partner.zone)).or_insert(mean);
                     *quickest = mean.min(*quickest);
+                    self.latest.insert((end, partner.zone), mean);
                 }
             }
         }
@@ -185,6 +188,11 @@ impl Evidence {
         let as_primary = self.members.get(&member).into_iter().flat_map(|record| record.links.values());
         let as_follower = self.members.values().filter_map(|record| record.links.get(&member));
         as_primary.chain(as_follower).map(|link| link.mean).max().unwrap_or_default()
+    }
+
+    /// Zero if it has never been timed.
+    pub fn last_trip_to(&self, member: MemberId, zone: usize) -> Duration {
+        self.latest.get(&(member, zone)).copied().unwrap_or_default()
     }
 
     pub fn is_saturated(&self, member: MemberId) -> bool {

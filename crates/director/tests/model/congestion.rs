@@ -199,3 +199,22 @@ fn a_slow_link_that_falls_silent_is_given_up_on_and_sooner_with_a_zone_to_spare(
         assert!(cluster.epoch_changes() > changes, "{zones:?}");
     }
 }
+
+#[test]
+fn a_member_on_a_slow_link_is_not_waited_for_if_its_zone_has_a_quick_one() {
+    for zones in [[3, 3, 3], [2, 2, 2], [1, 1, 2]] {
+        let mut cluster = Cluster::new(&zones, 16, MIB);
+        let slow = cluster.in_zone('c')[0];
+        cluster.timing = Some(Timing { links: [(slow, millis(900))].into(), ..Timing::default() });
+        // Its links have been timed, but it isn't sidelined yet.
+        cluster.run_for(millis(500));
+        let leads_and_follows = |cluster: &Cluster| {
+            let named = || cluster.epochs().filter(|epoch| epoch.replica(slow).is_some());
+            [true, false].map(|leads| named().any(|epoch| (epoch.primary == slow) == leads))
+        };
+        assert_eq!(leads_and_follows(&cluster), [true; 2], "{zones:?}");
+        complain(&mut cluster, millis(600), |primary, late| primary == slow || late == slow);
+        assert_eq!(leads_and_follows(&cluster), [false; 2], "{zones:?}");
+        assert!(cluster.is_writable(), "{zones:?}");
+    }
+}
