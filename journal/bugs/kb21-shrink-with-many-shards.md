@@ -29,6 +29,8 @@ With 200 members on 20 hosts and six overloaded cores, a shrink to 120 took 22 s
 **Why -5 was not kept.** It moves the shortage to the leader. Beside ten busy members a coordinator gets 23% of its host's time at -5, against 74% now. With 1,000 members on 100 hosts of 32 cores, that comes to about
 0.07 of a core. By the same reckoning the leaders at niceness 0 above had about as much, and could not keep their office. That size was not run, and it is the case of KB28, where tickets already run out while they wait for the leader.
 
+On 189803a, with four busy cores, the script still fails in the same way: 80% after a minute, with the leader's member replaced for a stall and then marked down.
+
 **What to try next.** Take the first plan off the thread that sends Raft's heartbeats, or do it in parts, so that a slow leader stays in office. Then lower the coordinator's priority, and run 1,000 members with it.
 `shards: auto` gives a member about a hundred replicas, so one verdict there changes far fewer epochs.
 
