@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """An empty host is retired and taken back, and the store is backed up. The store is lost, and the host is retired again. Then the
 backup is put back.
 

@@ -34,7 +34,10 @@ impl Transaction<'_> {
             let (is_whole, noted) = (!cluster.requests.adopted, &mut cluster.requests.hosts);
             if is_whole {
                 let known = BTreeSet::from_iter(hosts.values().map(|host| host.metadata.uid));
-                noted.retain(|uid, asked| known.contains(uid) || is_retired(asked));
+                // The next request for a name must continue its history, whichever uid the host has by then.
+                noted.retain(|uid, asked| {
+                    known.contains(uid) || is_retired(asked) || hosts.contains_key(&asked.name)
+                });
             }
             for host in names.iter().filter_map(|name| hosts.get(name)) {
                 let (uid, mut asked) = (host.metadata.uid, requests_of(host));
@@ -80,20 +83,23 @@ impl Transaction<'_> {
         has_missed
     }
 
-    /// A lost store gives a host without volumes a new uid. It goes by the last request for its name until it has one of its own.
+    /// A lost store gives a host without volumes a new uid. It goes by the last request for its name, unless it has one of its own
+    /// which that doesn't follow.
     pub(super) fn adopt_retirements_by_name(&mut self) {
         let objects = self.objects();
-        let (mut uids, mut newest) = (BTreeSet::new(), BTreeMap::<&String, &HostRequests>::new());
-        for (uid, asked) in objects.clusters.values().flat_map(|cluster| &cluster.requests.hosts) {
-            uids.insert(uid);
+        let mut newest = BTreeMap::<&String, &HostRequests>::new();
+        for asked in objects.clusters.values().flat_map(|cluster| cluster.requests.hosts.values()) {
             if newest.get(&asked.name).is_none_or(|other| asked.history > other.history) {
                 newest.insert(&asked.name, asked);
             }
         }
         let corrected = |asked: &HostRequests| {
-            let host = objects.hosts.get(&asked.name).filter(|host| !uids.contains(&host.metadata.uid))?;
+            let host = objects.hosts.get(&asked.name)?;
+            let mut own =
+                objects.clusters.values().filter_map(|it| it.requests.hosts.get(&host.metadata.uid));
             let is_known = host.history >= asked.history;
-            let has_missed = !is_known && host.retiring != is_retired(asked);
+            let has_missed =
+                !is_known && own.all(|own| asked.history > own.history) && host.retiring != is_retired(asked);
             (has_missed && self.volumes_on(&asked.name).next().is_none())
                 .then(|| Host { retiring: is_retired(asked), ..host.clone() })
         };

@@ -382,6 +382,39 @@ fn a_host_without_volumes_stays_retired_through_lost_stores_until_that_is_undone
 }
 
 #[test]
+fn a_store_from_before_a_lost_one_takes_the_later_request_about_an_empty_host() {
+    let retire = |story: &mut Story, retiring: bool| {
+        story.command(Command::Retire { hosts: vec!["a-2".into()], undo: !retiring }).unwrap();
+    };
+    let join_empty = |story: &mut Story| drop(story.send(Request::Join(Join::new("a-2", "a"))).unwrap());
+    let is_retiring = |story: &Story| story.objects().hosts["a-2"].retiring;
+    for later in [true, false] {
+        let mut story = Story::with_cluster();
+        join_empty(&mut story);
+        [true, !later].into_iter().for_each(|retiring| retire(&mut story, retiring));
+        let (backup, disks) = (std::mem::take(&mut story.disk), story.objects().clone());
+        story.restart();
+        rejoin(&mut story, &disks);
+        join_empty(&mut story);
+        story.pass(7, &[]);
+        story.apply("db", story.cluster().spec.clone()).unwrap();
+        assert!(!story.cluster().requests.adopted);
+        retire(&mut story, later);
+
+        let disks = story.objects().clone();
+        story.disk = backup;
+        story.restart();
+        rejoin(&mut story, &disks);
+        assert_eq!(is_retiring(&story), later);
+        join_empty(&mut story);
+        story.pass(7, &[]);
+        retire(&mut story, !later);
+        rejoin(&mut story, &disks);
+        assert_eq!(is_retiring(&story), !later, "a request of this store outranks the labels");
+    }
+}
+
+#[test]
 fn a_new_host_does_not_inherit_the_retirement_of_a_forgotten_namesake() {
     let mut story = Story::with_cluster();
     story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
