@@ -13,4 +13,4 @@ rollback (`reverted_file_keeps_rollback`).
 
 **Cost.** None.
 
-**Tests.** `an_annotation_does_not_accept_a_rollback`, and the script of this name.
+**Tests.** `an_annotation_does_not_accept_a_rollback`, `only_a_patch_of_nothing_but_metadata_is_a_relabelling`, and the script of this name.

@@ -210,3 +210,26 @@ pub async fn read_only(kind: Kind, Path(name): Path<String>) -> Answer {
     };
     Err(Error::refused(reason).into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_patch_of_nothing_but_metadata_is_a_relabelling() {
+        let object = |members: u32, note: &str, file: &str| {
+            let annotations = json!({"note": note, crate::core::LAST_APPLIED: file});
+            json!({"metadata": {"annotations": annotations}, "spec": {"members": members}})
+        };
+        let relabels = |content_type: &str, after| {
+            let headers = HeaderMap::from_iter([(header::CONTENT_TYPE, content_type.parse().unwrap())]);
+            only_relabels(&headers, &object(5, "old", "old"), &after)
+        };
+        let patch = "application/merge-patch+json";
+        assert!(relabels(patch, object(5, "new", "old")));
+        assert!(!relabels(patch, object(5, "new", "new")) && !relabels(patch, object(6, "new", "old")));
+        for whole in ["application/json", "application/apply-patch+yaml"] {
+            assert!(!relabels(whole, object(5, "new", "old")));
+        }
+    }
+}
