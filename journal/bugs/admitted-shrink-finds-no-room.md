@@ -20,5 +20,6 @@ room for all the data, or takes over what one leaver holds (`like_for_like_repla
 
 **What is left.** Admission treats a shard of over twice the mean size as if the others could always make way for it. Several such shards, each a large part of a
 volume, could still leave a drain waiting. The dry run warns of that, since it asks the real placement.
+`a_shrink_with_several_outsized_shards_is_admitted_though_they_do_not_fit` is expected to fail.
 
 **Tests.** `every_shrink_that_is_admitted_finds_room_for_every_shard` tries 3,000 layouts at the smallest volumes that are admitted. It also checks the margin. And the script of this name.

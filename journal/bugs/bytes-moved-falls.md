@@ -15,4 +15,4 @@ right: the operation shown beside it is marked as finished.
 
 **Cost.** One new file, which is written in place and never synced.
 
-**Test.** `the_count_of_bytes_stands_while_the_database_is_down`.
+**Test.** `the_count_of_bytes_stands_while_the_database_is_down`. The script `bytes_moved_goes_back_without_its_file` is expected to fail.

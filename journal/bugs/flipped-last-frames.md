@@ -15,6 +15,7 @@ as it does when an earlier frame is hit.
 
 **What is left.** The trailer has no sync of its own, which would double a write's latency. If the power fails before the kernel has written it, usually
 within 30 s, a bit that flips in that very frame still looks torn. That disk then counts as an old one that went unnoticed.
+`a_flipped_bit_in_a_last_frame_whose_trailer_was_lost_goes_unnoticed` is expected to fail.
 
 **Tests.** `a_flipped_bit_in_any_frame_...` and `an_unsynced_frame_that_keeps_any_of_its_sectors_...` in `crates/storage/tests/storage/damage.rs`,
 `a_flipped_bit_is_never_read_...` in `crates/coordinator/tests/log.rs`, and `regressions/loss/flipped_last_frames.py`.

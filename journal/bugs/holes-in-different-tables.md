@@ -13,5 +13,6 @@ they cover every entry. Mending key by key wouldn't do: nothing lists a bad bloc
 
 **Left open.** An older run of an earlier release doesn't say where it ends, so no layer starts or ends there. If bad blocks on all replicas overlap both in
 keys and in entries, a key may be bad on all, and the hole stays. The simulator's store has no runs, so it doesn't reach this code.
+`two_different_bad_runs_of_an_earlier_release_mend_each_other` in `crates/storage/src/disk/layers.rs` is expected to fail.
 
 **Tests.** `a_tree_is_mended_from_one_whose_hole_spans_the_same_keys_in_another_run` in `crates/storage/tests/storage/holes.rs`, and `regressions/loss/holes_in_different_tables.py`.

@@ -12,5 +12,6 @@ and a written shard a replica there. Either would show a log, a shard or a new d
 **Cost.** Two old disks from a cluster's first moments can now pass while a zone is away, if every other host's list is as old. No format changes.
 
 **What is left.** It still waits if two zones are silent, if a member outside the silent zone had yet to register, or if the other voters had already been called.
+`a_new_cluster_waits_for_two_silent_zones_after_a_power_loss` is expected to fail.
 
 **Tests.** `after_a_power_loss_a_new_cluster_...` and `the_seeds_old_log_waits_for_a_silent_member_...` in `crates/coordinator/tests/simulation/main.rs`, and the script of this name.

@@ -23,7 +23,7 @@ Two current disks beside a dead third are, bit for bit, what two old ones look l
 second in 02cd9fd. Nothing changes when one replica has stayed up or has its mark, as after the deletion of every pod, or when the third returns with an empty disk.
 The map has one more field, and Raft logs one more kind of change.
 
-**What is left.** [Two old disks beside an empty one](two-old-disks-beside-an-empty-one.md).
+**What is left.** [Two old disks beside an empty one](two-old-disks-beside-an-empty-one.md). And that wait: `two_current_disks_wait_for_a_third_that_does_not_return_from_a_power_cut` is expected to fail.
 
 **Would marks that survive a reboot end the wait?** Not safely. One that isn't synced before each acknowledgement trails it, and so can't show that a disk is current. One that is needs a second
 disk in each host and a second sync in each write, and a snapshot of the whole machine takes it back along with the volume.

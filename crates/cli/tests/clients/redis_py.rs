@@ -9,6 +9,7 @@ use crate::support::{eventually, gateways, log_in, log_in_as_proxy};
 
 const NOTICES: &[u8] = b"CLIENT MAINT_NOTIFICATIONS ON\r\n";
 const NAME: &[u8] = b"CLIENT SETINFO LIB-NAME redis-py\r\n";
+const UNFINISHED: &[u8] = b"INCR k\r\nINCR k\r\nINCR";
 
 fn items(value: &Value) -> &[Value] {
     let Value::Array(items) = value else { panic!("{value:?} is no array") };
@@ -28,6 +29,16 @@ fn greeted(mut connection: Connection, parts: &[&[&[u8]]]) -> Connection {
     connection
 }
 
+/// The send stalls after these bytes, of which the first two requests are whole.
+fn assert_nothing_runs(url: &str, mut connection: Connection, start: &[u8]) {
+    connection.send_bytes(start).unwrap();
+    for reply in [(); 2].map(|()| connection.receive().unwrap()) {
+        assert!(!matches!(reply, Value::Integer(_)), "its start has run");
+        assert!(matches!(reply, Value::Error(error) if error.starts_with("UNCERTAIN not run")));
+    }
+    assert_eq!(log_in_as_proxy(url).call(&["INCR", "k"]).unwrap(), Value::Integer(1));
+}
+
 #[test]
 fn the_blocking_clients_pipeline_is_answered_as_it_arrives() {
     let (_ebb, url) = crate::small_cluster();
@@ -39,11 +50,8 @@ fn the_blocking_clients_pipeline_is_answered_as_it_arrives() {
 #[test]
 fn nothing_runs_of_an_unfinished_pipeline_of_an_old_version_which_may_have_a_timeout() {
     let (_ebb, url) = crate::small_cluster();
-    let mut connection = greeted(log_in_as_proxy(&url), &[&[NAME, b"CLIENT SETINFO LIB-VER 7.4.1\r\n"]]);
-    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
-    assert!(
-        matches!(connection.receive().unwrap(), Value::Error(error) if error.starts_with("UNCERTAIN not run"))
-    );
+    let connection = greeted(log_in_as_proxy(&url), &[&[NAME, b"CLIENT SETINFO LIB-VER 7.4.1\r\n"]]);
+    assert_nothing_runs(&url, connection, UNFINISHED);
 }
 
 #[test]
@@ -66,11 +74,26 @@ fn the_asyncio_clients_pipeline_is_refused_whole_if_it_arrives_too_slowly() {
 #[test]
 fn nothing_runs_of_an_unfinished_pipeline_of_the_asyncio_client_with_its_name_turned_off() {
     let (_ebb, url) = crate::small_cluster();
-    let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES]]);
-    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
-    assert!(
-        matches!(connection.receive().unwrap(), Value::Error(error) if error.starts_with("UNCERTAIN not run"))
-    );
+    let connection = greeted(log_in_as_proxy(&url), &[&[NOTICES]]);
+    assert_nothing_runs(&url, connection, UNFINISHED);
+}
+
+/// An open bug. The client's send then times out, and it sends all of the pipeline again.
+#[test]
+#[should_panic(expected = "its start has run")]
+fn an_asyncio_pipeline_that_stalls_between_two_requests_passes_for_whole() {
+    let (_ebb, url) = crate::small_cluster();
+    let connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[NAME]]);
+    assert_nothing_runs(&url, connection, b"INCR k\r\nINCR k\r\n");
+}
+
+/// An open bug, with the same outcome.
+#[test]
+#[should_panic(expected = "its start has run")]
+fn an_asyncio_pipeline_under_a_name_of_the_users_own_runs_as_it_arrives() {
+    let (_ebb, url) = crate::small_cluster();
+    let connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[b"CLIENT SETINFO LIB-NAME shop\r\n"]]);
+    assert_nothing_runs(&url, connection, UNFINISHED);
 }
 
 #[test]

@@ -51,6 +51,16 @@ fn two_old_disks_wait_for_the_third_however_long_it_is_away() {
     cluster.settle();
 }
 
+/// An open bug. Nothing tells these two from old disks.
+#[test]
+#[should_panic(expected = "two current disks wait for a person")]
+fn two_current_disks_wait_for_a_third_that_does_not_return_from_a_power_cut() {
+    let (mut cluster, [first, second, _], _) = power_cut(0);
+    [first, second].into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(600));
+    assert!(cluster.is_readable(), "two current disks wait for a person");
+}
+
 #[test]
 fn two_disks_go_on_once_a_person_gives_up_the_third() {
     let (mut cluster, [first, second, third], written) = power_cut(1);

@@ -104,6 +104,27 @@ fn a_flipped_bit_in_any_frame_is_damage_and_not_a_torn_tail() {
     }
 }
 
+/// An open bug. The power failed before the trailer, and the mirror's copy of the frame, had reached the disk.
+#[test]
+#[should_panic(expected = "it passes for a torn write")]
+fn a_flipped_bit_in_a_last_frame_whose_trailer_was_lost_goes_unnoticed() {
+    let home = Home::in_memory();
+    let (image, disk, ends) = short_log(&home);
+    home.restore(&image);
+    home.lose_mark();
+    let path = &home.files("log")[0];
+    let mut log = fs::read(path).unwrap();
+    log[ends[4]..].fill(0);
+    log[ends[4] - 1] ^= 1;
+    fs::write(path, log).unwrap();
+    let mut running = home.open(Limits::default());
+    assert_ne!(
+        (entries_kept(&mut running), running.store.disk_id()),
+        (4, disk),
+        "it passes for a torn write"
+    );
+}
+
 #[test]
 fn the_mark_exposes_damage_in_the_last_frame() {
     let home = Home::new();
