@@ -161,8 +161,14 @@ impl Progress {
             Answer::Sealed(testimony) if !flowing => self.connect(local, &testimony),
             Answer::Gap if flowing => self.probe(local),
             Answer::Ack(ack) => {
+                let has_synced_more = ack.durable > self.ack.durable;
                 self.acknowledge(ack);
                 self.note_wait(local);
+                // It has lost its files, and is called for new ones only once a probe has ended the stream.
+                if flowing && self.is_learner() && self.copy_source.is_some() && has_synced_more && !ack.full
+                {
+                    self.probe(local);
+                }
             }
             _ => {}
         }

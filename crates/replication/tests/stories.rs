@@ -455,6 +455,23 @@ fn a_follower_that_is_damaged_while_its_shard_is_idle_gets_a_copy() {
 }
 
 #[test]
+fn a_learner_that_is_damaged_while_its_shard_is_busy_gets_a_copy() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.order_copy(4, 3);
+    cluster.ask(1, Increment);
+    cluster.store(4).flush(SHARD);
+    cluster.store(4).damage(SHARD);
+    cluster.store(4).scrub();
+    let gap = std::time::Duration::from_millis(50);
+    for _ in 0..40 {
+        cluster.ask(1, Increment);
+        cluster.wait(gap, gap);
+    }
+    assert!(is_filled(&cluster, 4) && !cluster.store(4).has_holes(SHARD));
+}
+
+#[test]
 fn writes_that_outrun_a_learner_are_slowed_until_it_has_caught_up_and_never_stop() {
     let mut cluster = Cluster::new();
     cluster.hung_disks.insert(4);
