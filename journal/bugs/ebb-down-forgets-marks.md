@@ -18,5 +18,7 @@ between reboots. Leaving the marks at the old path too would let them vouch for 
 backup on a machine that hasn't rebooted is noticed, and waits for `ebb recover`. If a copy of a home is started, the original has lost its marks, as
 after a reboot. A backup from before a move, restored anywhere but at the home's present path, finds no marks.
 
+A store's marks have since been [left at the old path too](second-restore-is-unnoticed.md).
+
 **Tests.** `an_old_disk_is_noticed_after_...` in `crates/cli/tests/old_disks.rs`, those in `crates/host/src/memory.rs`, and
 `regressions/loss/ebb_down_forgets_marks.py`.

@@ -20,6 +20,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use ebb_protocol::launch::COORDINATOR_MARK;
 use ebb_protocol::{ClusterId, MemberId};
 use ebb_storage::DISK_USAGE_FILE;
 
@@ -100,7 +101,8 @@ impl Memory {
     }
 
     /// Gives a home that was moved, or restored to another path, the mark or folder of marks that it had before. The
-    /// later of two marks counts. None stays behind, where it would go on vouching for a copy that is getting old.
+    /// later of two marks counts. A store's marks also stay behind, to expose a backup that is put back there: they vouch
+    /// only for the processes that they name. A Raft log's would go on vouching for a copy that is getting old.
     pub fn inherit(&self, before: &Path, now: &Path) -> Result<()> {
         if before.is_dir() {
             let heir = |mark: &Path| now.join(mark.file_name().expect("it is in a folder"));
@@ -115,9 +117,19 @@ impl Memory {
             if Some(time) > written(now) {
                 ebb_files::replace_unsynced(now, &fs::read(before)?)?;
             }
-            fs::remove_file(before)
+            let vouches = [COORDINATOR_MARK, CONTROLLER_MARK].iter().any(|name| before.ends_with(name));
+            if vouches { fs::remove_file(before) } else { Ok(()) }
         };
         take().with_context(|| format!("cannot move {}", before.display()))
+    }
+
+    /// For a cluster whose data is being destroyed.
+    pub fn forget_cluster(&self, host_dir: &Path, cluster: ClusterId) -> Result<()> {
+        let prefix = format!("{cluster}-");
+        let is_its = |marks: &PathBuf| {
+            marks.file_name().is_some_and(|it| it.as_bytes().starts_with(prefix.as_bytes()))
+        };
+        children(&self.of_host(host_dir)?).filter(is_its).try_for_each(|marks| remove_dir(&marks))
     }
 
     /// For a home that is being deleted for good.
@@ -185,8 +197,29 @@ mod tests {
         let memory = Memory::at(scratch.path());
         memory.inherit(&before, &now).unwrap();
         memory.inherit(&now, &now).unwrap();
-        assert_eq!(children(&before).count(), 0);
         assert_eq!(["a", "b", "c"].map(|name| fs::read(now.join(name)).unwrap()), [[1], [3], [2]]);
+    }
+
+    #[test]
+    fn only_the_marks_that_would_vouch_for_an_old_copy_leave_with_a_moved_home() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [before, now] = ["before", "now"].map(|name| scratch.path().join(name));
+        [&before, &now].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+        let names = ["storage", "commits", COORDINATOR_MARK, CONTROLLER_MARK];
+        names.iter().for_each(|name| fs::write(before.join(name), "x").unwrap());
+        Memory::at(scratch.path()).inherit(&before, &now).unwrap();
+        assert_eq!(names.map(|name| before.join(name).exists()), [true, true, false, false]);
+        assert_eq!(children(&now).count(), 4);
+    }
+
+    #[test]
+    fn a_destroyed_cluster_takes_the_marks_of_its_former_members_too() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (memory, host) = (Memory::at(scratch.path().join("shm")), scratch.path());
+        let marks = [(1, 1), (1, 2), (2, 1)]
+            .map(|(cluster, member)| memory.marks(host, ClusterId(cluster), MemberId(member)).unwrap());
+        memory.forget_cluster(host, ClusterId(1)).unwrap();
+        assert_eq!(marks.map(|folder| folder.exists()), [false, false, true]);
     }
 
     #[test]

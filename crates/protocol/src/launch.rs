@@ -14,6 +14,9 @@ pub const LAUNCH_FORMAT: u32 = 1;
 /// copied from. The host makes the file, and the member removes it.
 pub const TAKEN_OVER: &str = "taken-over";
 
+/// The file in [`MemberLaunch::marks`] that says how far a coordinator's log went.
+pub const COORDINATOR_MARK: &str = "coordinator";
+
 /// A member that can't run with its configuration exits with this code.
 pub const BAD_CONFIG_EXIT_CODE: i32 = 78;
 

@@ -15,7 +15,7 @@ use ebb_net::{Channel, Handshake, NetError};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::Report;
-use ebb_protocol::launch::{CONTROL_NICENESS, TAKEN_OVER};
+use ebb_protocol::launch::{CONTROL_NICENESS, COORDINATOR_MARK, TAKEN_OVER};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -100,7 +100,7 @@ fn run(
 ) -> io::Result<()> {
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
     let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
-    let (disk, mut found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join("coordinator"))?;
+    let (disk, mut found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join(COORDINATOR_MARK))?;
     let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
     found.is_copy = taken_over.is_some();
     let mut core =

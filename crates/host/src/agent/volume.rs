@@ -268,7 +268,7 @@ fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) 
     trash.empty_soon();
     // A removed member's marks stay, to expose a backup of its folder.
     if volume.cluster_destroyed {
-        files::remove_dir(&ports.memory.marks(&dir.0, volume.cluster_id, volume.member)?)?;
+        ports.memory.forget_cluster(&dir.0, volume.cluster_id)?;
     }
 
     let pod = dir.pod(&volume.metadata.name);
