@@ -52,12 +52,16 @@ impl Table {
         walked.into_iter().chain(later).collect()
     }
 
-    /// The ranks at which a scan of it fails, once a bad index has been gone round. This reads the whole file.
+    /// The ranks at which a scan of it fails for good. This reads the whole file.
     pub fn bad_ranks(&self) -> Vec<Range<u64>> {
         let (indexed, file) = (self.indexed_blocks(), open_for_small_reads(&self.path()).ok());
         let has_an_end = indexed.is_some();
         if indexed.as_ref().is_none_or(|blocks| blocks.iter().any(|(_, handle)| handle.is_none())) {
             self.index_by_walking();
+            // It is written again as soon as the disk allows, so nothing in it may be given up.
+            if self.has_every_row() {
+                return Vec::new();
+            }
         } else {
             self.set_walked(None);
         }

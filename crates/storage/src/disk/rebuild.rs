@@ -7,9 +7,21 @@ use super::table::{Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
 
 impl Table {
+    /// Whether its blocks of rows are all sound, and have as many rows as the log says. If not, it may be another table.
+    pub fn has_every_row(&self) -> bool {
+        let (mut rows, mut deletions) = (0, 0);
+        let ended = self.walk(|_, block| {
+            for row in block?.iter().filter(|row| !row.is_receipt()) {
+                (rows, deletions) = (rows + 1, deletions + u64::from(row.value.is_none()));
+            }
+            Some(())
+        });
+        ended.is_some() && (rows, deletions) == (self.meta.rows, self.meta.deletions)
+    }
+
     pub fn rebuild(&self, table_cache: &Arc<TableCache>) -> Option<Vec<Arc<Table>>> {
         // Most suspects have a bad row, and are checked again and again.
-        if self.meta.bytes > table_cache.volume.room() || self.walk(|_, rows| rows.map(drop)).is_none() {
+        if self.meta.bytes > table_cache.volume.room() || !self.has_every_row() {
             return None;
         }
         let mut writer = TableWriter::new(table_cache).divided_at(Some(self.meta.first_rank));

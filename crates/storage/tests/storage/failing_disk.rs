@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
@@ -12,7 +13,7 @@ use ebb_protocol::store::Store;
 use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore, Limits};
 
 use crate::device::Device;
-use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, options, put};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, numbered, options, put};
 
 #[test]
 fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
@@ -57,6 +58,36 @@ fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
         assert_eq!(running.damaged, []);
         after.lose_mark();
     }
+}
+
+#[test]
+fn a_table_whose_rows_are_sound_offers_none_to_a_salvage_while_it_cannot_be_written_again() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    let mut running = home.open(TINY);
+    running.store.hold_log(SHARD, false);
+    running.write(SHARD, 1..=500);
+    running.until(|store| store.state(SHARD).log.base.index > 0 && store.synced() == store.pending_sync());
+    drop(running);
+    for table in home.files("table") {
+        flip_bit(&table, table.metadata().unwrap().len() as usize - 200, 0);
+    }
+    let mut running = home.open(TINY);
+    device.is_full.store(true, SeqCst);
+    assert!(running.store.scan(SHARD, 0, 1000).is_err());
+    // Holes are shown once they have lasted 3 s.
+    let start = Instant::now();
+    running.until(|store| {
+        assert!(store.has_holes(SHARD) && store.holes(SHARD).is_empty(), "{:?}", store.holes(SHARD));
+        start.elapsed() > Duration::from_secs(6)
+    });
+
+    device.is_full.store(false, SeqCst);
+    running.store.commit(SHARD, 500);
+    while running.store.scan(SHARD, 0, 1000).is_err() {
+        running.until(|store| !store.has_holes(SHARD));
+    }
+    running.assert_holds(SHARD, 1..=500);
 }
 
 #[test]
