@@ -10,6 +10,7 @@
 This needs no new record, and so works on logs that are already written.
 
 **Limit.** If no member logged the commit of an idle shard's last entry before its gap, the gap may have replaced that entry, and the next epoch isn't joined to it. Nor is an epoch that an earlier recovery opened.
-Logging a manifest before each epoch's first entry would close that, but adds to every failover, and wasn't built.
+Logging a manifest before each epoch's first entry would close that, but adds to every failover, and wasn't built. Joining them without it would be a guess.
+`an_idle_shard_is_recovered_past_gaps_though_...` in `crates/storage/tests/storage/gaps.rs` is expected to fail.
 
 **Tests.** `an_epoch_that_opens_after_a_gap_...` in `crates/storage/tests/storage/mirrors.rs`, and the script of this name.

@@ -11,6 +11,7 @@ Those of a new half begin with the entries that the split repeated, and used to 
 
 **Cost.** No change of format. Such a start takes as much longer as the split does.
 
-**Limit.** The split is durable from the member's next sync. A member that crashes before then has forgotten it, which matters only if all do.
+**Later.** If the damage hid the split itself, it was made again but durable only from the member's next sync, and a member that crashed before then forgot it. The old segments stay until that sync, so every start that has fragments now searches them
+for a later sharding. Such a start reads its whole log. `a_split_past_the_damage_outlasts_...` in `crates/storage/tests/storage/gaps.rs` shows it.
 
 **Tests.** `a_split_past_the_damage_is_made_again_for_good` and `that_fragment_spans_an_epoch_...` in `crates/storage/tests/storage/mirrors.rs`, and the script of this name.

@@ -62,16 +62,14 @@ impl Settled {
 pub fn recover(volume: &Volume, found: &Recovered) -> io::Result<(Fragments, Sharding)> {
     let mut fragments = Fragments::default();
     load(volume, &mut fragments).unwrap_or_else(warn);
-    if !found.damaged {
+    if !found.damaged && fragments.is_empty() {
         return Ok((fragments, found.sharding));
     }
-    let mut settled = Settled { sharding: found.sharding, commits: BTreeMap::new() };
-    let mut buffer = Vec::new();
-    for number in volume.list(Kind::Segment)? {
-        let salt = Salt::new(volume.first_disk_id, number);
-        let read = read_segment(volume, number, &mut buffer);
-        read.and_then(|_| search(salt, &buffer, found, &mut settled, &mut fragments)).unwrap_or_else(warn);
+    if !found.damaged {
+        // The start that met the damage may have crashed before it had synced a split. Then the old segments remain.
+        return Ok((fragments, search_all(volume, found, &mut Fragments::default())?));
     }
+    let sharding = search_all(volume, found, &mut fragments)?;
     if !fragments.is_empty() {
         let block = |(shard, previous, entry): (_, _, &Entry)| {
             block::encode_as(FORMAT, &(shard, previous, entry.encoded()))
@@ -79,7 +77,18 @@ pub fn recover(volume: &Volume, found: &Recovered) -> io::Result<(Fragments, Sha
         let bytes = Vec::from_iter(fragments.all().flat_map(block));
         ebb_files::replace(&path(volume), &bytes).unwrap_or_else(warn);
     }
-    Ok((fragments, settled.sharding))
+    Ok((fragments, sharding))
+}
+
+fn search_all(volume: &Volume, found: &Recovered, fragments: &mut Fragments) -> io::Result<Sharding> {
+    let mut settled = Settled { sharding: found.sharding, commits: BTreeMap::new() };
+    let mut buffer = Vec::new();
+    for number in volume.list(Kind::Segment)? {
+        let salt = Salt::new(volume.first_disk_id, number);
+        let read = read_segment(volume, number, &mut buffer);
+        read.and_then(|_| search(salt, &buffer, found, &mut settled, fragments)).unwrap_or_else(warn);
+    }
+    Ok(settled.sharding)
 }
 
 pub fn forget(volume: &Volume, fragments: &mut Fragments, shard: ShardId) {

@@ -6,6 +6,7 @@ mod copies;
 mod damage;
 mod device;
 mod failing_disk;
+mod gaps;
 mod holes;
 mod mirrors;
 mod receipts;
