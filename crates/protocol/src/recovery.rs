@@ -159,10 +159,9 @@ impl BestCopy {
         Decision { source: self.source, position: self.log.last() }
     }
 
-    /// The holes that the source shares with every copy that can catch up with it, from any member's log.
+    /// The holes that the source shares with every copy that can catch up with it, from any member's log or fragments.
     pub fn unreadable(&self, copies: &[(MemberId, &Held)], ranks: Range<u64>) -> Ranks {
-        // A mend takes nothing from fragments.
-        let others = Vec::from_iter(copies.iter().map(|(member, copy)| (*member, &copy.log)));
+        let others = logs_of(copies);
         let connects = |copy: &Held| {
             let logs = [&copy.log, &rebuild(None, copy, &others).log];
             logs.iter().any(|log| catch_up_from(log, copy.committed, &self.log).is_some())
@@ -177,11 +176,7 @@ impl BestCopy {
 /// the one that needs the fewest other logs.
 pub fn best_copy(copies: &[(MemberId, &Held)]) -> BestCopy {
     let empty = Held::default();
-    let logs = Vec::from_iter(
-        copies
-            .iter()
-            .flat_map(|(member, copy)| copy.fragments.iter().chain([&copy.log]).map(|log| (*member, log))),
-    );
+    let logs = logs_of(copies);
     let full = copies.iter().filter(|(_, copy)| copy.full).map(|&(member, copy)| (Some(member), copy));
     let all = std::iter::once((None, &empty)).chain(full).map(|(source, copy)| rebuild(source, copy, &logs));
     all.max_by_key(|best| {
@@ -190,7 +185,16 @@ pub fn best_copy(copies: &[(MemberId, &Held)]) -> BestCopy {
     .unwrap_or_default()
 }
 
-fn rebuild(source: Option<MemberId>, copy: &Held, logs: &[(MemberId, &LogShape)]) -> BestCopy {
+/// Fragments too.
+pub fn logs_of<'a>(copies: &[(MemberId, &'a Held)]) -> Vec<(MemberId, &'a LogShape)> {
+    let logs = |&(member, copy): &(MemberId, &'a Held)| {
+        copy.fragments.iter().chain([&copy.log]).map(move |log| (member, log))
+    };
+    copies.iter().flat_map(logs).collect()
+}
+
+/// How far these logs carry a copy on.
+pub fn rebuild(source: Option<MemberId>, copy: &Held, logs: &[(MemberId, &LogShape)]) -> BestCopy {
     let mut best = BestCopy { source, has_holes: copy.has_holes, via: Vec::new(), log: copy.log.clone() };
     while let Some((member, theirs, meeting)) = better_log(&best.log, copy.committed, logs.iter().copied()) {
         best.log.ends.retain(|end| end.index < meeting.index);

@@ -284,7 +284,11 @@ impl Copying {
             (self.step, self.call) = (Step::Waiting { until: local.now }, None);
             return;
         }
-        let is_given_up = supersedes_log && !keeps_log && predates_recovery(state.log.last(), position.epoch);
+        // Fragments may yet lead this tree to the recovered log, and then it mends the holes.
+        let is_given_up = supersedes_log
+            && !keeps_log
+            && predates_recovery(state.log.last(), position.epoch)
+            && local.store.fragments().logs(self.shard).is_empty();
         if has_files && S::copy_has_holes(&copy) && !is_given_up {
             return self.fail(local.now, CopyFailure::at_source("the source's files are damaged"));
         }

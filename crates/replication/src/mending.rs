@@ -10,19 +10,22 @@
 //! few other members in turn, and one that has rows is asked from then on.
 //!
 //! Committed entries are one history only between two recoveries. So nobody gives rows or entries across an era.
+//!
+//! A holder whose log was cut by damage may need fragments, which don't say what was committed. It takes them only along a
+//! *path* of logs that ends in the primary's, which proves that they are the primary's own entries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::ShardRecord;
-use ebb_protocol::recovery::{catch_up_from, next_era, readable_log};
+use ebb_protocol::recovery::{Held, better_log, catch_up_from, logs_of, next_era, readable_log, rebuild};
 use ebb_protocol::store::{Place, Store, SyncId};
 use ebb_protocol::{EpochNumber, MemberId, Time};
 
 use crate::leader::Leader;
 use crate::local::{Local, Term};
-use crate::message::{Answer, Ask, BATCH_BYTES, Hole};
+use crate::message::{Answer, Ask, BATCH_BYTES, Hole, Testimony};
 use crate::timing;
 
 /// A mend writes the whole shard again, which is wasted if the error passes or a sound replica takes over.
@@ -114,11 +117,15 @@ fn other_holders<S, R>(local: &Local<S, R>, record: &ShardRecord) -> BTreeSet<Me
 pub(crate) struct Helping {
     /// It has taken entries, and asks for more once they are synced.
     syncing: Option<(SyncId, MemberId, Term, EpochNumber)>,
+    /// What the other holders have said of their logs since the primary last asked.
+    heard: BTreeMap<MemberId, Held>,
+    /// As far as the index, it is known to be that primary's history.
+    path: Option<(Term, LogShape, u64)>,
 }
 
 impl Helping {
     pub fn give_rows<S: Store, R>(
-        &self,
+        &mut self,
         local: &mut Local<S, R>,
         record: &ShardRecord,
         (primary, term): (MemberId, Term),
@@ -134,6 +141,12 @@ impl Helping {
         if (is_behind || has_open_tail) && self.syncing.is_none() {
             let sources = if connects { [primary].into() } else { other_holders(local, record) };
             sources.into_iter().for_each(|source| ask_for_entries(local, source, term, era));
+        }
+        if is_behind && !connects {
+            self.follow_path(local, term, &hole.log);
+            for holder in other_holders(local, record) {
+                local.ask(holder, term, Ask::Seal { old_boot: None });
+            }
         }
         let mut in_hole = None;
         if has_tree && (connects || next_era(last.epoch) == era) {
@@ -153,6 +166,46 @@ impl Helping {
         if hole.is_salvage && !(is_behind && connects) {
             local.answer(primary, term, Answer::Rest { from: hole.from.clone(), page: in_hole.flatten() });
         }
+    }
+
+    pub fn hear(&mut self, member: MemberId, theirs: &Testimony) {
+        let (log, fragments) = (theirs.log.clone(), theirs.fragments.clone());
+        self.heard.insert(member, Held { log, fragments, ..Held::default() });
+    }
+
+    /// Fetches one batch, if there is a path. The primary says what is committed once the logs connect.
+    fn follow_path<S: Store, R>(&mut self, local: &mut Local<S, R>, term: Term, primarys: &LogShape) {
+        let (log, committed) = (local.log(term.shard).clone(), local.committed(term.shard));
+        let own =
+            Held { log, committed, fragments: local.store.fragments().logs(term.shard), ..Held::default() };
+        let heard = std::mem::take(&mut self.heard);
+        let copies = Vec::from_iter(heard.iter().map(|(id, it)| (*id, it)).chain([(local.me, &own)]));
+        let logs = logs_of(&copies);
+        let path = rebuild(None, &own, &logs).log;
+        let step =
+            better_log(&own.log, committed, logs.into_iter()).filter(|_| path.contains(primarys.last()));
+        let Some((source, log, after)) = step else { return };
+        let is_fragment = heard.get(&source).unwrap_or(&own).fragments.contains(log);
+        let fragment = is_fragment.then(|| log.last());
+        self.path = Some((term, path, primarys.last().index));
+        if source != local.me {
+            local.ask(source, term, Ask::Fetch { after, fragment });
+        } else if let Some(Answer::Fetched { previous, entries }) = local.fetched(term.shard, after, fragment)
+        {
+            self.take_fetched(local, term, previous, entries);
+        }
+    }
+
+    pub fn take_fetched<S: Store, R>(
+        &self,
+        local: &mut Local<S, R>,
+        term: Term,
+        previous: Position,
+        mut entries: Vec<Entry>,
+    ) {
+        let Some((_, path, end)) = self.path.as_ref().filter(|(of, ..)| *of == term) else { return };
+        entries.retain(|entry| entry.position.index <= *end && path.contains(entry.position));
+        local.adopt(term, previous, &entries);
     }
 
     pub fn take_entries<S: Store, R>(

@@ -331,7 +331,11 @@ impl<O: Operation> Shard<O> {
             (Role::Bystander | Role::Follower(_), Answer::Committed { previous, era, entries }) => {
                 self.helping.take_entries(local, (from, term), (previous, era), &entries)
             }
+            (Role::Bystander | Role::Follower(_), Answer::Fetched { previous, entries }) => {
+                self.helping.take_fetched(local, term, previous, entries)
+            }
             (Role::Bystander | Role::Follower(_), Answer::Sealed(theirs)) => {
+                self.helping.hear(from, &theirs);
                 if let (Some(active), Some(Proposal { epoch, .. })) =
                     (&self.record.active, &self.record.proposed)
                     && epoch.number == term.epoch
