@@ -226,7 +226,7 @@ impl Client {
         if !is_held || !self.is_readable || self.is_ending || self.is_refusing() {
             return None;
         }
-        self.hold.note(now);
+        self.hold.note_no_room(now);
         self.end_long_hold(now);
         [self.hold.urgent_at(self.library), self.hold.ends_at(self.library)]
             .into_iter()
@@ -322,6 +322,9 @@ impl Client {
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
             Err(error) => return Err(error),
+        }
+        if !self.is_readable {
+            self.hold.note_dry(self.library);
         }
         Ok(())
     }

@@ -31,11 +31,27 @@ pub struct Hold {
     /// When each step since then had been read.
     steps: VecDeque<Time>,
     bytes_in_step: usize,
+    /// It was left unread for want of room, and not only while the gateway stood still.
+    was_for_room: bool,
+    /// The gateway has caught up, so the next hold is a new one. `since` still dates the backlog.
+    is_over: bool,
 }
 
 impl Hold {
     pub fn note(&mut self, since: Time) {
-        self.since = Some(self.since.map_or(since, |known| known.min(since)));
+        let known = self.since.filter(|_| !std::mem::take(&mut self.is_over));
+        self.since = Some(known.map_or(since, |known| known.min(since)));
+    }
+
+    pub fn note_no_room(&mut self, now: Time) {
+        self.note(now);
+        self.was_for_room = true;
+    }
+
+    /// Its socket has been read dry. That makes up for a pause, but a full gateway may be drawing out one long send.
+    /// A pooled client's hold ends with its pipeline, whereas another's backlog may never end.
+    pub fn note_dry(&mut self, library: Library) {
+        self.is_over = self.since.is_some() && library.times_out && !library.is_pooled && !self.was_for_room;
     }
 
     /// For a client that sends in parts.
@@ -62,5 +78,34 @@ impl Hold {
         let is_hurried = self.has_written && !library.sends_in_parts;
         let longest = if is_hurried { patience / 2 } else { patience - TO_CATCH_UP };
         self.since.filter(|_| library.times_out).map(|since| since + longest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stream_that_has_caught_up_after_a_pause_starts_a_new_hold() {
+        let [first, second] = [1, 10].map(Time::from_secs);
+        let since = |is_pooled, is_for_room, is_dry| {
+            let mut hold = Hold::default();
+            if is_for_room {
+                hold.note_no_room(first)
+            } else {
+                hold.note(first)
+            }
+            if is_dry {
+                hold.note_dry(Library { times_out: true, is_pooled, ..Library::NAMELESS });
+            }
+            assert_eq!(hold.since, Some(first));
+            [second, 2 * second].into_iter().for_each(|at| hold.note(at));
+            hold.since.unwrap()
+        };
+        assert_eq!(since(false, false, true), second);
+        assert_eq!(
+            [since(true, false, true), since(false, true, true), since(false, false, false)],
+            [first; 3]
+        );
     }
 }
