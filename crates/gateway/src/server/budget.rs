@@ -28,6 +28,14 @@ const SHARES: usize = 64;
 /// The replies that may wait for a client while the budget is exceeded.
 const SCARCE_UNREAD_BYTES: usize = 256 << 10;
 
+/// One turn of the event loop may have to start, or give up, this many requests, and must stay well within the margin
+/// before a client's timeout. Past it, clients share it equally.
+const REQUESTS: usize = 32 << 10;
+/// A greeting whose reply is kept back, and the request after it.
+const LEAST_SHARE: usize = 2;
+/// How many requests a client may start before the others have their turn. The fewest cover any library's greeting.
+const STEPS_PER_TURN: (usize, usize) = (16, 256);
+
 const MOST_CONNECTIONS: usize = 65_536;
 const BUFFER_BYTES: usize = 256 << 20;
 
@@ -71,11 +79,15 @@ pub struct Charge {
     pub total: usize,
     /// The part that is with the members, and is freed whatever the client does.
     pub under_way: usize,
+    /// How many of its requests are open.
+    pub requests: usize,
 }
 
 pub struct Budget {
     limit: usize,
     used: Charge,
+    /// How many clients have open requests.
+    busy: usize,
     under_way_of: FxHashMap<ServiceId, usize>,
     waiting: VecDeque<usize>,
     turn: Option<(usize, Time)>,
@@ -84,7 +96,7 @@ pub struct Budget {
 impl Budget {
     pub fn new(limit: usize) -> Self {
         let (used, under_way_of, waiting) = Default::default();
-        Self { limit, used, under_way_of, waiting, turn: None }
+        Self { limit, used, busy: 0, under_way_of, waiting, turn: None }
     }
 
     pub fn used(&self) -> usize {
@@ -94,6 +106,8 @@ impl Budget {
     pub fn recharge(&mut self, service: ServiceId, old: Charge, new: Charge) {
         self.used.total = self.used.total - old.total + new.total;
         self.used.under_way = self.used.under_way - old.under_way + new.under_way;
+        self.used.requests = self.used.requests - old.requests + new.requests;
+        self.busy = self.busy - usize::from(old.requests > 0) + usize::from(new.requests > 0);
         if old.under_way != new.under_way {
             let under_way = self.under_way_of.entry(service).or_default();
             *under_way = *under_way - old.under_way + new.under_way;
@@ -107,6 +121,12 @@ impl Budget {
     /// How many bytes of replies may wait for each client.
     pub fn unread_limit(&self) -> usize {
         if self.is_exceeded() { SCARCE_UNREAD_BYTES } else { BACKLOG_BYTES }
+    }
+
+    /// How many requests each client may have open. One that has none may always start one, so only its own replies
+    /// are needed to wake a client that waits.
+    pub fn window_share(&self) -> usize {
+        if self.used.requests < REQUESTS { usize::MAX } else { (REQUESTS / self.busy).max(LEAST_SHARE) }
     }
 
     pub fn is_exceeded(&self) -> bool {
@@ -160,14 +180,45 @@ impl Budget {
     }
 }
 
+/// How many requests each of this many clients may start in one turn.
+pub fn steps_for_each(clients: usize) -> usize {
+    (REQUESTS / clients.max(1)).clamp(STEPS_PER_TURN.0, STEPS_PER_TURN.1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::server::replies::Replies;
+
+    #[test]
+    fn a_crowd_opens_few_requests_and_each_of_it_opens_some() {
+        let (mut budget, mut charges) = (Budget::new(BUFFER_BYTES), Vec::new());
+        for _ in 0..1000 {
+            let mut replies = Replies::default();
+            (0..1024).for_each(|_| replies.push("+PONG".into()));
+            replies.share = budget.window_share();
+            while replies.is_window_open() {
+                replies.reserve(1, false, Time::ZERO);
+            }
+            let charge = Charge { requests: replies.open(), ..Charge::default() };
+            budget.recharge(1, Charge::default(), charge);
+            charges.push(charge);
+        }
+        assert_eq!([charges[0].requests, charges[999].requests], [1024, 32]);
+        assert!(budget.used.requests < 5 * REQUESTS);
+        charges.into_iter().for_each(|charge| budget.recharge(1, charge, Charge::default()));
+        assert_eq!((budget.window_share(), budget.busy), (usize::MAX, 0));
+        assert_eq!([0, 128, 1000, 60_000].map(steps_for_each), [256, 256, 32, 16]);
+    }
 
     #[test]
     fn a_cluster_that_is_down_takes_no_turn_from_another() {
         let mut budget = Budget::new(BUFFER_BYTES);
-        budget.recharge(1, Charge::default(), Charge { total: BUFFER_BYTES + 1, under_way: BUFFER_BYTES });
+        budget.recharge(
+            1,
+            Charge::default(),
+            Charge { total: BUFFER_BYTES + 1, under_way: BUFFER_BYTES, requests: 1 },
+        );
         [1, 2].into_iter().for_each(|client| budget.wait(client));
         assert_eq!(budget.next_reader(Time::ZERO, |client| Some(client as ServiceId)), Some(2));
     }

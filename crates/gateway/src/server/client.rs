@@ -22,8 +22,6 @@ use super::slot_map::{Nodes, Viewer};
 use super::{ServiceId, tcp};
 use crate::forward::{ClientId, PATIENCE, Patience, Submission};
 
-/// How many requests a client may start before the others have their turn.
-const STEPS_PER_TURN: usize = 256;
 /// A larger buffer is freed once it is empty, so that idle connections stay small.
 const KEPT_BYTES: usize = 2 << 10;
 /// A gateway that takes longer than this to get to a client has stood still.
@@ -127,7 +125,7 @@ impl Client {
     pub fn current_charge(&self) -> Charge {
         let under_way = self.replies.awaited_bytes();
         let held = self.input.len() + self.session.held_bytes() + self.replies.held_bytes();
-        Charge { total: under_way + held, under_way }
+        Charge { total: under_way + held, under_way, requests: self.replies.open() }
     }
 
     pub fn awaits_admission(&self) -> bool {
@@ -366,6 +364,7 @@ impl Client {
         id: ClientId,
         service: &mut Service,
         burst: &mut Vec<Submission<Request>>,
+        most_steps: usize,
         now: Time,
     ) {
         self.review_gathering(now);
@@ -375,7 +374,7 @@ impl Client {
         }
         let since = self.waits_since(now);
         let mut steps = 0;
-        while steps < STEPS_PER_TURN && self.has_requests_to_start() && !self.awaits_admission() {
+        while steps < most_steps && self.has_requests_to_start() && !self.awaits_admission() {
             let (before, viewer) = (self.input.len(), self.viewer());
             let step = self.session.next(self.input.front(), &service.front(viewer));
             self.taken += before - self.input.len();

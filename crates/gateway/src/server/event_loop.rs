@@ -21,7 +21,7 @@ use slab::Slab;
 use tracing::warn;
 
 use super::admission::{Admission, IDLE, Login};
-use super::budget::{ALLOWANCE, Budget, Charge, STALL, STRANGERS_ALLOWANCE};
+use super::budget::{ALLOWANCE, Budget, Charge, STALL, STRANGERS_ALLOWANCE, steps_for_each};
 use super::client::{Client, PAUSE};
 use super::contacts::Connection;
 use super::contacts::Contacts;
@@ -81,6 +81,8 @@ pub struct EventLoop {
     last_sweep: Time,
     /// Until then, what it reads may have arrived while it stood still.
     wary_until: Time,
+    /// How many requests each client may start in this turn.
+    steps: usize,
     logged: FxHashMap<&'static str, Time>,
     scratch: Vec<u8>,
     burst: Vec<Submission<Request>>,
@@ -130,6 +132,7 @@ impl EventLoop {
             last_client: 0,
             last_sweep: Time::ZERO,
             wary_until: Time::ZERO,
+            steps: steps_for_each(0),
             logged: FxHashMap::default(),
             scratch: vec![0; LINK_READ_BYTES],
             burst: Vec::new(),
@@ -139,6 +142,8 @@ impl EventLoop {
 
     pub fn run(mut self) {
         let (mut events, mut keys) = (mio::Events::with_capacity(1024), Vec::new());
+        // Not `now`, which moves on within a turn: what arrives during any part of one waits for the next.
+        let mut last_turn = Time::ZERO;
         loop {
             let timeout = self.next_turn().map(|at| at.saturating_sub(self.sockets.now));
             let turn = self.sockets.pacer.turn(self.sockets.now);
@@ -148,14 +153,15 @@ impl EventLoop {
             if let Err(error) = self.poll.poll(&mut events, timeout) {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             }
-            let last_turn = std::mem::replace(&mut self.sockets.now, self.started.elapsed());
-            if self.sockets.now > last_turn + PAUSE {
+            self.sockets.now = self.started.elapsed();
+            if self.sockets.now > std::mem::replace(&mut last_turn, self.sockets.now) + PAUSE {
                 self.wary_until = self.sockets.now + URGENT_SWEEP;
             }
             events.iter().for_each(|event| self.note_readiness(event));
             std::mem::take(&mut self.accepting).into_iter().for_each(|service| self.accept(service));
             self.sockets.ring_alarms();
             self.drain(&mut keys, |sockets| &mut sockets.due_links, Self::read_link);
+            self.steps = steps_for_each(self.sockets.due_clients.len());
             self.drain(&mut keys, |sockets| &mut sockets.due_clients, Self::serve_client);
             if self.next_sweep().is_some_and(|at| at <= self.sockets.now) {
                 self.sweep();
@@ -374,6 +380,7 @@ impl EventLoop {
             return self.held.push(key);
         }
         client.is_due = false;
+        client.replies.share = budget.window_share();
         if client.has_bytes_to_read() {
             pacer.note_burst();
             // What is refused takes no room.
@@ -391,7 +398,7 @@ impl EventLoop {
         if client.has_given_up(*now) {
             return self.close_client(key, None);
         }
-        client.start_requests(key as ClientId, service, &mut self.burst, *now);
+        client.start_requests(key as ClientId, service, &mut self.burst, self.steps, *now);
         if !client.is_in_a_request() {
             budget.end_turn(key);
         }
@@ -584,6 +591,7 @@ impl Sockets {
         let client = &mut self.clients[key];
         let charge = client.current_charge();
         self.budget.recharge(client.service, std::mem::replace(&mut client.charge, charge), charge);
+        client.replies.share = self.budget.window_share();
         let has_budget =
             !client.is_waiting || self.budget.readable(key, charge, client.claim_to_reserve(self.now)) > 0;
         if let Some(at) = client.review_waits(has_budget, self.now)

@@ -65,7 +65,7 @@ impl Link {
 
     pub fn current_charge(&self) -> Charge {
         let under_way = self.output.len() - self.written;
-        Charge { total: under_way, under_way }
+        Charge { total: under_way, under_way, requests: 0 }
     }
 
     /// Returns whether nothing else was waiting to be written.

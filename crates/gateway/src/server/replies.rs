@@ -50,6 +50,8 @@ pub struct Replies {
     awaited_bytes: usize,
     ready_bytes: usize,
     window: usize,
+    /// A crowded gateway narrows the window to this.
+    pub share: usize,
     awaited_reads: usize,
     read_window: usize,
     /// The last refusal is kept back until another reply follows it.
@@ -68,6 +70,7 @@ impl Default for Replies {
             awaited_bytes: 0,
             ready_bytes: 0,
             window: FIRST_WINDOW,
+            share: usize::MAX,
             awaited_reads: 0,
             read_window: FIRST_READS,
             withholds: false,
@@ -78,6 +81,10 @@ impl Default for Replies {
 impl Replies {
     pub fn awaits_none(&self) -> bool {
         self.places.is_empty()
+    }
+
+    pub fn open(&self) -> usize {
+        self.places.len()
     }
 
     pub fn awaited_bytes(&self) -> usize {
@@ -95,7 +102,7 @@ impl Replies {
     }
 
     pub fn is_window_open(&self) -> bool {
-        self.places.len() < self.window
+        self.open() < self.window.min(self.share)
             && self.awaited_reads < self.read_window
             && self.awaited_bytes + self.ready_bytes < WINDOW_BYTES
     }
