@@ -75,7 +75,7 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     let (name, host) = (text(&member["name"]), text(&member["host"]));
     let (last, others): (Vec<_>, Vec<_>) = gateways(url).into_iter().partition(|at| {
         let served = std::fs::read_to_string(ebb.home().join(format!("hosts/{host}/gateway/served.json")));
-        served.unwrap().to_lowercase().contains(&format!("port\":{},", at.port()))
+        served.unwrap().to_lowercase().replace(' ', "").contains(&format!("port\":{},", at.port()))
     });
     assert_eq!(last.len(), 1);
     let mut found = scan_each(&others, url);
