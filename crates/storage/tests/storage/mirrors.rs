@@ -346,13 +346,12 @@ fn that_fragment_spans_an_epoch_that_began_between_the_damage_and_the_split() {
     assert!(new_half_is_joined_up_to(2));
 }
 
-/// Flushes most of 500 entries, logs 20 more, splits in the frame of the next, and lets both halves trim their tables.
+/// Flushes 500 entries, logs 20 more, splits in the frame of the next, and lets both halves trim their tables.
 fn split_and_trim(home: &Home) {
     let (mut running, whole) = (home.open(TINY), ShardId(0));
     running.store.hold_log(whole, false);
     running.write(whole, 1..=500);
-    running.eventually(|| !home.files("table").is_empty());
-    running.sync();
+    running.flush(whole, 500);
     drop(running);
     let mut running = home.open(Limits::default());
     running.write(whole, 501..=520);
@@ -360,12 +359,13 @@ fn split_and_trim(home: &Home) {
     running.store.append(whole, &[numbered(521)]);
     running.store.split(Sharding::even(1).with_count(2));
     running.sync();
+    [whole, ShardId(1)].into_iter().for_each(|half| running.flush(half, 0));
     running.eventually(|| shared.iter().any(|table| !table.exists()));
 }
 
 #[test]
 fn halves_that_have_trimmed_their_tables_keep_them_whether_the_damage_is_before_the_split_or_hides_it() {
-    for (lost, kept) in [(515, 510), (521, 400)] {
+    for (lost, kept) in [(515, 510), (521, 500)] {
         let home = Home::new();
         split_and_trim(&home);
         spoil_everywhere(&home, &numbered(lost));

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use ebb_protocol::copy::CopyFailure;
+use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::log::{Effect, Entry, Position};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, ClusterId, MemberId, ShardId};
@@ -142,6 +142,19 @@ impl Running {
             self.damaged.extend(self.store.maintain());
             std::thread::sleep(Duration::from_millis(2));
         }
+    }
+
+    /// Until the shard's own tables hold every entry up to `min_index`, and the log says so.
+    #[track_caller]
+    pub fn flush(&mut self, shard: ShardId, min_index: u64) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let wanted = || FilesWanted { shard, depth: 0, min_index, most_row_bytes: 0, is_paced: true };
+        while !self.store.flush_for_copy(wanted()) {
+            assert!(Instant::now() < deadline, "it is never flushed");
+            self.damaged.extend(self.store.maintain());
+            std::thread::yield_now();
+        }
+        self.sync();
     }
 
     /// Asks as a proof does, until the replica vouches for its files or has found a hole in them.
