@@ -304,6 +304,12 @@ impl Snapshot {
         member_name(self.cluster.name(), member)
     }
 
+    /// They may have members that the store doesn't know, if it is an old copy.
+    pub fn unheard_hosts(&self) -> Vec<&str> {
+        let unheard = self.hosts.iter().filter(|(_, host)| host.unheard && !host.forgotten);
+        unheard.map(|(name, _)| name.as_str()).collect()
+    }
+
     pub fn host_of(&self, member: MemberId) -> Option<&Host> {
         self.hosts.get(&self.volumes.get(&member)?.host)
     }

@@ -206,7 +206,7 @@ fn database_down(world: &World, hindsight: Hindsight) -> Wait {
             ..Wait::on(text).harming(Harm::Writes)
         };
     }
-    let text = match voters.len() {
+    let mut text = match voters.len() {
         _ if needs_a_person && hindsight.recovery_loses_nothing => {
             format!("{too_few_logs}; `ebb recover` loses nothing unless one of those disks is an old copy")
         }
@@ -220,6 +220,13 @@ fn database_down(world: &World, hindsight: Hindsight) -> Wait {
             world.list(voters.iter().copied())
         ),
     };
+    let unheard = world.snapshot.unheard_hosts();
+    if needs_a_person && !unheard.is_empty() {
+        text += &format!(
+            "; if the store is an old copy, {} may have newer members, so first bring back those hosts",
+            list(&unheard)
+        );
+    }
     let only_recreated =
         !stopped.is_empty() && stopped.iter().all(|it| it.host_is_ready() && it.exit().is_none());
     let help = if needs_a_person || has_lost_its_quorum(world) {

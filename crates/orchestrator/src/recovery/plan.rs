@@ -20,7 +20,7 @@ use ebb_protocol::slots::slot_of_rank;
 use ebb_protocol::store::Ranks;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
-/// In `--give-up`, the members that a lost store can't name.
+/// In `--give-up`, the members that a lost or old store can't name.
 const UNKNOWN: &str = "unknown";
 
 /// What a member said when it was asked directly.
@@ -68,6 +68,8 @@ pub struct Plan<'a> {
     silent: BTreeSet<MemberId>,
     /// So may members that aren't on the roster.
     pub lacks_names: bool,
+    /// Why, for people.
+    doubts: Vec<String>,
     has_leader: bool,
 }
 
@@ -156,12 +158,31 @@ impl<'a> Plan<'a> {
         let matters = |member: &MemberId| {
             shards.iter().any(|shard| shard.may_be_newer_on(*member, on_map.contains(member)))
         };
-        let silent = roster.keys().copied().filter(|it| !answers.contains_key(it)).filter(matters).collect();
+        let silent: BTreeSet<_> =
+            roster.keys().copied().filter(|it| !answers.contains_key(it)).filter(matters).collect();
         let mut voters =
             answers.values().filter_map(|answer| answer.log.as_ref()).flat_map(|log| &log.voters);
         let is_store_old = voters.any(|voter| *voter >= cluster.state.next_member);
-        let lacks_names = (is_adopted && has_gaps || is_store_old) && !has_leader;
-        Self { snapshot, answers, roster, sharding, shards, mending, silent, lacks_names, has_leader }
+        // The host of a silent member is brought back or given up with it.
+        let mut unheard = snapshot.unheard_hosts();
+        unheard.retain(|host| silent.iter().all(|member| roster[member].host != *host));
+        // Agents make a destroyed member's folder again for an old store, and only an empty one has no newer label.
+        let is_empty = |answer: &Answer| answer.log.is_none() && answer.survey.copies.is_empty();
+        let doubts = [
+            (is_adopted && has_gaps || is_store_old).then(|| "the store was lost".into()),
+            (!unheard.is_empty()).then(|| {
+                format!(
+                    "the store may be old, and nothing was heard from {} since the restart",
+                    list(&unheard)
+                )
+            }),
+            (!answers.is_empty() && answers.values().all(is_empty))
+                .then(|| "every member that answers is empty, as they may be if the store is old".into()),
+        ];
+        // A leader names every member.
+        let doubts = Vec::from_iter(doubts.into_iter().flatten().filter(|_| !has_leader));
+        let lacks_names = !doubts.is_empty();
+        Self { snapshot, answers, roster, sharding, shards, mending, silent, lacks_names, doubts, has_leader }
     }
 
     /// A forgotten host leaves the store with its last member, and only its tombstones stay.
@@ -218,7 +239,8 @@ impl<'a> Plan<'a> {
         }
         if self.lacks_names && !given_up.unknown {
             causes.push(format!(
-                "the store was lost, so {name} may have members with newer copies on hosts that have yet to join"
+                "{}, so {name} may have members with newer copies on hosts that have yet to join",
+                self.doubts.join("; ")
             ));
         }
         if causes.is_empty() || !Guard::RecoveryWaitsForHolders.holds() {

@@ -97,6 +97,37 @@ fn an_old_store_knows_from_the_labels_that_it_lacks_the_newest_members() {
 }
 
 #[test]
+fn a_host_that_has_yet_to_rejoin_is_awaited_though_the_store_knows_of_no_member_there() {
+    let (mut snapshot, answers) = after_a_move();
+    snapshot.hosts.insert("a-9".into(), ebb_api::Host { unheard: true, ..ebb_api::Host::new("a-9", "a") });
+    let plan = Plan::new(&snapshot, &answers, None);
+    assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "a-9");
+    assert!(!plan.loses_nothing());
+    plan.check(&GivenUp { unknown: true, ..GivenUp::default() }).unwrap();
+    snapshot.hosts.get_mut("a-9").unwrap().forgotten = true;
+    Plan::new(&snapshot, &answers, None).check(&GivenUp::default()).unwrap();
+}
+
+#[test]
+fn a_host_that_has_yet_to_rejoin_is_given_up_with_its_member_only_if_that_is_silent() {
+    let (mut snapshot, mut answers) = after_a_move();
+    snapshot.hosts.get_mut(&snapshot.volumes[&MemberId(1)].host).unwrap().unheard = true;
+    let given_up = GivenUp { members: [MemberId(1)].into(), unknown: false };
+    assert_fails(Plan::new(&snapshot, &answers, None).check(&given_up), ErrorKind::Refused, "unknown");
+    answers.remove(&MemberId(1));
+    Plan::new(&snapshot, &answers, None).check(&given_up).unwrap();
+}
+
+#[test]
+fn members_that_are_all_empty_do_not_show_that_the_store_knows_every_host() {
+    let (snapshot, mut answers) = after_a_move();
+    answers.values_mut().for_each(|it| *it = Answer { survey: Survey::default(), log: None, map: None });
+    let plan = Plan::new(&snapshot, &answers, None);
+    assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "--give-up unknown");
+    plan.check(&GivenUp { unknown: true, ..GivenUp::default() }).unwrap();
+}
+
+#[test]
 fn a_copy_that_is_lost_or_damaged_after_the_dry_run_is_not_covered_by_it() {
     let (snapshot, mut answers) = after_a_move();
     let shown = Plan::new(&snapshot, &answers, None).shown();
