@@ -31,7 +31,7 @@ pub struct Objects {
     pub pods: BTreeMap<String, Pod>,
     /// Destroyed volumes whose folders are still to be removed. An agent needs [`crate::Request::MayDelete`] too.
     pub tombstones: BTreeMap<Uid, Volume>,
-    /// A watch's copy has only what is needed of members that have volumes.
+    /// A watch's copy has only the newest record of members that have volumes, or were destroyed.
     pub ledgers: BTreeMap<ClusterId, Ledger>,
     /// The last known address of every member, by cluster name, also where the filter leaves its volume out.
     pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
@@ -139,6 +139,11 @@ impl Objects {
             let (index, record) = self.ledgers.get(&volume.cluster_id)?.newest(volume.member)?;
             Some(Change::Record(volume.cluster_id, index, record.clone()))
         });
+        // A quorum that is restarted from an old log brings them back, and nobody must wait for them.
+        let destroyed = self.clusters.values().flat_map(|cluster| {
+            let records = self.destroyed_records(cluster.id);
+            records.map(|(index, record)| Change::Record(cluster.id, index, record.clone()))
+        });
         each(&self.hosts, Change::Host)
             .chain(each(&self.clusters, |name, cluster| Change::Cluster(name, cluster.map(Box::new))))
             .chain(each(&self.secrets, Change::Secret))
@@ -147,6 +152,7 @@ impl Objects {
             .chain(each(&self.tombstones, Change::Tombstone))
             .chain(each(&self.rollouts, |name, rollout| Change::Rollout(name, rollout.map(Box::new))))
             .chain(records)
+            .chain(destroyed)
             .chain([Change::Lease(self.lease)])
     }
 
@@ -174,6 +180,16 @@ impl Objects {
 
     pub fn newest_record(&self, cluster: ClusterId, member: MemberId) -> Option<&Record> {
         Some(self.ledgers.get(&cluster)?.newest(member)?.1)
+    }
+
+    /// With their indexes. A member that was called back since has none.
+    fn destroyed_records(&self, cluster: ClusterId) -> impl Iterator<Item = (usize, &Record)> {
+        self.ledgers.get(&cluster).into_iter().flat_map(|ledger| {
+            (ledger.first_index()..).zip(ledger.records()).filter(|(index, record)| {
+                record.stage == Stage::Destroyed
+                    && ledger.newest(record.member_id).is_some_and(|(newest, _)| newest == *index)
+            })
+        })
     }
 
     /// Once they have been archived.
@@ -238,12 +254,7 @@ impl Objects {
                 .filter(|gone| gone.cluster_id == cluster.id)
                 .cloned()
                 .collect(),
-            destroyed: (self.ledgers.get(&cluster.id).into_iter().flat_map(Ledger::records))
-                .map(|record| record.member_id)
-                .filter(|id| {
-                    self.newest_record(cluster.id, *id).is_some_and(|it| it.stage == Stage::Destroyed)
-                })
-                .collect(),
+            destroyed: self.destroyed_records(cluster.id).map(|(_, record)| record.member_id).collect(),
             removals: self
                 .volumes_of(name)
                 .filter_map(|(id, _)| Some((id, self.newest_record(cluster.id, id)?.clone())))

@@ -319,3 +319,13 @@ fn no_setting_lets_a_folder_go_on_an_older_proof() {
     story.pass(3, &[]);
     assert!(matches!(story.send(ask()), Ok(Reply::MayDelete(false))));
 }
+
+#[test]
+fn a_new_watch_learns_which_members_were_destroyed() {
+    let mut story = Story::with_verified_leaver();
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    let mut copy = ebb_api::Objects::default();
+    story.objects().as_changes().for_each(|change| copy.apply(change));
+    assert_eq!(copy.snapshot("db").unwrap().destroyed, [LEAVER].into());
+}
