@@ -7,9 +7,10 @@
 **Cause.** Since the [fix for two old disks](two-old-disks.md), two witnesses with no marks wait for the third, and the primary could only ask it directly.
 
 **Fix.** A primary with too few witnesses asks its new replicas to seal the silent ones for it, and to pass on how far their logs go. If the third's goes further, the
-primary is unfit and another is tried, until the third leads. Entries that only opened a superseded epoch hold no write, and are left out of that.
+primary is unfit and another is tried, until the third leads.
 
-**An attempt that failed.** The coordinators' leader did the asking at first. In about one run of six the leader was itself one of the two that the third couldn't reach.
+**Attempts that failed.** The coordinators' leader did the asking at first. In about one run of six the leader was itself one of the two that the third couldn't reach.
+Leaving out entries that only opened a superseded epoch [lost a write](relayed-witness-is-outranked.md).
 
 **Cost.** None. The shard still waits if no new replica can reach the third, or if only the third has the last entry and it can't lead, since that entry may have been
 acknowledged.

@@ -178,18 +178,6 @@ impl Testimony {
         Witness { disk, last: self.log.last(), latest_commit, unbroken }
     }
 
-    /// The log's end, less entries that only opened epochs after the active one. They hold no write, so a primary that
-    /// can't fetch them needn't wait for them.
-    pub fn last_needed(&self, active: EpochNumber) -> Position {
-        let mut last = self.log.last();
-        while last.epoch > active
-            && let Some(before) = self.log.position_at(last.index - 1).filter(|it| it.epoch < last.epoch)
-        {
-            last = before;
-        }
-        last
-    }
-
     pub fn has_no_data(&self) -> bool {
         self.log.last() == Position::default()
     }

@@ -17,7 +17,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
 use crate::mending::{self, Helping, Mending};
-use crate::message::{Answer, Ask, Witness};
+use crate::message::{Answer, Ask};
 use crate::receipts::Budget;
 use crate::requests::{Request, Waiters, take_from};
 use crate::salvage::Salvage;
@@ -336,17 +336,11 @@ impl<O: Operation> Shard<O> {
             }
             (Role::Bystander | Role::Follower(_), Answer::Sealed(theirs)) => {
                 self.helping.hear(from, &theirs);
-                if let (Some(active), Some(Proposal { epoch, .. })) =
-                    (&self.record.active, &self.record.proposed)
+                if let Some(Proposal { epoch, .. }) = &self.record.proposed
                     && epoch.number == term.epoch
                     && epoch.primary != local.me
                 {
-                    let last = theirs.last_needed(active.epoch.number);
-                    local.answer(
-                        epoch.primary,
-                        term,
-                        Answer::OtherSealed(from, Witness { last, ..theirs.witness() }),
-                    );
+                    local.answer(epoch.primary, term, Answer::OtherSealed(from, theirs.witness()));
                 }
             }
             (Role::Bystander | Role::Follower(_), _) => {}

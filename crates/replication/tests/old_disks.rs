@@ -48,7 +48,7 @@ fn a_third_that_the_other_two_cannot_reach_is_heard_through_a_stand_in() {
 }
 
 #[test]
-fn a_third_that_only_opened_a_superseded_epoch_holds_nobody_up() {
+fn a_third_that_opened_a_superseded_epoch_leads_since_that_entry_may_be_committed() {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);
     (1..=3).for_each(|member| cluster.restart(member));
@@ -57,6 +57,34 @@ fn a_third_that_only_opened_a_superseded_epoch_holds_nobody_up() {
     assert!(cluster.state(1).log.last() > cluster.state(2).log.last());
     cluster.propose(&[2, 3, 4]);
     cluster.wait_seconds(2);
+    assert!(!cluster.activate());
+    assert!(cluster.news.contains(&ShardNews::Stuck(Obstacle::PrimaryUnfit)));
+    cluster.known_down.clear();
+    cluster.propose(&[1, 4, 5]);
+    cluster.wait_seconds(2);
     assert!(cluster.activate());
-    assert_eq!(cluster.ask(2, Read), Some(Done(1)));
+    assert_eq!(cluster.ask(1, Read), Some(Done(1)));
+}
+
+#[test]
+fn a_superseded_proposals_log_does_not_outrank_a_witness_that_is_heard_through_a_stand_in() {
+    let mut cluster = Cluster::new();
+    cluster.order_copy(4, 3);
+    cluster.cut_off.extend([3, 4]);
+    let write = cluster.send(1, Increment);
+    cluster.cut_off = [1, 2].into();
+    cluster.propose(&[4, 3, 5]);
+    cluster.cut_off = [4, 5].into();
+    cluster.propose(&[1, 2, 3]);
+    cluster.wait_seconds(1);
+    assert_eq!(cluster.reply(write), Some(Done(1)));
+
+    (cluster.cut_off, cluster.cut_links) = ([].into(), [(1, 4), (2, 4), (3, 4)].into());
+    cluster.propose(&[4, 5, 6]);
+    cluster.wait_seconds(2);
+    assert!(!cluster.activate(), "it reads {:?}", cluster.ask(4, Read));
+    cluster.propose(&[1, 5, 6]);
+    cluster.wait_seconds(2);
+    assert!(cluster.activate());
+    assert_eq!(cluster.ask(1, Read), Some(Done(1)));
 }

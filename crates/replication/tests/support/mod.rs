@@ -208,8 +208,11 @@ impl Cluster {
 
     /// Returns false if the proposal isn't prepared.
     pub fn activate(&mut self) -> bool {
+        let proposed = self.record.proposed.as_ref().map(|it| it.epoch.number);
         let prepared = self.news.iter().find_map(|news| match news {
-            ShardNews::Prepared { activation, full } => Some((*activation, full.clone())),
+            ShardNews::Prepared { activation, full } if Some(activation.start.epoch) == proposed => {
+                Some((*activation, full.clone()))
+            }
             _ => None,
         });
         let Some((activation, full)) = prepared else { return false };
