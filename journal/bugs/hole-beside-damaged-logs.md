@@ -11,6 +11,9 @@ Two more ways to lose those keys followed from that. A copy with the hole could 
 **Fix.** A holder that is asked for rows, and can't connect to the primary's log, asks the others what logs and fragments they have. If those form a path that ends in the primary's log, it fetches along it, and then catches up as ever.
 Such a path proves that the entries are the primary's own. The command counts the same paths. No copy with holes replaces a tree whose member has fragments of the shard.
 
+The path first had to reach the very end of the primary's log, which it never did while the shard took writes. An independent test of that fix, by a model, showed this
+(`busy_shard_is_never_mended_from_fragments`). It now ends wherever it meets that log.
+
 **Cost.** No change of format or message. A holder gains about 5 MB a second this way. A member with fragments isn't given a copy until the source is mended or its holes are given up.
 
 **Still open.** If the entry that a holder lost is in no other log, there is no path. Fragments may have a later write of a key in the block, but nothing lists the block's keys, so the block isn't mended and a second

@@ -182,12 +182,12 @@ impl Helping {
         let copies = Vec::from_iter(heard.iter().map(|(id, it)| (*id, it)).chain([(local.me, &own)]));
         let logs = logs_of(&copies);
         let path = rebuild(None, &own, &logs).log;
-        let step =
-            better_log(&own.log, committed, logs.into_iter()).filter(|_| path.contains(primarys.last()));
-        let Some((source, log, after)) = step else { return };
+        // The primary may have written more since the others spoke.
+        let Some(end) = catch_up_from(&path, committed, primarys) else { return };
+        let Some((source, log, after)) = better_log(&own.log, committed, logs.into_iter()) else { return };
         let is_fragment = heard.get(&source).unwrap_or(&own).fragments.contains(log);
         let fragment = is_fragment.then(|| log.last());
-        self.path = Some((term, path, primarys.last().index));
+        self.path = Some((term, path, end.index));
         if source != local.me {
             local.ask(source, term, Ask::Fetch { after, fragment });
         } else if let Some(Answer::Fetched { previous, entries }) = local.fetched(term.shard, after, fragment)

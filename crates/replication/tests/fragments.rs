@@ -7,6 +7,7 @@ use ebb_protocol::operation::Outcome::Done;
 use ebb_protocol::recovery::{Survey, best_copy};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
+use ebb_replication::TICK;
 use support::Op::{Bulk, Increment, Read};
 use support::{Cluster, SHARD};
 
@@ -49,6 +50,17 @@ fn a_holder_with_a_damaged_log_catches_up_through_fragments_and_mends() {
         cluster.wait_seconds(4);
         assert_eq!(cluster.ask(1, Read), Some(Done(9)), "{writes:?}");
     }
+}
+
+#[test]
+fn a_holder_catches_up_through_fragments_while_the_shard_takes_writes() {
+    let mut cluster = recovered_from_member_1([2, 5], &[4, 5]);
+    for _ in 0..100 {
+        assert!(matches!(cluster.ask(1, Bulk(1)), Some(Done(_))));
+        cluster.wait(TICK, TICK);
+    }
+    assert!(!cluster.store(1).has_holes(SHARD));
+    assert_eq!(cluster.ask(1, Read), Some(Done(9)));
 }
 
 #[test]
