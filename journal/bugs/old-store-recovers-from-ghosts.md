@@ -16,8 +16,8 @@ evidence of a label or a coordinator's log, and the empty folders had neither.
 **Cost.** After a restart of the orchestrator, a dead host without members must be forgotten or given up before a lost quorum is restarted, and until then `status`
 doesn't say that the recovery loses nothing. A cluster that has lost every disk needs `--give-up unknown`.
 
-**What is left.** If the old store lists none of the new hosts, and an old member kept its data without ever hearing of its successors, nothing that answers shows that
-the store is old. The folders that turn up later are set aside, not deleted.
+**What is left.** If the old store lists none of the new hosts, and every old member that answers kept its data without ever hearing of its successors, nothing shows that
+the store is old. [One host that removed its volume](old-store-recovers-from-a-replaced-member.md) does. The folders that turn up later are set aside, not deleted.
 
 **Test.** The script, `old_store_recovers_past_frozen_agents.py`, `old_store_recovers_past_unlisted_hosts.py`, the two tests `a_host_that_has_yet_to_rejoin_...`, and
 `members_that_are_all_empty_do_not_show_that_the_store_knows_every_host`.

@@ -11,7 +11,6 @@
 
 **Cost.** The first copy for a watch has one more record for each destroyed member, until that is archived.
 
-**What is left.** Records are archived 256 at a time, which is about 50 removals. By reading, a log from before an archived removal still makes the operator wait
-for `replaceAfter`, and `ebb recover` ask for `--give-up` of that member. Mending that takes a new kind of change in the watch, and was not tried.
+Archived records [took a second fix](recovery-waits-for-archived-members.md).
 
 **Test.** The script, and `a_new_watch_learns_which_members_were_destroyed`.

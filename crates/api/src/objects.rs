@@ -33,6 +33,8 @@ pub struct Objects {
     pub tombstones: BTreeMap<Uid, Volume>,
     /// A watch's copy has only the newest record of members that have volumes, or were destroyed.
     pub ledgers: BTreeMap<ClusterId, Ledger>,
+    /// The members whose `destroyed` records have been archived.
+    pub long_gone: BTreeMap<ClusterId, BTreeSet<MemberId>>,
     /// The last known address of every member, by cluster name, also where the filter leaves its volume out.
     pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
     pub lease: Lease,
@@ -50,6 +52,8 @@ pub enum Change {
     Tombstone(Uid, Option<Volume>),
     /// Appends to a ledger, at this index.
     Record(ClusterId, usize, Record),
+    /// Stands in for archived records, in the first changes of a watch.
+    LongGone(ClusterId, BTreeSet<MemberId>),
     /// Stands in for a `Volume` change that a filter leaves out.
     Address(String, Option<SocketAddr>),
     Lease(Lease),
@@ -80,7 +84,7 @@ impl Change {
             | Change::Address(member, _)
             | Change::Record(_, _, Record { member, .. }) => Some(split_member_name(member)?.0),
             Change::Tombstone(_, volume) => Some(&volume.as_ref()?.cluster),
-            Change::Host(..) | Change::Lease(_) | Change::Rollout(..) => None,
+            Change::Host(..) | Change::LongGone(..) | Change::Lease(_) | Change::Rollout(..) => None,
         }
     }
 }
@@ -100,6 +104,7 @@ impl Objects {
             Change::Record(cluster, index, record) => {
                 self.ledgers.entry(cluster).or_insert_with(|| Ledger::starting_at(index)).push(record)
             }
+            Change::LongGone(cluster, members) => self.long_gone.entry(cluster).or_default().extend(members),
             Change::Address(name, address) => self.set_address(&name, address),
             Change::Lease(lease) => self.lease = lease,
             Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
@@ -123,7 +128,7 @@ impl Objects {
             Change::Rollout(name, _) => {
                 Change::Rollout(name.clone(), self.rollouts.get(name).cloned().map(Box::new))
             }
-            Change::Record(..) => change.clone(),
+            Change::Record(..) | Change::LongGone(..) => change.clone(),
         }
     }
 
@@ -153,6 +158,7 @@ impl Objects {
             .chain(each(&self.rollouts, |name, rollout| Change::Rollout(name, rollout.map(Box::new))))
             .chain(records)
             .chain(destroyed)
+            .chain(self.long_gone.iter().map(|(id, members)| Change::LongGone(*id, members.clone())))
             .chain([Change::Lease(self.lease)])
     }
 
@@ -192,8 +198,15 @@ impl Objects {
         })
     }
 
-    /// Once they have been archived.
-    pub fn drop_records_before(&mut self, cluster: ClusterId, index: usize) {
+    fn destroyed(&self, cluster: ClusterId) -> BTreeSet<MemberId> {
+        let archived = self.long_gone.get(&cluster).into_iter().flatten().copied();
+        let archived = archived.filter(|member| self.newest_record(cluster, *member).is_none());
+        self.destroyed_records(cluster).map(|(_, record)| record.member_id).chain(archived).collect()
+    }
+
+    /// Once they have been archived, with those of the members that were `destroyed`.
+    pub fn drop_records_before(&mut self, cluster: ClusterId, index: usize, destroyed: &[MemberId]) {
+        self.long_gone.entry(cluster).or_default().extend(destroyed);
         let Some(ledger) = self.ledgers.get_mut(&cluster) else { return };
         ledger.drop_before(index);
         if ledger.records().is_empty() {
@@ -254,7 +267,7 @@ impl Objects {
                 .filter(|gone| gone.cluster_id == cluster.id)
                 .cloned()
                 .collect(),
-            destroyed: self.destroyed_records(cluster.id).map(|(_, record)| record.member_id).collect(),
+            destroyed: self.destroyed(cluster.id),
             removals: self
                 .volumes_of(name)
                 .filter_map(|(id, _)| Some((id, self.newest_record(cluster.id, id)?.clone())))

@@ -262,6 +262,9 @@ pub struct Join {
     pub volumes: Vec<VolumeLabel>,
     /// The clusters whose folders it has deleted because a person destroyed them.
     pub destroyed: BTreeSet<ClusterId>,
+    /// The volumes that it has removed because their members left.
+    #[serde(default)]
+    pub removed: BTreeSet<Uid>,
     /// The pods it is running. Those on adopted volumes are adopted too, so that they keep running.
     pub pods: Vec<Pod>,
 }
@@ -280,6 +283,7 @@ impl Join {
             takes_over: false,
             volumes: Vec::new(),
             destroyed: BTreeSet::new(),
+            removed: BTreeSet::new(),
             pods: Vec::new(),
         }
     }

@@ -14,6 +14,7 @@ use ebb_protocol::recovery::SET_ASIDE;
 /// pods/NAME/              pod.json, launch.json, lock and log
 /// clusters/ID.json        where the cluster's members listen
 /// destroyed/ID            a cluster that a person destroyed
+/// removed/UID             a volume whose member has left
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HostDir(pub PathBuf);
@@ -56,6 +57,10 @@ impl HostDir {
 
     pub fn destroyed(&self) -> PathBuf {
         self.0.join("destroyed")
+    }
+
+    pub fn removed(&self) -> PathBuf {
+        self.0.join("removed")
     }
 
     pub fn clusters(&self) -> PathBuf {

@@ -142,7 +142,7 @@ impl View {
                 self.trim();
             }
             Entry::Page(page) => {
-                self.objects.drop_records_before(page.cluster, page.end);
+                self.objects.drop_records_before(page.cluster, page.end, &page.destroyed);
                 self.pages.push(page.into());
             }
             Entry::Grave(grave) => drop(self.graves.insert(grave.id)),

@@ -83,13 +83,9 @@ fn killed_by_the_spec<'w, 'a>(world: &'w World<'a>) -> Option<&'w Member<'a>> {
     let mut bystanders = others.iter().filter(|member| !was_just_restarted(world, member)).peekable();
     let is_peaceful = bystanders.peek().is_some() && !bystanders.any(|member| has_just_ended(world, member));
     let spares_none = !others.iter().any(has_it);
-    let mut that_ran = victims.into_iter().filter(|member| !member.pod.is_some_and(could_not_start));
+    // If its agent gave up, no process read the config.
+    let mut that_ran = victims.into_iter().filter(|it| it.pod.is_some_and(|pod| pod.status.keeps_dying()));
     that_ran.find(|member| spares_none || is_killed_from_the_start(member)).filter(|_| is_peaceful)
-}
-
-/// Its agent gave up before any process read the config.
-fn could_not_start(pod: &Pod) -> bool {
-    pod.status.last_exit.as_ref().is_some_and(|exit| exit.code.is_none() && exit.is_failure())
 }
 
 /// Its exits began with its pod, and it doesn't end of its own accord, as it would for a failed disk.

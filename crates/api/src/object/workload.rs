@@ -49,6 +49,9 @@ pub struct Host {
     /// As of its last join.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub set_aside: Vec<SetAside>,
+    /// As of its last join: volumes that the store has on it, though it has removed them. So the store is an old copy.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revived: Vec<Uid>,
 }
 
 /// A folder that claims a cluster's or a member's name which the store gives to another. It is never deleted.
@@ -105,6 +108,7 @@ impl Host {
             history: History::default(),
             contest: None,
             set_aside: Vec::new(),
+            revived: Vec::new(),
         }
     }
 
@@ -265,6 +269,9 @@ pub struct PodStatus {
 pub struct Streak {
     pub since: Timestamp,
     pub exits: u32,
+    /// Those of them in which there never was a process.
+    #[serde(default)]
+    pub unstarted: u32,
 }
 
 impl PodStatus {
@@ -275,9 +282,16 @@ impl PodStatus {
     pub fn note_exit(&mut self, exit: Exit) {
         let is_recent = |last: &Exit| exit.at.duration_since(last.at).unsigned_abs() < Self::STEADY;
         let streak = self.streak.filter(|_| self.last_exit.as_ref().is_some_and(is_recent));
-        let Streak { since, exits } = streak.unwrap_or(Streak { since: exit.at, exits: 0 });
-        self.streak = Some(Streak { since, exits: exits + 1 });
+        let mut streak = streak.unwrap_or(Streak { since: exit.at, exits: 0, unstarted: 0 });
+        streak.exits += 1;
+        streak.unstarted += u32::from(exit.never_ran());
+        self.streak = Some(streak);
         (self.pid, self.restarts, self.last_exit) = (None, self.restarts + 1, Some(exit));
+    }
+
+    /// Whether it is in a crash loop by the exits of processes alone.
+    pub fn keeps_dying(&self) -> bool {
+        self.streak.is_some_and(|streak| streak.exits >= streak.unstarted + Self::CRASH_LOOP)
     }
 
     /// How long it had been in a crash loop at its last exit, by its host's clock.
@@ -302,6 +316,10 @@ impl Exit {
 
     /// Whether it stopped by itself or never ran, rather than being killed.
     pub fn is_failure(&self) -> bool {
-        self.code.is_some() || self.message.starts_with(Self::NOT_STARTED)
+        self.code.is_some() || self.never_ran()
+    }
+
+    fn never_ran(&self) -> bool {
+        self.code.is_none() && self.message.starts_with(Self::NOT_STARTED)
     }
 }

@@ -150,9 +150,15 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
         if was_told {
             volume::note_take_over(&dir, &place, &volumes)?;
         }
-        Ok((place::origins(&dir, &volumes)?, was_told, volumes, volume::destroyed(&dir)))
+        Ok((
+            place::origins(&dir, &volumes)?,
+            was_told,
+            volumes,
+            volume::destroyed(&dir),
+            volume::removed(&dir),
+        ))
     };
-    let (origins, was_told, volumes, destroyed) =
+    let (origins, was_told, volumes, destroyed, removed) =
         off_thread(look).await.map_err(|error| ebb_api::Error::failed(error.to_string()))?;
     let (Place { ip, volume_root, fingerprint }, has_volumes) = (agent.place.clone(), !volumes.is_empty());
     let join = Join {
@@ -165,6 +171,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
         vacated: origins.vacated,
         volumes,
         destroyed,
+        removed,
         pods: host.borrow().pods(),
         ..Join::new(&agent.settings.name, &agent.settings.zone)
     };

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ebb_agent::{Deletion, Step};
-use ebb_api::{Place, Reply, Request, Volume, VolumeLabel};
+use ebb_api::{Place, Reply, Request, Uid, Volume, VolumeLabel};
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{MemberLaunch, TAKEN_OVER};
 use ebb_protocol::recovery::SET_ASIDE;
@@ -169,8 +169,16 @@ pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
 
 /// For [`ebb_api::Join::destroyed`].
 pub(super) fn destroyed(host: &HostDir) -> BTreeSet<ClusterId> {
-    let id = |path: PathBuf| u64::from_str_radix(path.file_name()?.to_str()?, 16).ok();
-    children(&host.destroyed()).filter_map(id).map(ClusterId).collect()
+    notes(&host.destroyed()).map(ClusterId).collect()
+}
+
+/// For [`ebb_api::Join::removed`].
+pub(super) fn removed(host: &HostDir) -> BTreeSet<Uid> {
+    notes(&host.removed()).map(Uid).collect()
+}
+
+fn notes(folder: &Path) -> impl Iterator<Item = u64> {
+    children(folder).filter_map(|path| u64::from_str_radix(path.file_name()?.to_str()?, 16).ok())
 }
 
 /// Deletes a tombstone's folder once its `users` have ended, unless `wanted` is dropped first. Its cluster has had so
@@ -251,11 +259,12 @@ fn keep(host: &HostDir, folder: &Path, name: &str) -> Result<()> {
 fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) -> Result<()> {
     let Agent { dir, ports, trash, .. } = agent;
     let folder = dir.volumes().join(volume.folder_name());
-    if volume.cluster_destroyed {
-        // A full disk must not keep its own space from being freed.
-        let note = dir.destroyed().join(volume.cluster_id.to_string());
-        let _ = files::create_private_dir(&dir.destroyed()).and_then(|()| Ok(File::create(note)?));
-    }
+    let (notes, name) = match volume.cluster_destroyed {
+        true => (dir.destroyed(), volume.cluster_id.to_string()),
+        false => (dir.removed(), volume.metadata.uid.to_string()),
+    };
+    // A full disk must not keep its own space from being freed.
+    let _ = files::create_private_dir(&notes).and_then(|()| Ok(File::create(notes.join(name))?));
     if volume.is_kept || has_missed(&aside(&folder), recoveries) {
         keep(dir, &aside(&folder), &volume.folder_name())?;
     } else if !volume.cluster_destroyed {

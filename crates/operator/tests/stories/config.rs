@@ -211,6 +211,8 @@ fn a_pod_that_its_host_cannot_start_rolls_nothing_back() {
         let victim = *on_the_new_config(&model).last().unwrap();
         (0..8).for_each(|_| model.fail_to_start(victim));
         assert!(model.status().rollback.is_none(), "{reach}");
+        model.end_member(victim, None);
+        assert!(model.status().rollback.is_none(), "one kill after them, at {reach}");
     }
 }
 

@@ -215,7 +215,11 @@ impl Transaction<'_> {
     fn has_left(&self, volume: &Volume) -> bool {
         let newest = self.objects().newest_record(volume.cluster_id, volume.member);
         newest.is_some_and(|record| record.stage == Stage::Destroyed)
-            || self.core.long_gone.get(&volume.cluster_id).is_some_and(|gone| gone.contains(&volume.member))
+            || self
+                .objects()
+                .long_gone
+                .get(&volume.cluster_id)
+                .is_some_and(|gone| gone.contains(&volume.member))
     }
 
     /// The store may hold a cluster that a person destroyed before creating the one in this label.

@@ -39,11 +39,14 @@ impl Transaction<'_> {
             self.note_contest(before, &why);
             return Ok(Some(Reply::Contested { why, must_stop }));
         }
+        let uids = self.volumes_on(&join.host).map(|volume| volume.metadata.uid);
+        let revived = uids.filter(|uid| join.removed.contains(uid)).collect();
         let Join { host: name, zone, ip, pid, volume_root, fingerprint, volumes, destroyed, pods, .. } = join;
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
-        let mut host = Host { zone, ip, pid, volume_root, fingerprint, ready: true, ..before.clone() };
+        let mut host =
+            Host { zone, ip, pid, volume_root, fingerprint, revived, ready: true, ..before.clone() };
         self.core.former_hosts.get(&name).inspect(|former| host.history.merge(former));
         if (&host.zone, host.place()) != (&before.zone, before.place()) {
             host.history.note_edit(self.core.run);

@@ -22,7 +22,7 @@ pub struct Page {
     /// The index of the record after its last.
     pub end: usize,
     /// Adoption must know these, however long ago they went.
-    pub(super) destroyed: Vec<MemberId>,
+    pub destroyed: Vec<MemberId>,
     /// JSON, in zlib's format, in Base64.
     packed: String,
 }

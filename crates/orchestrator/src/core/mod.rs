@@ -25,17 +25,14 @@ mod specs;
 mod steering;
 mod transaction;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub use commands::clusters_to_observe;
 pub use destroy::last_look;
 use ebb_api::{History, Objects, Reply, Request, Result, Uid};
-use ebb_protocol::{ClusterId, MemberId, Time, admin::Observation};
+use ebb_protocol::{ClusterId, Time, admin::Observation};
 pub use fleet::select;
 use jiff::Timestamp;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -87,8 +84,6 @@ pub struct Core {
     objects: Objects,
     graves: BTreeMap<ClusterId, Grave>,
     former_hosts: BTreeMap<String, History>,
-    /// The members whose `destroyed` records have been archived.
-    long_gone: BTreeMap<ClusterId, BTreeSet<MemberId>>,
     last_event: u64,
     settings: Settings,
     random: StdRng,
@@ -133,7 +128,6 @@ impl Core {
             objects: Objects::default(),
             graves: BTreeMap::new(),
             former_hosts: BTreeMap::new(),
-            long_gone: BTreeMap::new(),
             last_event: 0,
             settings,
             random,
@@ -202,10 +196,7 @@ impl Core {
             Entry::Event(event) => self.last_event = self.last_event.max(event.sequence),
             Entry::FormerHost(name, history) => drop(self.former_hosts.insert(name.clone(), history.clone())),
             Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave.clone())),
-            Entry::Page(page) => {
-                self.long_gone.entry(page.cluster).or_default().extend(&page.destroyed);
-                self.objects.drop_records_before(page.cluster, page.end);
-            }
+            Entry::Page(page) => self.objects.drop_records_before(page.cluster, page.end, &page.destroyed),
             Entry::Change(_) | Entry::Archived(..) => {}
         }
     }

@@ -47,6 +47,7 @@ impl Entry {
                 Change::Secret(name, _) => format!("secret/{name}"),
                 Change::Volume(name, _) => format!("volume/{name}"),
                 Change::Address(name, _) => format!("address/{name}"),
+                Change::LongGone(cluster, _) => format!("long-gone/{cluster}"),
                 Change::Pod(name, _) => format!("pod/{name}"),
                 Change::Tombstone(uid, _) => format!("tombstone/{uid}"),
                 Change::Record(cluster, index, _) => record_key(*cluster, *index),

@@ -168,7 +168,15 @@ impl<'a> Plan<'a> {
         unheard.retain(|host| silent.iter().all(|member| roster[member].host != *host));
         // Agents make a destroyed member's folder again for an old store, and only an empty one has no newer label.
         let is_empty = |answer: &Answer| answer.log.is_none() && answer.survey.copies.is_empty();
+        let is_revived = |volume: &Volume| {
+            snapshot.hosts.get(&volume.host).is_some_and(|host| host.revived.contains(&volume.metadata.uid))
+        };
         let doubts = [
+            snapshot
+                .volumes
+                .values()
+                .any(is_revived)
+                .then(|| "the store is an old copy, with members that have left".into()),
             (is_adopted && has_gaps || is_store_old).then(|| "the store was lost".into()),
             (!unheard.is_empty()).then(|| {
                 format!(

@@ -329,3 +329,18 @@ fn a_new_watch_learns_which_members_were_destroyed() {
     story.objects().as_changes().for_each(|change| copy.apply(change));
     assert_eq!(copy.snapshot("db").unwrap().destroyed, [LEAVER].into());
 }
+
+#[test]
+fn members_whose_records_are_archived_still_count_as_destroyed() {
+    let mut story = Story::with_verified_leaver();
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    let removed = story.objects().tombstones.keys().copied().collect();
+    story.send(Request::Report(Report { host: "e-1".into(), removed, ..Default::default() })).unwrap();
+    story.fill_ledger(300);
+    story.restart();
+    assert_eq!(story.objects().newest_record(story.cluster().id, LEAVER), None);
+    let mut copy = ebb_api::Objects::default();
+    story.objects().as_changes().for_each(|change| copy.apply(change));
+    assert_eq!(copy.snapshot("db").unwrap().destroyed, [LEAVER].into());
+}

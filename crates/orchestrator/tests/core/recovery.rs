@@ -1,5 +1,6 @@
 //! What the plan of `ebb recover` promises after a lost quorum.
 
+use ebb_api::Uid;
 use ebb_net::admin::{LastMap, Survivor};
 use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan};
 use ebb_protocol::admin::{MemberSpec, Standing};
@@ -125,6 +126,19 @@ fn members_that_are_all_empty_do_not_show_that_the_store_knows_every_host() {
     let plan = Plan::new(&snapshot, &answers, None);
     assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "--give-up unknown");
     plan.check(&GivenUp { unknown: true, ..GivenUp::default() }).unwrap();
+}
+
+#[test]
+fn a_host_that_has_removed_a_volume_which_the_store_still_has_shows_that_the_store_is_old() {
+    let (mut snapshot, answers) = after_a_move();
+    let mut story = Story::with_cluster();
+    let uid = story.objects().volumes.values().find(|it| it.host == "a-1").unwrap().metadata.uid;
+    for (removed, is_old) in [(Uid(!uid.0), false), (uid, true)] {
+        story.send(Request::Join(Join { removed: [removed].into(), ..join_of("a") })).unwrap();
+        snapshot.hosts.insert("a-1".into(), story.objects().hosts["a-1"].clone());
+        assert_eq!(Plan::new(&snapshot, &answers, None).check(&GivenUp::default()).is_err(), is_old);
+    }
+    Plan::new(&snapshot, &answers, None).check(&GivenUp { unknown: true, ..GivenUp::default() }).unwrap();
 }
 
 #[test]
