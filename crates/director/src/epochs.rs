@@ -51,7 +51,12 @@ impl Situation<'_> {
 
     fn follow_up(&self, proposal: &Proposal) -> Option<ShardStep> {
         let epoch = &proposal.epoch;
-        if let Some((activation, full)) = self.known.attempt.prepared.clone() {
+        // A holder drops a spare copy unreported, so only the primary can tell that the trees are there.
+        let needs_trees = self.needs_trees() && epoch.takes_writes();
+        let followers = || epoch.replicas.iter().map(|it| it.member).filter(|it| *it != epoch.primary);
+        if let Some((activation, full)) = self.known.attempt.prepared.clone()
+            && (!needs_trees || followers().all(|it| full.contains(&it) || self.has_holes(it)))
+        {
             return Some(ShardStep::Activate { epoch: epoch.number, activation, full });
         }
         let failed = |replica: &Replica| {
@@ -63,7 +68,9 @@ impl Situation<'_> {
             self.is_overdue() || self.is_void(epoch) || proposal.forced == Forced::ByEarlierRelease;
         let is_damaged = self.known.damaged.contains_key(&epoch.primary) && !self.is_best_left(epoch.primary);
         let unfit = self.has(epoch.primary, Fault::Unfit) || is_damaged;
-        if !(must_replace || unfit || epoch.replicas.iter().any(failed)) || self.awaits_anyone_in(epoch) {
+        let lacks_trees = needs_trees && !followers().all(|it| self.has_tree(it));
+        let has_failed = must_replace || unfit || lacks_trees || epoch.replicas.iter().any(failed);
+        if !has_failed || self.awaits_anyone_in(epoch) {
             return None;
         }
         let next = self.best_epoch()?;

@@ -118,6 +118,18 @@ fn a_recovered_shard_takes_no_writes_until_three_zones_have_its_tree() {
 }
 
 #[test]
+fn a_recovered_shard_does_not_count_trees_that_were_dropped_unreported() {
+    let mut cluster = Cluster::new(&[1; 3], 1, GIB);
+    let map = cluster.map.clone();
+    restart_quorum(&mut cluster, map);
+    cluster.run_for(seconds(5));
+    [2, 3].into_iter().for_each(|id| cluster.store(MemberId(id)).discard(ShardId(0)));
+    assert_eq!(recover(&mut cluster, false).len(), 1);
+    cluster.run_until(Cluster::is_writable);
+    assert_eq!(cluster.epochs().next().unwrap().full_copies(), 3);
+}
+
+#[test]
 fn the_drain_rate_yields_until_a_recovered_shard_takes_writes() {
     let mut cluster = Cluster::new(&[1; 3], 1, GIB);
     cluster.set_policy(Policy { drain_rate: Some(MIB), ..Policy::default() });
