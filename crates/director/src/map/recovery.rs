@@ -150,6 +150,8 @@ impl ClusterMap {
             {
                 proposal.epoch.number = proposal.epoch.number.max(next_era(latest));
                 self.recovering.insert(shard);
+                // Their sources may have the history that is being given up.
+                self.shard_mut(shard).record.copies.clear();
             }
             if is_proposed && self.is_unrecovered(shard) {
                 (self.shard_mut(shard).home, self.plan_basis) = (replicas, 0);

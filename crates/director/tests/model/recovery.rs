@@ -130,6 +130,28 @@ fn a_recovered_shard_does_not_count_trees_that_were_dropped_unreported() {
 }
 
 #[test]
+fn no_copy_goes_on_from_a_member_whose_history_a_recovery_gave_up() {
+    let mut cluster = Cluster::new(&[1; 3], 1, 100 * GIB);
+    let leavers = cluster.pick(&[0, 0, 1]);
+    cluster.grow(&[0, 0, 1]);
+    cluster.exclude(&leavers);
+    let orders = |cluster: &Cluster| cluster.map.records().next().unwrap().copies.clone();
+    cluster.run_until(|cluster| !orders(cluster).is_empty());
+    let source = orders(&cluster)[0].from;
+    let others = Vec::from_iter([1, 2, 3].map(MemberId).into_iter().filter(|it| *it != source));
+    [source, others[0]].into_iter().for_each(|member| cluster.kill(member));
+    cluster.wipe(others[1]);
+    others.iter().for_each(|member| cluster.start(*member));
+    cluster.run_for(seconds(5));
+    assert!(orders(&cluster).iter().any(|order| order.from == source));
+    assert_eq!(recover(&mut cluster, false).len(), 1);
+    cluster.run_until(Cluster::is_readable);
+    assert!(orders(&cluster).iter().all(|order| order.from != source));
+    cluster.start(source);
+    cluster.run_until(Cluster::is_writable);
+}
+
+#[test]
 fn the_drain_rate_yields_until_a_recovered_shard_takes_writes() {
     let mut cluster = Cluster::new(&[1; 3], 1, GIB);
     cluster.set_policy(Policy { drain_rate: Some(MIB), ..Policy::default() });
