@@ -67,7 +67,8 @@ fn a_table_whose_rows_are_sound_offers_none_to_a_salvage_while_it_cannot_be_writ
     let mut running = home.open(TINY);
     running.store.hold_log(SHARD, false);
     running.write(SHARD, 1..=500);
-    running.until(|store| store.state(SHARD).log.base.index > 0 && store.synced() == store.pending_sync());
+    // Or the next start may flush, which logs. A log that waits for room rings no alarm, and nothing else wakes this test.
+    running.flush(SHARD, 500);
     drop(running);
     for table in home.files("table") {
         flip_bit(&table, table.metadata().unwrap().len() as usize - 200, 0);
