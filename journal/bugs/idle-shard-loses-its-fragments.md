@@ -10,7 +10,6 @@
 This needs no new record, and so works on logs that are already written.
 
 **Limit.** If no member logged the commit of an idle shard's last entry before its gap, the gap may have replaced that entry, and the next epoch isn't joined to it. Nor is an epoch that an earlier recovery opened.
-Logging a manifest before each epoch's first entry would close that, but adds to every failover, and wasn't built. Joining them without it would be a guess.
-`an_idle_shard_is_recovered_past_gaps_though_...` in `crates/storage/tests/storage/gaps.rs` is expected to fail.
+That holds only for frames of earlier releases, since a manifest now comes before each epoch's first entry: see `hidden-split-loses-the-new-halfs-log`.
 
-**Tests.** `an_epoch_that_opens_after_a_gap_...` in `crates/storage/tests/storage/mirrors.rs`, and the script of this name.
+**Tests.** `an_epoch_that_opens_after_a_gap_...` in `crates/storage/src/disk/fragments.rs`, `an_idle_shard_is_recovered_past_gaps_...` in `crates/storage/tests/storage/gaps.rs`, and the script of this name.

@@ -19,6 +19,7 @@ use super::log::frame::{Salt, sound_frames};
 use super::log::mirror::read_segment;
 use super::log::record::{self, Record};
 use super::recovery::Recovered;
+use super::split::first_ranks;
 use super::validate::check_sharding;
 use super::volume::{Kind, Volume};
 use crate::rules;
@@ -186,8 +187,14 @@ fn search(
                 }
                 logs.entry(shard).or_default().push(position);
             }
-            let kept = found.replicas.get(&shard).map(|replica| &replica.state.log);
-            if !kept.is_some_and(|log| log.contains(position) || position <= log.base) {
+            let is_left_out = |shard: &ShardId| {
+                let kept = found.replicas.get(shard).map(|replica| &replica.state.log);
+                !kept.is_some_and(|log| log.contains(position) || position <= log.base)
+            };
+            for half in found.heirs.of(shard, position).filter(is_left_out) {
+                fragments.add(half, previous, entry.within(&first_ranks(found.sharding, half)));
+            }
+            if is_left_out(&shard) {
                 fragments.add(shard, previous, entry);
             }
         }
@@ -198,4 +205,78 @@ fn search(
 /// An entry's predecessor, unless the entry opened its epoch. Then no log has this position, so none is joined there.
 fn in_same_epoch(Position { epoch, index }: Position) -> Position {
     if index > 1 { Position { epoch, index: index - 1 } } else { Position::default() }
+}
+
+/// These logs are as earlier releases wrote them, with no manifest before an epoch's first entry.
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::DiskId;
+    use ebb_protocol::recovery::next_era;
+
+    use super::*;
+    use crate::disk::log::frame;
+    use crate::mark::Reach;
+
+    const SHARD: ShardId = ShardId(0);
+
+    enum Logged {
+        Entry(u64, u64),
+        Commit(u64),
+        Gap,
+    }
+
+    fn at(epoch: u64, index: u64) -> Position {
+        Position { epoch, index }
+    }
+
+    /// Each fragment's base and end.
+    fn fragments_in(frames: &[Logged]) -> Vec<(Position, Position)> {
+        let (salt, mut segment) = (Salt::new(DiskId(1), 1), Vec::new());
+        for logged in frames {
+            let mut records = Vec::new();
+            match *logged {
+                Logged::Entry(epoch, index) => {
+                    Record::Append(SHARD, Entry::new(at(epoch, index), &[], None).encoded())
+                        .encode(&mut records)
+                }
+                Logged::Commit(index) => Record::Commit(SHARD, index).encode(&mut records),
+                Logged::Gap => segment.push(0),
+            }
+            segment.extend(frame::header(salt, segment.len() as u64, Reach::default(), &[&records]));
+            segment.extend(records);
+        }
+        let mut settled = Settled { sharding: Sharding::default(), commits: BTreeMap::new() };
+        let mut fragments = Fragments::default();
+        search(salt, &segment, &Recovered::default(), &mut settled, &mut fragments).unwrap();
+        fragments.logs(SHARD).iter().map(|log| (log.base, log.last())).collect()
+    }
+
+    #[test]
+    fn an_epoch_is_joined_to_the_one_before_only_where_the_log_shows_it() {
+        use Logged::{Entry, Gap};
+        let found = fragments_in(&[
+            Gap,
+            Entry(1, 3),
+            Entry(1, 4),
+            Entry(2, 4),
+            Entry(2, 5),
+            Gap,
+            Entry(4, 6),
+            Entry(4, 7),
+        ]);
+        // No log has the last one's base, so it doesn't pass for what follows entry 5 of epoch 2.
+        assert_eq!(found, [(at(1, 2), at(1, 4)), (at(1, 3), at(2, 5)), (at(4, 5), at(4, 7))]);
+    }
+
+    #[test]
+    fn an_epoch_that_opens_after_a_gap_is_joined_only_to_an_entry_that_the_gap_cannot_have_replaced() {
+        use Logged::{Commit, Entry, Gap};
+        let found = |committed, epoch| {
+            fragments_in(&[Entry(1, 1), Entry(1, 2), Entry(1, 3), Commit(committed), Gap, Entry(epoch, 4)])
+        };
+        let apart = |epoch| [(at(0, 0), at(1, 3)), (at(epoch, 3), at(epoch, 4))];
+        assert_eq!(found(3, 5), [(at(0, 0), at(5, 4))]);
+        assert_eq!(found(2, 5), apart(5));
+        assert_eq!(found(3, next_era(1)), apart(next_era(1)));
+    }
 }

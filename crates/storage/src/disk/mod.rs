@@ -19,6 +19,7 @@ mod housekeeping;
 mod import;
 mod jobs;
 mod layers;
+mod lineage;
 mod log;
 mod mend;
 mod merges;
@@ -302,6 +303,8 @@ fn start_log(mut segments: Segments, found: &Recovered, disk: DiskId, options: &
             (segment, last_frame.end)
         }
         _ => {
+            // No later start sees the damage, so none would look for these under another shard's id.
+            found.inherited.iter().for_each(|(half, it)| Record::Repeat(*half, &it.0).encode(&mut records));
             checkpoint(disk, found.sharding, &found.replicas).encode(&mut records);
             (if is_whole { found.highest_segment.max(1) } else { found.highest_segment + 1 }, 0)
         }

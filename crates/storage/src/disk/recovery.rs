@@ -7,6 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{DiskId, ShardId};
@@ -14,10 +15,12 @@ use ebb_protocol::{DiskId, ShardId};
 use super::backlog;
 use super::block::invalid;
 use super::entry::{Arena, Head, StoredEntry};
+use super::lineage::{Heirs, Lineage};
 use super::log::frame::{Frame, Salt, sound_frames};
 use super::log::mirror::{self, read_segment};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
+use super::split::first_ranks;
 use super::table::TableCache;
 use super::validate;
 use super::volume::{Kind, Volume};
@@ -38,6 +41,10 @@ pub struct Recovered {
     pub clock: u64,
     /// Something that was synced is missing.
     pub damaged: bool,
+    /// New halves that lack entries under their own ids.
+    pub heirs: Heirs,
+    /// Those entries, as made from their parents'.
+    pub inherited: Vec<(ShardId, StoredEntry)>,
 }
 
 pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
@@ -52,7 +59,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     // Touching fresh memory is half of a start's cost, so one buffer serves all segments, and never moves.
     let lengths = segments.iter().filter_map(|&number| volume.path(Kind::Segment, number).metadata().ok());
     let mut buffer = Vec::with_capacity(lengths.map(|file| file.len() as usize).max().unwrap_or(0));
-    let mut buffered = None;
+    let (mut buffered, mut lineage) = (None, Lineage::default());
     for &number in segments.iter().rev() {
         let reading = read_segment(volume, number, &mut buffer)?;
         recovered.damaged |= reading.end_is_in_doubt;
@@ -61,8 +68,12 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         if let Some(mut manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
         {
-            let mut past_damage =
-                PastDamage { sharding: &mut recovered.sharding, manifests: &mut manifests, split: None };
+            let mut past_damage = PastDamage {
+                sharding: &mut recovered.sharding,
+                manifests: &mut manifests,
+                lineage: &mut lineage,
+                split: None,
+            };
             for &later in segments.range(number..).filter(|_| recovered.damaged) {
                 if buffered.replace(later) != Some(later) {
                     read_segment(volume, later, &mut buffer)?;
@@ -92,6 +103,20 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
             read_segment(volume, number, &mut buffer)?;
         }
         found.search(Salt::new(volume.first_disk_id, number), number, &buffer)?;
+    }
+    recovered.heirs = lineage.heirs(|half| found.of(half).is_some_and(|it| found.wanted[it].lacks_entries()));
+    for &number in segments.iter().rev().filter(|_| !recovered.heirs.is_empty()) {
+        if buffered.replace(number) != Some(number) {
+            read_segment(volume, number, &mut buffer)?;
+        }
+        let salt = Salt::new(volume.first_disk_id, number);
+        recovered.inherited.extend(found.inherit(
+            salt,
+            number,
+            &buffer,
+            &recovered.heirs,
+            recovered.sharding,
+        )?);
     }
     recovered.clock = found.clock;
     for ((shard, replica), wanted) in recovered.replicas.iter_mut().zip(found.wanted) {
@@ -182,6 +207,7 @@ fn replay(
 struct PastDamage<'a> {
     sharding: &'a mut Sharding,
     manifests: &'a mut BTreeMap<ShardId, Manifest>,
+    lineage: &'a mut Lineage,
     /// A later sharding and its manifests. They wait until every half has one, or a half's tree would pass for the whole.
     split: Option<(Sharding, BTreeMap<ShardId, Manifest>)>,
 }
@@ -234,6 +260,10 @@ impl PastDamage<'_> {
                 })
         };
         if let Some((later, halves)) = self.split.take_if(is_whole) {
+            for (&parent, manifest) in self.manifests.iter() {
+                let shared = manifest.state.log.last().epoch;
+                later.descendants(parent, count).for_each(|half| self.lineage.add(half, parent, shared));
+            }
             *self.sharding = later;
             self.manifests.extend(halves);
         }
@@ -280,6 +310,29 @@ struct Wanted {
     arena: Arena,
 }
 
+impl Wanted {
+    fn count(&self) -> u64 {
+        (self.log.last().index + 1).saturating_sub(self.first_index)
+    }
+
+    fn lacks_entries(&self) -> bool {
+        (self.entries.iter().flatten().count() as u64) < self.count()
+    }
+}
+
+/// Each entry in a segment's sound frames.
+fn entries_in(salt: Salt, segment: &[u8]) -> impl Iterator<Item = io::Result<(ShardId, Head, &[u8])>> {
+    let records = sound_frames(salt, segment).flat_map(|frame| record::decode(frame.records));
+    let entries = records.filter_map(|record| match record {
+        Ok(Record::Append(shard, entry) | Record::Repeat(shard, entry)) => {
+            Some(Head::of(entry).map(|head| (shard, head, entry)))
+        }
+        Ok(_) => None,
+        Err(error) => Some(Err(error)),
+    });
+    entries.map(|entry| entry.map_err(unreadable))
+}
+
 /// Segments are searched newest first, so that each entry's latest copy counts and old ones needn't be read.
 struct Contents {
     /// In the order of the shards.
@@ -301,22 +354,18 @@ impl Contents {
                 arena: Arena::default(),
             })
             .collect();
-        let counts = wanted.iter().map(|it| (it.log.last().index + 1).saturating_sub(it.first_index));
-        Self { missing: counts.fold(0, u64::saturating_add), wanted, clock: 0 }
+        Self { missing: wanted.iter().map(Wanted::count).fold(0, u64::saturating_add), wanted, clock: 0 }
     }
 
     fn search(&mut self, salt: Salt, number: u64, segment: &[u8]) -> io::Result<()> {
         let mut clock = 0;
-        for frame in sound_frames(salt, segment) {
-            for record in record::decode(frame.records) {
-                if let Record::Append(shard, entry) | Record::Repeat(shard, entry) =
-                    record.map_err(unreadable)?
-                {
-                    let Head { position, cost } = Head::of(entry).map_err(unreadable)?;
-                    self.take(shard, position, entry, Stamp { segment: number, clock })?;
-                    clock += cost;
-                }
+        for found in entries_in(salt, segment) {
+            let (shard, Head { position, cost }, entry) = found?;
+            if let Some(vacancy) = self.vacancy(shard, position) {
+                validate::check_entry(entry)?;
+                self.take(vacancy, entry, Stamp { segment: number, clock });
             }
+            clock += cost;
         }
         let stamps = self.wanted.iter_mut().flat_map(|wanted| &mut wanted.oldest);
         stamps.filter(|stamp| stamp.segment > number).for_each(|later| later.clock += clock);
@@ -324,25 +373,51 @@ impl Contents {
         Ok(())
     }
 
-    fn take(&mut self, shard: ShardId, position: Position, entry: &[u8], stamp: Stamp) -> io::Result<()> {
-        let Ok(found) = self.wanted.binary_search_by_key(&shard, |wanted| wanted.shard) else {
-            return Ok(());
-        };
-        let wanted = &mut self.wanted[found];
-        if position.index < wanted.first_index || !wanted.log.contains(position) {
-            return Ok(());
+    /// Gives new halves their parts of their parents' entries, as the split did, and returns those.
+    fn inherit(
+        &mut self,
+        salt: Salt,
+        number: u64,
+        segment: &[u8],
+        heirs: &Heirs,
+        sharding: Sharding,
+    ) -> io::Result<Vec<(ShardId, StoredEntry)>> {
+        let mut inherited = Vec::new();
+        for found in entries_in(salt, segment) {
+            let (parent, Head { position, .. }, entry) = found?;
+            for half in heirs.of(parent, position) {
+                let Some(vacancy) = self.vacancy(half, position) else { continue };
+                validate::check_entry(entry)?;
+                let part =
+                    StoredEntry(Bytes::copy_from_slice(entry)).entry().within(&first_ranks(sharding, half));
+                let stamp = Stamp { segment: number, clock: 0 };
+                inherited.push((half, self.take(vacancy, part.encoded(), stamp).clone()));
+            }
         }
-        let place = (position.index - wanted.first_index) as usize;
+        Ok(inherited)
+    }
+
+    fn of(&self, shard: ShardId) -> Option<usize> {
+        self.wanted.binary_search_by_key(&shard, |wanted| wanted.shard).ok()
+    }
+
+    /// The places of a shard and of its entry, if that is still wanted.
+    fn vacancy(&self, shard: ShardId, position: Position) -> Option<(usize, usize)> {
+        let found = self.of(shard)?;
+        let wanted = &self.wanted[found];
+        let place = position.index.checked_sub(wanted.first_index)? as usize;
+        (wanted.log.contains(position) && wanted.entries.get(place).is_none_or(Option::is_none))
+            .then_some((found, place))
+    }
+
+    fn take(&mut self, (found, place): (usize, usize), entry: &[u8], stamp: Stamp) -> &StoredEntry {
+        let wanted = &mut self.wanted[found];
         if place >= wanted.entries.len() {
             wanted.entries.resize(place + 1, None);
         }
-        if wanted.entries[place].is_none() {
-            validate::check_entry(entry)?;
-            wanted.entries[place] = Some(wanted.arena.copy(entry));
-            wanted.oldest = Some(wanted.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
-            self.missing -= 1;
-        }
-        Ok(())
+        wanted.oldest = Some(wanted.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
+        self.missing -= 1;
+        wanted.entries[place].insert(wanted.arena.copy(entry))
     }
 }
 

@@ -84,6 +84,11 @@ fn part_of(whole: u64, numerator: u64, denominator: u64) -> u64 {
     (u128::from(whole) * u128::from(numerator.min(denominator)) / u128::from(denominator.max(1))) as u64
 }
 
+/// The ranks that a shard had when it was split off. Its entries from before then have only those rows.
+pub fn first_ranks(sharding: Sharding, child: ShardId) -> Range<u64> {
+    sharding.with_count(usize::from(child.0) + 1).ranks(child)
+}
+
 impl Replica {
     /// The tree's part within `own`, and about what its memtables cost.
     fn tree_within(&self, own: &Range<u64>, old_end: u64) -> (Tree, u64) {
@@ -130,7 +135,7 @@ impl DiskStore {
     /// parent's stay whole, because a start that finds the log damaged may pair them with a state before the split.
     fn fork(&mut self, parent: ShardId, child: ShardId, old_end: u64) {
         let (now, parent) = (self.now(), &self.replicas[&parent]);
-        let first_ranks = self.sharding.with_count(usize::from(child.0) + 1).ranks(child);
+        let first_ranks = first_ranks(self.sharding, child);
         let mut backlog = Backlog::new(parent.backlog.spills.clone());
         for stored in parent.backlog.recent(0, u64::MAX) {
             let stored = backlog.arena.keep(&stored.entry().within(&first_ranks));

@@ -24,6 +24,13 @@ use super::warming::Temperature;
 use super::{DiskCopy, DiskStore, fragments};
 use crate::rules;
 
+/// Whether any of these consecutive entries follows one of another epoch. A shard's very first follows none.
+fn opens_an_epoch(state: &ReplicaState, entries: &[Entry]) -> bool {
+    let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return false };
+    let previous = first.position.index.checked_sub(1).and_then(|index| state.log.position_at(index));
+    previous.is_some_and(|previous| previous.index > 0 && previous.epoch != last.position.epoch)
+}
+
 impl DiskStore {
     /// Whether the segments with a shard's recent entries are all there. If not, the entries are still in
     /// memory, and a flush puts them back on the disk.
@@ -87,6 +94,10 @@ impl Store for DiskStore {
     }
 
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
+        // A start that has lost an earlier frame learns from this what the epoch follows, and of any split before it.
+        if opens_an_epoch(self.state(shard), entries) {
+            self.log_manifest(shard);
+        }
         let now = self.now();
         self.housekeeping.activity = Activity::Writing;
         let replica = self.replicas.change(shard);

@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::log::{Entry, LogShape};
 use ebb_protocol::recovery::next_era;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
@@ -224,32 +224,27 @@ fn a_fragment_joins_an_epoch_to_the_one_before_only_where_the_log_shows_it() {
     [0, 5].into_iter().for_each(|lost| spoil_everywhere(&home, &entries[lost]));
     let logs = home.open(Limits::default()).store.fragments().logs(SHARD);
     let ends = Vec::from_iter(logs.iter().map(|log| (log.base, log.last())));
-    // No log has the last one's base, so it doesn't pass for what follows entry 5 of epoch 2.
-    assert_eq!(ends, [(at(1, 2), at(1, 4)), (at(1, 3), at(2, 5)), (at(4, 5), at(4, 7))]);
-}
-
-/// What a shard's entry 4 is taken to follow, if the frame before it is lost and seems to hold only another shard's entry.
-fn predecessor_after_a_gap(committed: u64, epoch: u64) -> Position {
-    let (home, idle, busy) = (Home::new(), ShardId(0), ShardId(1));
-    let mut running = home.open(Limits::default());
-    running.store.append(idle, &[1, 2, 3].map(numbered));
-    running.store.commit(idle, committed);
-    running.sync();
-    let lost = put(at(1, 1), "lost", Some("value".into()));
-    for (shard, entry) in [(busy, lost.clone()), (idle, put(at(epoch, 4), "key", None))] {
-        running.store.append(shard, &[entry]);
-        running.sync();
-    }
-    drop(running);
-    spoil_everywhere(&home, &lost);
-    home.open(Limits::default()).store.fragments().logs(idle)[0].base
+    // The last one follows the lost entry 5 of epoch 3, not that of epoch 2.
+    assert_eq!(ends, [(at(1, 2), at(1, 4)), (at(1, 3), at(2, 5)), (at(3, 5), at(4, 7))]);
 }
 
 #[test]
-fn an_epoch_that_opens_after_a_gap_is_joined_only_to_an_entry_that_the_gap_cannot_have_replaced() {
-    assert_eq!(predecessor_after_a_gap(3, 5), at(1, 3));
-    assert_eq!(predecessor_after_a_gap(2, 5), at(5, 3));
-    assert_eq!(predecessor_after_a_gap(3, next_era(1)), at(next_era(1), 3));
+fn an_epoch_that_opens_after_a_gap_is_joined_to_what_it_followed() {
+    for (committed, epoch) in [(3, 5), (2, 5), (3, next_era(1))] {
+        let (home, idle, busy) = (Home::new(), ShardId(0), ShardId(1));
+        let mut running = home.open(Limits::default());
+        running.store.append(idle, &[1, 2, 3].map(numbered));
+        running.store.commit(idle, committed);
+        running.sync();
+        let lost = put(at(1, 1), "lost", Some("value".into()));
+        for (shard, entry) in [(busy, lost.clone()), (idle, put(at(epoch, 4), "key", None))] {
+            running.store.append(shard, &[entry]);
+            running.sync();
+        }
+        drop(running);
+        spoil_everywhere(&home, &lost);
+        assert_eq!(home.open(Limits::default()).store.state(idle).log.ends, [at(1, 3), at(epoch, 4)]);
+    }
 }
 
 #[test]
@@ -284,18 +279,18 @@ fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
     running.sync();
     drop(running);
     spoil_everywhere(&home, &numbered(21));
-    assert_halves_hold(&home, 20);
+    assert_halves_hold(&home, [20, 20]);
 }
 
 #[track_caller]
-fn assert_halves_hold(home: &Home, entries: u64) {
+fn assert_halves_hold(home: &Home, entries: [u64; 2]) {
     let (mut running, halves) = (home.open(Limits::default()), Sharding::even(1).with_count(2));
     assert_eq!(running.store.sharding(), halves);
-    for index in 1..=entries {
-        let rank = rank_of(format!("key {index}").as_bytes());
-        let half = ShardId(halves.ranks(ShardId(1)).contains(&rank).into());
-        running.store.commit(half, entries);
-        running.assert_holds(half, index..=index);
+    for (half, last) in [ShardId(0), ShardId(1)].into_iter().zip(entries) {
+        assert_eq!(running.store.state(half).log.last(), at(1, last), "half {half}");
+        running.store.commit(half, last);
+        let is_own = |index: &u64| halves.ranks(half).contains(&rank_of(format!("key {index}").as_bytes()));
+        (1..=last).filter(is_own).for_each(|index| running.assert_holds(half, index..=index));
     }
     running.sync();
 }
@@ -309,7 +304,7 @@ fn a_split_past_the_damage_is_made_again_for_good() {
     running.sync();
     drop(running);
     spoil_everywhere(&home, &numbered(15));
-    (0..2).for_each(|_| assert_halves_hold(&home, 10));
+    (0..2).for_each(|_| assert_halves_hold(&home, [10, 30]));
 }
 
 /// Whether the new half of a split has a log that leads from before the damage to an entry of this epoch. It is a
@@ -365,10 +360,11 @@ fn split_and_trim(home: &Home) {
 
 #[test]
 fn halves_that_have_trimmed_their_tables_keep_them_whether_the_damage_is_before_the_split_or_hides_it() {
-    for (lost, kept) in [(515, 510), (521, 500)] {
+    // Each half goes as far as the first entry that no sound frame has. The split's frame repeats the new half's.
+    for (lost, kept) in [(515, [510, 521]), (521, [520, 520])] {
         let home = Home::new();
         split_and_trim(&home);
         spoil_everywhere(&home, &numbered(lost));
-        (0..2).for_each(|_| assert_halves_hold(&home, kept));
+        (0..3).for_each(|_| assert_halves_hold(&home, kept));
     }
 }
