@@ -3,7 +3,7 @@
 Both came from an independent test of the core, by a model, which had no time to try them.
 
 **A shared spill file is replayed whole to each half of a split.** It is, and that is harmless. The sibling's rows reach the memtable, and a copy may carry
-them on, but no read asks for their keys, a scan stops at the shard's end, and flushes and merges drop them. `DBSIZE`, an estimate, counts them until then.
+them on, but no read asks for their keys, a scan stops at the shard's end, and flushes and merges drop them. `DBSIZE` counted them, so they are now [kept out](dbsize-doubles-after-a-split.md).
 `rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen` follows them through a copy and a further split.
 
 **Tables from 02cd9fd record no last entry.** An upgrade knows the last entry of a shard's newest run only. So a replica with a bad older run offered no layer at all, though one that claims to begin at the next

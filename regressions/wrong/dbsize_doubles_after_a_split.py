@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`DBSIZE` must not count a key once for each shard that has had it.
 
 1,000 keys are written, 3 shards split into 12, and the pods restart. Then every key is deleted. `DBSIZE` is an estimate, so it

@@ -27,6 +27,10 @@ impl Row {
     }
 }
 
+pub fn rows_of(entry: &Entry) -> impl Iterator<Item = Row> {
+    entry.rows().map(|(rank, Effect { key, value })| Row { rank, key, value })
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Place {
     /// The low bits of the rank, which are a hash of the key.
@@ -58,7 +62,7 @@ pub struct Memtable {
 
 impl Memtable {
     pub fn apply(&mut self, entry: &Entry) {
-        self.insert(entry.rows().map(|(rank, Effect { key, value })| Row { rank, key, value }));
+        self.insert(rows_of(entry));
     }
 
     pub fn within(&self, ranks: &std::ops::Range<u64>) -> Self {

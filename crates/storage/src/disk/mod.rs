@@ -280,8 +280,16 @@ impl DiskStore {
         self.log.submit(Orders { oldest_segment, frees_spares, delay, cycle: self.sync_cycle });
     }
 
+    /// The replica, for its tree to take entries.
+    fn confined_replica(&mut self, shard: ShardId) -> &mut Replica {
+        let own = self.sharding.ranks(shard);
+        let replica = self.replica(shard);
+        replica.tree.confine(own);
+        replica
+    }
+
     fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {
-        if let Err(bad) = self.replica(shard).catch_up(max_bytes) {
+        if let Err(bad) = self.confined_replica(shard).catch_up(max_bytes) {
             self.suspect(&bad);
         }
     }

@@ -95,6 +95,7 @@ impl Replica {
         let tree = Tree {
             memtables: self.tree.memtables.iter().map(|memtable| Arc::new(memtable.within(own))).collect(),
             runs: self.tree.runs.iter().filter_map(|run| run.within(own, old_end)).collect(),
+            own: Some(own.clone()),
             ..self.tree
         };
         let bytes = |tree: &Tree| tree.memtables.iter().map(|memtable| memtable.bytes).sum();

@@ -118,7 +118,7 @@ impl Store for DiskStore {
     }
 
     fn commit(&mut self, shard: ShardId, index: u64) {
-        let replica = self.replica(shard);
+        let replica = self.confined_replica(shard);
         if index > replica.state.committed {
             replica.commit(index);
             self.unlogged_commits.insert(shard);

@@ -128,11 +128,27 @@ pub struct Tree {
     pub flushed: u64,
     /// The last entry in the runs or the memtables.
     pub applied: u64,
+    /// The ranks that the memtables are confined to, once they are.
+    pub own: Option<Range<u64>>,
 }
 
 impl Tree {
     pub fn new(runs: Vec<Run>, flushed: u64) -> Self {
-        Self { memtables: Vec::new(), runs, flushed, applied: flushed }
+        Self { memtables: Vec::new(), runs, flushed, applied: flushed, own: None }
+    }
+
+    /// Keeps out of the memtables what a flush would drop. Entries from before a split have other shards' rows, which
+    /// would count as keys.
+    pub fn confine(&mut self, own: Range<u64>) {
+        if self.own.as_ref() == Some(&own) {
+            return;
+        }
+        for memtable in &mut self.memtables {
+            if memtable.rows().iter().any(|row| !own.contains(&row.rank)) {
+                *memtable = Arc::new(memtable.within(&own));
+            }
+        }
+        self.own = Some(own);
     }
 
     /// Returns the entry's cost.
@@ -143,7 +159,8 @@ impl Tree {
         if self.memtables.first().is_none_or(|newest| Arc::strong_count(newest) > 1) {
             self.memtables.insert(0, Arc::default());
         }
-        Arc::make_mut(&mut self.memtables[0]).apply(&entry);
+        let is_own = |row: &Row| self.own.as_ref().is_none_or(|own| own.contains(&row.rank));
+        Arc::make_mut(&mut self.memtables[0]).insert(memtable::rows_of(&entry).filter(is_own));
         stored.head().cost
     }
 

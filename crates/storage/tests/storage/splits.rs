@@ -146,6 +146,41 @@ fn a_split_writes_no_table_and_counts_no_byte_twice() {
     assert!(parts.iter().map(|part| part.bytes).sum::<u64>().abs_diff(whole.bytes) < 100);
 }
 
+fn counted_keys(running: &Running) -> u64 {
+    running.store.shards().into_iter().map(|shard| running.store.usage(shard).keys).sum()
+}
+
+#[test]
+fn each_key_is_counted_once_after_a_split_and_a_restart_and_in_a_copy() {
+    let (home, target_home) = (Home::in_memory(), Home::in_memory());
+    let (mut running, mut target) = (home.open(Limits::default()), target_home.open(Limits::default()));
+    write(&mut running, 1..=1000);
+    [&mut running, &mut target].into_iter().for_each(|it| it.store.split(sharding(4)));
+    running.sync();
+    drop(running);
+
+    let mut running = home.open(Limits::default());
+    assert_eq!(counted_keys(&running), 1000);
+    for shard in (0..4).map(ShardId) {
+        assert_has(&mut running, shard, 1000);
+        let files = copy(&mut running, &mut target, shard);
+        target.store.install(shard, files);
+        assert_has(&mut target, shard, 1000);
+    }
+    assert_eq!(counted_keys(&target), 1000);
+}
+
+#[test]
+fn each_key_is_counted_once_if_its_entry_is_committed_after_a_split() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits::default());
+    running.store.append(FIRST, &Vec::from_iter((1..=1000).map(numbered)));
+    running.store.split(sharding(4));
+    running.sync();
+    (0..4).for_each(|shard| assert_has(&mut running, ShardId(shard), 1000));
+    assert_eq!(counted_keys(&running), 1000);
+}
+
 #[test]
 fn merged_tables_end_where_the_shard_will_split_and_need_no_trim() {
     let home = Home::in_memory();
@@ -238,7 +273,7 @@ fn rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen() {
     drop(running);
     assert!(!homes[1].files("table").is_empty(), "some entries were spilled");
 
-    // With this much memory nothing is flushed, so the copies carry the siblings' rows on.
+    // With this much memory nothing is flushed, so no flush drops the siblings' rows.
     let (mut running, mut third) = (homes[1].open(Limits::default()), homes[2].open(TINY));
     third.store.split(sharding(2));
     for shard in [SECOND, FIRST] {
@@ -249,6 +284,7 @@ fn rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen() {
         third.store.install(shard, files);
         assert_has(&mut third, shard, 1000);
     }
+    assert!(counted_keys(&running).abs_diff(1000) < 50, "{}", counted_keys(&running));
     for running in [&mut running, &mut third] {
         running.store.split(sharding(4));
         (0..4).for_each(|shard| assert_has(running, ShardId(shard), 1000));
