@@ -37,14 +37,8 @@ pub struct Service {
     is_cut_off: bool,
     keys: FxHashMap<MemberId, u64>,
     /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.
-    counting: Option<Vec<KeyCount>>,
-    uncounted: Vec<KeyCount>,
-}
-
-struct KeyCount {
-    client: ClientId,
-    tag: Tag,
-    is_whole: bool,
+    counting: Option<Vec<(ClientId, Tag)>>,
+    uncounted: Vec<(ClientId, Tag)>,
 }
 
 impl Service {
@@ -109,18 +103,18 @@ impl Service {
     pub fn forget(&mut self, client: ClientId, now: Time) {
         self.feed(now).close(client);
         for counts in self.counting.iter_mut().chain([&mut self.uncounted]) {
-            counts.retain(|count| count.client != client);
+            counts.retain(|(asker, _)| *asker != client);
         }
     }
 
-    pub fn count_keys(&mut self, client: ClientId, tag: Tag, is_whole: bool) {
-        self.uncounted.push(KeyCount { client, tag, is_whole });
+    pub fn count_keys(&mut self, client: ClientId, tag: Tag) {
+        self.uncounted.push((client, tag));
         self.start_count();
     }
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            let members = self.map.counted_members(self.uncounted.iter().any(|count| count.is_whole));
+            let members = self.map.primaries();
             self.contacts.count_keys(members.into_iter().map(|id| (id, self.map.address(id))).collect());
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
@@ -132,17 +126,15 @@ impl Service {
 
     /// The replies that waited for the count.
     pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let sums = [false, true].map(|is_whole| self.keys_of(&self.map.counted_members(is_whole)));
-        let reply = |KeyCount { client, tag, is_whole }| {
-            (client, tag, format!(":{}\r\n", sums[usize::from(is_whole)]).into())
-        };
+        let sum = Bytes::from(format!(":{}\r\n", self.counted_keys()));
+        let reply = |(client, tag)| (client, tag, sum.clone());
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
         self.start_count();
         replies
     }
 
-    fn keys_of(&self, members: &BTreeSet<MemberId>) -> u64 {
-        members.iter().filter_map(|member| self.keys.get(member)).sum()
+    fn counted_keys(&self) -> u64 {
+        self.map.primaries().iter().filter_map(|member| self.keys.get(member)).sum()
     }
 
     pub fn front(&self, viewer: Viewer) -> impl Server {
@@ -177,8 +169,7 @@ impl Server for Front<'_> {
         let GatewayMetrics {
             connections, most_connections, requests, refused, displaced, over_budget, ..
         } = self.service.metrics;
-        let map = &self.service.map;
-        let keys = self.service.keys_of(&map.counted_members(map.counts_all(self.viewer)));
+        let keys = if self.service.map.counts_keys(self.viewer) { self.service.counted_keys() } else { 0 };
         vec![
             ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),
             (

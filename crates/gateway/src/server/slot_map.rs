@@ -36,7 +36,7 @@ pub struct Viewer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Nodes {
     All,
-    /// The same, and the endpoint as a node with no slots.
+    /// The same with the scanner first, and the endpoint as a node with no slots.
     AllAndEndpoint,
     /// This process alone.
     This,
@@ -145,11 +145,10 @@ impl SlotMap {
             Some(SlotRange { first, last, node })
         }));
         self.topologies = [self.myself.main, self.myself.quiet().unwrap_or(self.myself.main)].map(|myself| {
-            [None, self.endpoint].map(|standby| {
-                let topology =
-                    Topology::new(self.cluster, self.version, myself, self.sharding, ranges.iter().copied());
-                Arc::new(topology.with_standby(standby))
-            })
+            let topology =
+                || Topology::new(self.cluster, self.version, myself, self.sharding, ranges.iter().copied());
+            let first = scanner.map(|scanner| scanner.main);
+            [topology(), topology().with_standby(self.endpoint).with_first(first)].map(Arc::new)
         });
     }
 
@@ -241,19 +240,13 @@ impl SlotMap {
         }
     }
 
-    /// Whether its `DBSIZE` is that of the whole cluster.
-    pub fn counts_all(&self, viewer: Viewer) -> bool {
-        viewer.sees_one_node() || self.role == Role::Endpoint && !self.is_quiet(viewer)
+    /// Whether its `DBSIZE` is that of the whole cluster, or 0. As for a scan, any map has one such node.
+    pub fn counts_keys(&self, viewer: Viewer) -> bool {
+        self.scan_duty(viewer, None) == Duty::Answer
     }
 
-    /// The primaries whose keys `DBSIZE` adds up.
-    pub fn counted_members(&self, is_whole: bool) -> BTreeSet<MemberId> {
-        let is_counted = |shard: &&Shard| match self.role {
-            _ if is_whole => true,
-            Role::Host | Role::Endpoint => shard.gateway == Some(self.myself),
-            Role::Member(member) => shard.primary == Some(member),
-        };
-        self.shards.iter().filter(is_counted).filter_map(|shard| shard.primary).collect()
+    pub fn primaries(&self) -> BTreeSet<MemberId> {
+        self.shards.iter().filter_map(|shard| shard.primary).collect()
     }
 }
 
