@@ -65,6 +65,7 @@ async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_m
         holdings: Vec::new(),
         sidelined: None,
         map_version: 0,
+        commits: Vec::new(),
     };
     loop {
         tokio::select! {

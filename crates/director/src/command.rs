@@ -60,7 +60,7 @@ pub(crate) enum Step {
     Split {
         count: u32,
     },
-    /// `ebb recover`. `newest_epoch` is the highest in any member's log. Each shard comes with the epoch that was
+    /// `ebb recover`. `newest_epoch` is the highest in any member's log or marks. Each shard comes with the epoch that was
     /// active when the decision was made.
     Decide {
         newest_epoch: EpochNumber,

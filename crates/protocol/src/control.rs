@@ -71,6 +71,8 @@ pub struct Registration {
     pub sidelined: Option<Sidelined>,
     /// The highest [`MapUpdate::version`] that it remembers, from any leader.
     pub map_version: u64,
+    /// Each shard's latest entry that it knows to be committed, whether or not its disk still has it.
+    pub commits: Vec<(ShardId, Position)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -223,6 +223,7 @@ impl World {
             sharding: Default::default(),
             sidelined: None,
             map_version: 0,
+            commits: Vec::new(),
         });
         let leader = self.leader().expect("one leads");
         self.deliver(Duration::ZERO, leader, Input::Report { session: member.0.into(), member, report });

@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, ShardView};
-use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use self::sessions::Contender;
 use crate::command::{Outcome, ShardStep, Step};
@@ -69,6 +69,8 @@ pub struct Director {
     inherited_version: Option<u64>,
     /// Those that have had a session with this leader.
     met: BTreeSet<MemberId>,
+    /// The latest epoch in which any of those knew of a commit, of any shard.
+    newest_commit: EpochNumber,
     sessions: BTreeMap<SessionId, MemberId>,
     contenders: BTreeMap<MemberId, Contender>,
     /// To be steered at the next poll.
@@ -95,6 +97,7 @@ impl Director {
             is_only_slow_voter: false,
             inherited_version: (!map.shards.is_empty()).then(|| map.version()),
             met: BTreeSet::new(),
+            newest_commit: 0,
             sessions: BTreeMap::new(),
             contenders: BTreeMap::new(),
             dirty: BTreeSet::new(),

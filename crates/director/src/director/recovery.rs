@@ -48,7 +48,7 @@ impl Director {
             tracing::warn!(%shard, ?decision, "recovering from the best copy left");
         }
         let holders = self.facts.shards.iter().flat_map(|known| known.holders.values());
-        let newest_epoch = holders.map(|holder| holder.last.epoch).max().unwrap_or(0);
+        let newest_epoch = holders.map(|holder| holder.last.epoch).fold(self.newest_commit, Ord::max);
         self.proposer.push_for(id, Step::Decide { newest_epoch, shards }, AdminReply::Done);
         Ok(())
     }

@@ -79,8 +79,9 @@ impl Director {
         registration: Registration,
     ) {
         let holding = registration.holdings.iter().find(|it| map.has_lost_track_of(member, it));
-        if holding.is_some() || self.has_heard_of_lost_commits(map, &registration) {
-            tracing::error!(%member, ?holding, "the coordinators' logs are old copies, so every shard waits");
+        let commit = registration.commits.iter().find(|(shard, it)| map.has_lost_epoch(*shard, it.epoch));
+        if holding.is_some() || commit.is_some() || self.has_heard_of_lost_commits(map, &registration) {
+            tracing::error!(%member, ?holding, ?commit, "the coordinators' logs are old copies, so every shard waits");
             self.proposer.push(Step::Disown);
             self.facts.roster.note_registration(self.facts.now, true);
             return self.refuse(session, "the map is older than this member's disk".into());
@@ -147,6 +148,8 @@ impl Director {
     }
 
     fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
+        let epochs = registration.commits.iter().map(|(_, committed)| committed.epoch);
+        self.newest_commit = epochs.fold(self.newest_commit, Ord::max);
         let Registration { member, boot, disk, address, config, holdings, sharding, sidelined, .. } =
             registration;
         self.met.insert(member);

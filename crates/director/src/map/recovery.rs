@@ -40,10 +40,14 @@ impl ClusterMap {
     /// Whether a member holds what only lost commits can have given it. An epoch's proposal is committed before any of
     /// its entries is written, and so is the order that makes a member a shard's holder.
     pub(crate) fn has_lost_track_of(&self, member: MemberId, holding: &Holding) -> bool {
-        let record = self.shards.get(usize::from(holding.shard.0)).map(|shard| &shard.record);
-        let is_later = holding.last.epoch > record.map_or(0, shards::latest_epoch).max(self.epoch_floor);
         let was_never_given = self.known_holdings(member).is_some_and(|held| !held.contains(&holding.shard));
-        (is_later || was_never_given) && !self.has_unrecovered_shards()
+        self.has_lost_epoch(holding.shard, holding.last.epoch)
+            || (was_never_given && !self.has_unrecovered_shards())
+    }
+
+    pub(crate) fn has_lost_epoch(&self, shard: ShardId, epoch: EpochNumber) -> bool {
+        let record = self.shards.get(usize::from(shard.0)).map(|shard| &shard.record);
+        epoch > record.map_or(0, shards::latest_epoch).max(self.epoch_floor) && !self.has_unrecovered_shards()
     }
 
     /// Any record may be out of date, not only the one that showed it.

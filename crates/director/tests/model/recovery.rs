@@ -519,6 +519,46 @@ fn put_back_the_map(seed: u64, shards: u32) -> (Cluster, Vec<MemberId>, Position
 }
 
 #[test]
+fn one_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks() {
+    for forced_restarts in [0, 3] {
+        let mut cluster = Cluster::new(&[1; 5], SHARDS, MIB);
+        let old = |id| (id, cluster.store(id).disk().clone(), cluster.process(id).core.map_version());
+        let old_disks = [1, 2, 3, 4, 5].map(MemberId).map(old);
+        let old_map = cluster.map.clone();
+        for _ in 0..forced_restarts {
+            let map = cluster.map.clone();
+            restart_quorum(&mut cluster, map);
+            cluster.run_for(seconds(5));
+            recover(&mut cluster, false);
+            cluster.settle();
+        }
+        cluster.restart_all(millis(0));
+        cluster.run_for(seconds(10));
+        assert!(!cluster.member(MemberId(5)).process.as_mut().unwrap().core.commits().all().is_empty());
+        cluster.ids().into_iter().for_each(|member| cluster.stop(member));
+        for (id, disk, map_version) in old_disks {
+            let member = cluster.member(id);
+            (member.disk, member.map_version, member.mark) = (disk, map_version, None);
+            member.commits.retain(|_, _| id == MemberId(5));
+        }
+        cluster.change_leader();
+        cluster.map = old_map;
+        cluster.change_leader();
+        // With its marks.
+        cluster.ids().into_iter().for_each(|member| (*cluster).start(member));
+        cluster.run_for(seconds(30));
+        cluster.assert_blocked_by("came back on old disks");
+
+        recover(&mut cluster, false);
+        cluster.settle();
+        cluster.ids().into_iter().for_each(|member| cluster.kill(member));
+        cluster.ids().into_iter().for_each(|member| (*cluster).start(member));
+        cluster.run_for(seconds(10));
+        assert!(cluster.is_writable());
+    }
+}
+
+#[test]
 #[should_panic(expected = "it goes on without the write")]
 fn with_its_stand_ins_away_an_old_map_passes() {
     let (mut cluster, replicas, _) = put_back_the_map(0, 1);

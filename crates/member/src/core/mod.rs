@@ -154,6 +154,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             sharding,
             sidelined,
             map_version: self.map_version,
+            commits: Vec::from_iter(self.node.commits().all().clone()),
         })
     }
 
