@@ -142,6 +142,10 @@ impl Loaded {
             let folder = self.home().join("hosts").join(text(&host["name"])).join("volumes");
             for path in std::fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path()) {
                 let owned = volumes.iter().any(|volume| Path::new(text(&volume["path"])) == path);
+                // An agent empties its trash in the background.
+                if path.file_name().unwrap().to_string_lossy().starts_with(".trash-") {
+                    eventually("the trash to be emptied", || (!path.exists()).then_some(()));
+                }
                 assert!(owned || !path.is_dir(), "{} was left behind", path.display());
             }
         }
