@@ -8,6 +8,6 @@
 
 **Fix.** Destroying a volume for that reason removes all of its cluster's marks on that host. It costs nothing.
 
-**Limit.** A host that has none of the cluster's volumes left isn't told, and keeps its marks until it reboots.
+A host that had no volume left [took a second fix](mark-of-a-later-epoch.md).
 
 **Tests.** `a_destroyed_cluster_takes_the_marks_of_its_former_members_too` in `crates/host/src/memory.rs`, and the script of this name.

@@ -14,6 +14,7 @@ mod trash;
 mod volume;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ebb_agent::{RESUME_AFTER, is_pod_name};
 use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply};
+use ebb_protocol::ClusterId;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -178,6 +180,16 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
     Ok((agent.client.join(join).await?, has_volumes))
 }
 
+/// A destroyed cluster's marks go with its folders. These have no folder here, but may have had.
+async fn forget_destroyed(agent: &Agent, unlisted: BTreeSet<ClusterId>) -> Result<()> {
+    if unlisted.is_empty() {
+        return Ok(());
+    }
+    let destroyed = agent.client.destroyed(unlisted).await?;
+    let (memory, dir) = (agent.ports.memory.clone(), agent.dir.clone());
+    off_thread(move || destroyed.into_iter().try_for_each(|id| memory.forget_cluster(&dir.0, id))).await
+}
+
 /// Follows the host's objects and reports on them, until either fails.
 async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     let name = &agent.settings.name;
@@ -185,6 +197,7 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     let dir = agent.dir.clone();
     let mut destroyed = off_thread(move || Ok(volume::destroyed(&dir))).await.unwrap_or_default();
     let watching = async {
+        let mut listed = BTreeSet::new();
         loop {
             match watch.next().await {
                 Ok(touched) => {
@@ -195,6 +208,14 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
                     for restored in running.filter(|cluster| destroyed.remove(&cluster.id)) {
                         let note = agent.dir.destroyed().join(restored.id.to_string());
                         tokio::task::spawn_blocking(|| std::fs::remove_file(note));
+                    }
+                    let objects = watch.objects();
+                    let before =
+                        std::mem::replace(&mut listed, objects.clusters.values().map(|it| it.id).collect());
+                    let mut gone = &before - &listed;
+                    gone.retain(|id| objects.tombstones.values().all(|volume| volume.cluster_id != *id));
+                    if let Err(error) = forget_destroyed(agent, gone).await {
+                        warn!("{error:#}");
                     }
                 }
                 Err(error) => return error,
