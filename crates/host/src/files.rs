@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -28,6 +28,11 @@ pub fn remove_dir(path: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
     }
+}
+
+/// Stays with a folder that is renamed, and differs for a copy of it.
+pub fn identity(path: &Path) -> io::Result<String> {
+    fs::metadata(path).map(|it| format!("{} {:?}", it.ino(), it.created().ok()))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

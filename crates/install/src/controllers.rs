@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ebb_api::{CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, Home};
-use ebb_host::memory::{CONTROLLER_MARK, Memory};
+use ebb_host::memory::Memory;
 use ebb_host::process::{Found, Process, Role};
 use ebb_host::{Setup, files};
 use tokio::time::{sleep, timeout};
@@ -157,9 +157,8 @@ fn note_surroundings(home: &Home, setup: &Setup) {
     let memory = Memory::of_this_user();
     if let Ok(marks) = memory.of_host(&home.orchestrator_dir()) {
         // If the home was moved, the link still leads to its mark.
-        if let Ok(before) = std::fs::read_link(home.marks_link()) {
-            let _ = memory.inherit(&before.join(CONTROLLER_MARK), &marks.join(CONTROLLER_MARK));
-        }
+        let before = std::fs::read_link(home.marks_link());
+        let _ = memory.inherit(before.as_ref().unwrap_or(&marks), &marks);
         let _ = std::fs::remove_file(home.marks_link());
         let _ = std::os::unix::fs::symlink(marks, home.marks_link());
     }

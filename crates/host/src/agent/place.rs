@@ -2,26 +2,25 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use ebb_api::VolumeLabel;
 
 use crate::host_dir::{HostDir, children};
-use crate::process;
+use crate::{files, process};
 
 /// A copy of the folder is another inode, and a copy of the machine has other network cards. The machine's id would
 /// not do, because it is copied with the disk.
 pub(super) fn fingerprint(host: &HostDir) -> Result<String> {
-    let folder = fs::metadata(&host.0).with_context(|| format!("cannot read {}", host.0.display()))?;
+    let folder = files::identity(&host.0).with_context(|| format!("cannot read {}", host.0.display()))?;
     let cards = children(Path::new("/sys/class/net")).filter(|card| card.join("device").exists());
     let mut machine: BTreeSet<_> = cards.filter_map(|card| fs::read(card.join("address")).ok()).collect();
     // A container has no card of its own, so it counts as another machine after each boot.
     if machine.is_empty() {
         machine.extend(fs::read("/proc/sys/kernel/random/boot_id").ok());
     }
-    let evidence = format!("{machine:?} {} {:?}", folder.ino(), folder.created().ok());
+    let evidence = format!("{machine:?} {folder}");
     Ok(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(evidence.as_bytes())))
 }
 

@@ -244,9 +244,9 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<
     plan.new_address = false;
     plan.launch.address = listener.local_addr()?;
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
-    if let Some(before) = on_disk.filter(|it| it.marks.file_name() == plan.launch.marks.file_name()) {
-        agent.ports.memory.inherit(&before.marks, &plan.launch.marks)?;
-    }
+    let now = &plan.launch.marks;
+    let before = on_disk.map(|it| it.marks).filter(|it| it.file_name() == now.file_name());
+    agent.ports.memory.inherit(before.as_ref().unwrap_or(now), now)?;
     files::write_json(&dir.launch(), &plan.launch)?;
 
     let mut command = Role::Member.logging_to(&agent.executable, &dir.launch(), &dir.log())?;
