@@ -182,6 +182,25 @@ fn port_owners(folder: &Path) -> PathBuf {
     folder.join("ports")
 }
 
+/// Those of a home's gateways and its endpoint.
+fn folders(home: &Home) -> impl Iterator<Item = PathBuf> + use<> {
+    let hosts = children(&home.hosts_dir()).map(|host| folder_beside(&HostDir(host).settings()));
+    hosts.chain([endpoint_folder(home)])
+}
+
+/// The ports that a home's gateways and endpoints have, whether or not they have started, except for `owner`'s.
+pub(crate) fn ports_kept_for_others(home: &Home, owner: &Path) -> BTreeSet<u16> {
+    let mut ports = BTreeSet::new();
+    for folder in folders(home) {
+        for (cluster, served) in remembered(&folder) {
+            if port_owners(&folder).join(cluster) != owner {
+                ports.extend(served.port.into_iter().chain(served.quiet_port));
+            }
+        }
+    }
+    ports
+}
+
 impl Front {
     /// Also returns the lock that keeps a second one from starting.
     fn start(host: Option<String>, home: Home, folder: PathBuf, ports: Ports) -> Result<(File, Self)> {
@@ -374,7 +393,7 @@ impl Front {
             return Ok(listener);
         }
         let listener = self.keep_or_choose(&owner, known, |port| !may_be_quiet(port))?;
-        listener.map_or_else(|| ports.bind_any(&owner, known), Ok)
+        listener.map_or_else(|| ports.bind_any(&self.home, &owner, known), Ok)
     }
 
     /// Without it a scan of every node only repeats keys, so a full range is no error.
@@ -430,8 +449,7 @@ impl Front {
 
     /// Those of this home's gateways, endpoints and members. After a reboot none is reserved until its owner has started.
     fn ports_remembered(&self) -> BTreeSet<u16> {
-        let hosts = children(&self.home.hosts_dir()).map(|host| folder_beside(&HostDir(host).settings()));
-        let others = hosts.chain([endpoint_folder(&self.home)]).filter(|folder| *folder != self.folder);
+        let others = folders(&self.home).filter(|folder| *folder != self.folder);
         let others = others.flat_map(|folder| remembered(&folder).into_values());
         let mut ports = BTreeSet::new();
         for Served { port, quiet_port, members, .. } in others.chain(self.clusters.values().cloned()) {
@@ -454,5 +472,44 @@ impl Front {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn after_a_reboot_nobody_else_is_given_a_port_of_a_gateway_that_has_not_started() {
+        for (is_endpoint, is_quiet) in [(false, false), (false, true), (true, false), (true, true)] {
+            let scratch = tempfile::tempdir().unwrap();
+            let home = Home::new(scratch.path()).unwrap();
+            let host = HostDir(home.hosts_dir().join("a-1"));
+            let folder = if is_endpoint { endpoint_folder(&home) } else { folder_beside(&host.settings()) };
+            let memory = Memory::at(scratch.path().join("shm"));
+            let mut ports = Ports { ip: [127, 0, 0, 1].into(), range: Default::default(), memory };
+            let owner = port_owners(&folder).join("db");
+            let port = ports.bind_any(&home, &owner, None).unwrap().local_addr().unwrap().port();
+            ports.memory.release(port, &owner);
+            ports.range = format!("{port}-{port}").parse().unwrap();
+
+            let served = Served {
+                port: Some(if is_quiet { 1 } else { port }),
+                quiet_port: is_quiet.then_some(port),
+                access: Access { cluster: ClusterId(1), password: String::new(), peer_key: String::new() },
+                members: Members::default(),
+                is_deleted: false,
+            };
+            files::create_private_dir(&folder).unwrap();
+            let remembered = Remembered { format: FORMAT, clusters: [("db".into(), served)].into() };
+            files::write_json(&remembered_file(&folder), &remembered).unwrap();
+
+            for other in [host.volumes().join("db-1"), port_owners(&folder).join("other")] {
+                assert!(ports.bind_any(&home, &other, None).unwrap_err().to_string().contains("--ports"));
+            }
+            assert!(ports_kept_for_others(&home, &owner).is_empty());
+        }
     }
 }

@@ -8,10 +8,11 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
+use ebb_api::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::memory::Memory;
-use crate::{files, limits};
+use crate::{files, gateway, limits};
 
 /// After a mass restart every peer and client connects at once.
 const BACKLOG: i32 = 4096;
@@ -83,9 +84,11 @@ impl Ports {
         files::soon(|| self.bind(port, owner))
     }
 
-    /// Binds a port that is reserved for no other folder, and is not `avoid`.
-    pub fn bind_any(&self, owner: &Path, avoid: Option<u16>) -> Result<TcpListener> {
-        let listener = self.bind_where(owner, |port| Some(port) != avoid)?;
+    /// Binds a port that is reserved for no other folder, and is not `avoid`. A reboot clears the reservations, so
+    /// those that the home's gateways remember count too.
+    pub fn bind_any(&self, home: &Home, owner: &Path, avoid: Option<u16>) -> Result<TcpListener> {
+        let kept = gateway::ports_kept_for_others(home, owner);
+        let listener = self.bind_where(owner, |port| Some(port) != avoid && !kept.contains(&port))?;
         listener
             .with_context(|| format!("every port in {} is taken; widen the range with --ports", self.range))
     }
@@ -136,10 +139,11 @@ mod tests {
         fs::create_dir(&first).unwrap();
         let memory = Memory::at(scratch.path().join("shm"));
         let mut ports = Ports { ip: [127, 0, 0, 1].into(), range: PortRange::default(), memory };
-        let port = ports.bind_any(&first, None).unwrap().local_addr().unwrap().port();
+        let home = Home::new(scratch.path()).unwrap();
+        let port = ports.bind_any(&home, &first, None).unwrap().local_addr().unwrap().port();
 
         ports.range = PortRange { first: port, last: port };
-        assert!(ports.bind_any(&second, None).unwrap_err().to_string().contains("--ports"));
+        assert!(ports.bind_any(&home, &second, None).unwrap_err().to_string().contains("--ports"));
 
         fs::remove_dir(&first).unwrap();
         assert!(!ports.memory.is_reserved_for_another(port, &second));

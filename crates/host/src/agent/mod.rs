@@ -47,6 +47,7 @@ const LABELS_AT_ONCE: usize = 2;
 /// What all of an agent's tasks share.
 struct Agent {
     settings: Settings,
+    home: Home,
     dir: HostDir,
     place: Place,
     executable: PathBuf,
@@ -85,6 +86,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         reporter: Reporter::default(),
         trash: Trash::start(&dir)?,
         has_member: Notify::new(),
+        home: home.clone(),
         settings,
         dir,
         client,

@@ -263,7 +263,7 @@ fn listen(agent: &Agent, plan: &MemberPlan) -> Result<TcpListener> {
     {
         return Ok(listener);
     }
-    let listener = ports.bind_any(owner, Some(old))?;
+    let listener = ports.bind_any(&agent.home, owner, Some(old))?;
     ports.memory.release(old, owner);
     Ok(listener)
 }
