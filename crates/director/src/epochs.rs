@@ -11,7 +11,7 @@ use ebb_protocol::{COPIES, MemberId};
 use crate::command::ShardStep;
 use crate::knowledge::Fault;
 
-use crate::roster::Liveness;
+use crate::roster::{Liveness, Presence};
 use crate::scramble;
 use crate::situation::Situation;
 
@@ -302,23 +302,40 @@ impl Situation<'_> {
     /// new peers while different primaries turn to different members.
     pub fn stand_ins(&self, primary: MemberId, choosy: bool) -> impl Iterator<Item = MemberId> {
         let seed = scramble(primary.0.into(), (self.record.id.0 % STAND_INS_PER_PRIMARY).into());
-        self.roster.up_from(seed).filter(move |&id| {
-            let member = &self.roster.members[&id];
-            let ideal = !member.is_leaving()
-                && !member.resting
-                && !self.health.is_suspect(id)
-                && !self.is_ordered(id)
-                && member.is_heard(self.now)
-                && member.has_room_for_logs()
-                && !self.known.holders.contains_key(&id);
-            let able = !self.has_stalled(id) && !self.has(id, Fault::Unconnected);
-            able && (ideal || !choosy) && self.may_join(id)
+        self.roster.up_from(seed).filter(move |&id| match choosy {
+            true => {
+                self.is_sound_stand_in(id) && !self.is_ordered(id) && !self.known.holders.contains_key(&id)
+            }
+            false => self.can_stand_in(id),
         })
+    }
+
+    fn can_stand_in(&self, id: MemberId) -> bool {
+        self.may_join(id) && !self.has_stalled(id) && !self.has(id, Fault::Unconnected)
+    }
+
+    fn is_of_use(&self, id: MemberId) -> bool {
+        !self.needs_trees() || self.has_tree(id)
+    }
+
+    fn is_sound_stand_in(&self, id: MemberId) -> bool {
+        let is_steady = |it: &Presence| {
+            !it.is_leaving() && !it.resting && it.is_heard(self.now) && it.has_room_for_logs()
+        };
+        self.can_stand_in(id) && self.roster.is(id, is_steady) && !self.health.is_suspect(id)
+    }
+
+    /// The sound members that the next epoch could take from this one's zone, if it were left out.
+    pub fn heirs_of(&self, member: MemberId) -> impl Iterator<Item = MemberId> {
+        let zone = self.roster.get(member).map(|it| it.zone);
+        let mates =
+            self.roster.members.iter().filter(move |(id, it)| **id != member && Some(it.zone) == zone);
+        mates.map(|(id, _)| *id).filter(|id| self.is_sound_stand_in(*id) && self.is_of_use(*id))
     }
 
     fn take_while_short(&self, chosen: &mut Vec<MemberId>, candidates: impl Iterator<Item = MemberId>) {
         let zone = |member: &MemberId| self.roster.members[member].zone;
-        let mut candidates = candidates.filter(|member| !self.needs_trees() || self.has_tree(*member));
+        let mut candidates = candidates.filter(|member| self.is_of_use(*member));
         let most = if self.awaits_coordinators() { COPIES - 1 } else { COPIES };
         while chosen.len() < most.min(self.roster.live_zones()) {
             let is_new_zone =

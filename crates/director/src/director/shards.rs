@@ -222,8 +222,12 @@ impl Director {
             && !situation.has_a_zone_to_spare()
             && [primary, accused].iter().any(|end| self.facts.health.is_usual_for(*end, silence));
         let culprit = if is_slow_link {
-            let end = self.facts.health.replaceable_end(now, &self.facts.roster, primary, accused);
-            let Some(end) = end else { return };
+            let (health, roster) = (&self.facts.health, &self.facts.roster);
+            let [end, other] = health.slow_end_first(roster, primary, accused);
+            let is_quick = |heir| roster.is(other, |other| !health.is_slow_to(heir, other.zone));
+            if !situation.heirs_of(end).any(is_quick) {
+                return;
+            }
             end
         } else {
             let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));

@@ -107,31 +107,21 @@ impl Health {
         !stands_out(wait, self.evidence.round_trip(member), WAIT_MARGIN)
     }
 
-    /// The end that makes this link slow, if a quicker member of its zone could stand in for it.
-    pub fn replaceable_end(
-        &self,
-        now: Time,
-        roster: &Roster,
-        primary: MemberId,
-        late: MemberId,
-    ) -> Option<MemberId> {
-        let (near, far) = (roster.get(primary)?, roster.get(late)?);
-        let is_slow =
-            |member, zone| !stands_out(STALL, self.evidence.last_trip_to(member, zone), WAIT_MARGIN);
-        let staying = || roster.members.iter().filter(|(_, it)| it.is_up() && !it.is_leaving());
-
+    /// The end that makes this link slow, and then the other.
+    pub fn slow_end_first(&self, roster: &Roster, primary: MemberId, late: MemberId) -> [MemberId; 2] {
+        let zones = [primary, late].map(|end| roster.get(end).map(|it| it.zone));
+        let staying = roster.members.values().filter(|it| it.is_up() && !it.is_leaving());
         // A slow primary is slow to the third zone too.
-        let mut third = staying().map(|(_, it)| it.zone).filter(|zone| ![near.zone, far.zone].contains(zone));
-        let (end, zone, other_zone) = match third.next().is_some_and(|zone| is_slow(primary, zone)) {
-            true => (primary, near.zone, far.zone),
-            false => (late, far.zone, near.zone),
-        };
-        // One that stalls as a stand-in is never timed, but is a suspect from then on.
-        let has_a_mate = staying().any(|(&mate, it)| {
-            let is_sound = || it.is_heard(now) && !self.is_suspect(mate) && !is_slow(mate, other_zone);
-            mate != end && it.zone == zone && is_sound()
-        });
-        has_a_mate.then_some(end)
+        let third = staying.map(|it| it.zone).find(|zone| !zones.contains(&Some(*zone)));
+        match third.is_some_and(|zone| self.is_slow_to(primary, zone)) {
+            true => [primary, late],
+            false => [late, primary],
+        }
+    }
+
+    /// As it was last timed. One that stalls as a stand-in is never timed, but is a suspect from then on.
+    pub fn is_slow_to(&self, member: MemberId, zone: usize) -> bool {
+        !stands_out(STALL, self.evidence.last_trip_to(member, zone), WAIT_MARGIN)
     }
 
     /// It is slow, so others lead its shards and send its copies.

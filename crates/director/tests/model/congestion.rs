@@ -201,6 +201,20 @@ fn a_slow_link_that_falls_silent_is_given_up_on_and_sooner_with_a_zone_to_spare(
 }
 
 #[test]
+fn a_member_on_a_slow_link_is_waited_for_if_its_quick_mate_has_a_full_disk() {
+    let mut cluster = Cluster::new(&[2, 2, 2], 16, MIB);
+    let (slow, mate) = (cluster.in_zone('c')[0], cluster.in_zone('c')[1]);
+    cluster.member(mate).disk_free_bytes = MIB;
+    cluster.run_for(seconds(5));
+    assert!(cluster.is_writable() && cluster.epochs().all(|epoch| epoch.replica(mate).is_none()));
+    cluster.timing = Some(Timing { links: [(slow, millis(900))].into(), ..Timing::default() });
+    cluster.run_for(millis(500));
+    let changes = cluster.epoch_changes();
+    complain(&mut cluster, millis(600), |primary, late| primary == slow || late == slow);
+    assert_eq!(cluster.epoch_changes(), changes);
+}
+
+#[test]
 fn a_member_on_a_slow_link_is_not_waited_for_if_its_zone_has_a_quick_one() {
     for zones in [[3, 3, 3], [2, 2, 2], [1, 1, 2]] {
         let mut cluster = Cluster::new(&zones, 16, MIB);
