@@ -39,12 +39,13 @@ pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<Member
     (!wanted.iter().any(is_awaited)).then_some(wanted)
 }
 
-/// The spec's, and then smaller sets in as many zones if `ebb recover` has left one voter, for whom all writes wait.
+/// The spec's, and then smaller sets in as many zones, but none with fewer seats than there are voters. So a quorum
+/// that is short of seats, as `ebb recover` leaves it, fills and passes on those that it can. A new cluster waits for all.
 fn acceptable_spreads(world: &World) -> impl Iterator<Item = Spread> {
     let Spread { coordinators, zones } = spread_of(&world.cluster.spec);
-    let is_restarted =
-        world.observation.is_some_and(|seen| seen.quorum.voters.len() == 1 && seen.shards.total > 0);
-    let fewest = if is_restarted { zones } else { coordinators };
+    let with_shards = world.observation.filter(|seen| seen.shards.total > 0);
+    let fewest =
+        with_shards.map_or(coordinators, |seen| seen.quorum.voters.len().max(zones).min(coordinators));
     (fewest..=coordinators).rev().step_by(2).map(move |coordinators| Spread { coordinators, zones })
 }
 

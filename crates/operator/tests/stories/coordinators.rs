@@ -91,3 +91,16 @@ fn a_restarted_quorum_that_is_short_of_members_seats_fewer_until_the_rest_return
 fn a_restarted_quorum_seats_none_in_fewer_zones_than_the_spec_asks_for() {
     assert_eq!(restarted_in_three_zones("members: 5").voters().len(), 1);
 }
+
+#[test]
+fn a_quorum_with_fewer_seats_than_its_spec_replaces_a_dead_coordinator() {
+    let mut model = restarted_in_three_zones("members: 6, coordinatorZones: 3");
+    let in_zone_a = model.members_where(|volume| volume.host.starts_with('a'));
+    let before = model.voters();
+    let (seated, spare): (Vec<_>, Vec<_>) = in_zone_a.into_iter().partition(|id| before.contains(id));
+    assert_eq!((before.len(), seated.len(), spare.len()), (3, 1, 1));
+    model.frozen.insert(seated[0]);
+    model.run_for(20);
+    let after = model.voters();
+    assert!(after.len() == 3 && after.contains(&spare[0]) && !after.contains(&seated[0]), "{after:?}");
+}
