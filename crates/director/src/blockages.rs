@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::capacity::Shortage;
+use ebb_protocol::control::HUNG_DISK;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::knowledge::Fault;
@@ -98,11 +99,28 @@ impl Observer<'_> {
             return vec![blockage(Hindrance::Registering, text)];
         }
         let mut blocked = self.rooms.blocked_writes(self.view);
+        blocked.extend(self.blocked_commits());
         blocked.extend(self.blocked_shards());
         blocked.extend(self.blocked_drain());
         blocked.extend(self.blocked_copies());
         blocked.extend(self.view.health.blockages(self.view.roster));
         blocked
+    }
+
+    /// Voters whose disks hang still confirm the lead, so the leader answers though it can change nothing.
+    fn blocked_commits(&self) -> Option<Blockage> {
+        let view = self.view;
+        self.proposer.waiting_since().filter(|since| view.now >= *since + HUNG_DISK)?;
+        let all = view.map.records().map(|record| record.id);
+        let shards = Vec::from_iter(all.filter(|shard| !view.situation(*shard).is_at_rest()));
+        let members = view.map.voters.iter().copied().filter(|voter| view.health.waits_for_its_disk(*voter));
+        let text =
+            "no failover or repair can begin, as the coordinators are slow to save it; check their disks";
+        (!shards.is_empty()).then(|| Blockage {
+            shards,
+            members: members.collect(),
+            ..blockage(Hindrance::Unresponsive, text)
+        })
     }
 
     fn blocked_shards(&self) -> Vec<Blockage> {

@@ -13,6 +13,7 @@ use crate::facts::View;
 use crate::map::{Member, named};
 use crate::ping::Confirmed;
 use crate::planning::Planning;
+use crate::proposer::Proposer;
 use crate::room::Rooms;
 use crate::situation::Situation;
 
@@ -89,6 +90,7 @@ pub(crate) struct Observer<'a> {
     pub planning: &'a Planning,
     pub copies: &'a Copies,
     pub rooms: &'a Rooms,
+    pub proposer: &'a Proposer,
 }
 
 impl Observer<'_> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ebb_protocol::admin::AdminReply;
 use ebb_protocol::log::Position;
-use ebb_protocol::{BootId, MemberId, ShardId};
+use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
 use crate::RequestId;
 use crate::command::{Command, ShardStep, Step};
@@ -27,7 +27,8 @@ pub(crate) struct Proposer {
     copied: BTreeMap<MemberId, Step>,
     /// What members know to be committed. It is recorded from time to time, and ahead of a shard's next proposal.
     commits: BTreeMap<ShardId, Position>,
-    in_flight: BTreeMap<u64, Vec<Sequel>>,
+    /// Each with when it was proposed.
+    in_flight: BTreeMap<u64, (Time, Vec<Sequel>)>,
 }
 
 impl Proposer {
@@ -80,8 +81,13 @@ impl Proposer {
         self.in_flight.len() < COMMANDS_IN_FLIGHT
     }
 
+    /// When the oldest command that isn't applied yet was proposed.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.in_flight.values().next().map(|(since, _)| *since)
+    }
+
     /// Byte counts get a command of their own only if `flush` is set.
-    pub fn next_command(&mut self, flush: bool) -> Option<Command> {
+    pub fn next_command(&mut self, now: Time, flush: bool) -> Option<Command> {
         let worthwhile = !self.gathered.is_empty() || (flush && !self.copied.is_empty());
         if !worthwhile || !self.has_room() {
             return None;
@@ -89,12 +95,12 @@ impl Proposer {
         std::mem::take(&mut self.copied).into_values().for_each(|step| self.push(step));
         let (steps, sequels) = std::mem::take(&mut self.gathered).into_iter().unzip();
         self.next_id += 1;
-        self.in_flight.insert(self.next_id, sequels);
+        self.in_flight.insert(self.next_id, (now, sequels));
         Some(Command { id: self.next_id, steps })
     }
 
     /// One for each step of the command, or none if it is another leader's.
     pub fn applied(&mut self, command: u64) -> Vec<Sequel> {
-        self.in_flight.remove(&command).unwrap_or_default()
+        self.in_flight.remove(&command).map(|(_, sequels)| sequels).unwrap_or_default()
     }
 }

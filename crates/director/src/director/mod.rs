@@ -163,7 +163,7 @@ impl Director {
         for (id, confirmed) in self.pings.take_finished(self.facts.view(map), &mut self.actions) {
             self.actions.push(Action::Reply { id, reply: self.observe(map, Some(&confirmed)) });
         }
-        self.actions.extend(self.proposer.next_command(sweeping).map(Action::Propose));
+        self.actions.extend(self.proposer.next_command(self.facts.now, sweeping).map(Action::Propose));
         std::mem::take(&mut self.actions)
     }
 
@@ -276,8 +276,8 @@ impl Director {
     }
 
     fn observe(&self, map: &ClusterMap, confirmed: Option<&Confirmed>) -> AdminReply {
-        let Self { planning, copies, rooms, .. } = self;
-        let observer = Observer { view: self.facts.view(map), planning, copies, rooms };
+        let Self { planning, copies, rooms, proposer, .. } = self;
+        let observer = Observer { view: self.facts.view(map), planning, copies, rooms, proposer };
         AdminReply::Observation(Box::new(observer.observe(confirmed)))
     }
 

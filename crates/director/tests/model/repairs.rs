@@ -50,6 +50,26 @@ fn a_leaver_that_only_restarts_in_a_pause_keeps_its_replicas() {
 }
 
 #[test]
+fn a_repair_that_the_coordinators_cannot_commit_says_so() {
+    let mut cluster = Cluster::new(&[2; 3], 1, MIB);
+    let epoch = cluster.epochs().next().unwrap().clone();
+    let follower = epoch.replicas.iter().map(|it| it.member).find(|it| *it != epoch.primary).unwrap();
+    let is_reported = |cluster: &mut Cluster| {
+        let mut blocked = cluster.observe().blocked.into_iter();
+        blocked.any(|it| it.kind == Hindrance::Unresponsive && it.shards == [ShardId(0)])
+    };
+    cluster.commit_delay = seconds(20);
+    replace_disk(&mut cluster, follower);
+    cluster.run_for(seconds(2));
+    assert!(!is_reported(&mut cluster));
+    cluster.run_for(seconds(15));
+    assert!(is_reported(&mut cluster));
+    cluster.commit_delay = seconds(0);
+    cluster.run_for(seconds(30));
+    assert!(cluster.is_whole() && !is_reported(&mut cluster));
+}
+
+#[test]
 fn a_shard_with_no_source_keeps_saying_so_and_blames_no_receiver() {
     let mut cluster = Cluster::new(&[2; 5], 1, 4096 * MIB);
     let members = Vec::from_iter(cluster.epochs().flat_map(|it| &it.replicas).map(|it| it.member));

@@ -38,6 +38,8 @@ pub struct Plain {
     pub timing: Option<Timing>,
     /// Where members that start from now on listen.
     pub on_one_machine: bool,
+    /// Added to the time that the coordinators take to commit.
+    pub commit_delay: Duration,
     neglect: Neglect,
 }
 
@@ -50,6 +52,7 @@ impl Cluster {
             has_clients: false,
             timing: None,
             on_one_machine: true,
+            commit_delay: Duration::ZERO,
             neglect: Neglect::default(),
         };
         Self(World::new(seed, settings, hardware))
@@ -89,7 +92,7 @@ impl Hardware for Plain {
     }
 
     fn commit_time(world: &mut World<Self>) -> Duration {
-        STEP * world.random.random_range(1..=2)
+        STEP * world.random.random_range(1..=2) + world.commit_delay
     }
 
     fn sync_time(world: &mut World<Self>, id: MemberId) -> Option<Duration> {
