@@ -71,6 +71,10 @@ impl Session {
         self.has_asked_for_notices
     }
 
+    pub fn speaks_resp3(&self) -> bool {
+        self.protocol == Protocol::Resp3
+    }
+
     /// Whether it wrote `auth` or `hello` so, as ioredis does.
     pub fn logs_in_in_lower_case(&self) -> bool {
         self.logs_in_in_lower_case
@@ -318,7 +322,7 @@ impl Session {
     }
 
     fn protocol_number(&self) -> i64 {
-        if self.protocol == Protocol::Resp3 { 3 } else { 2 }
+        if self.speaks_resp3() { 3 } else { 2 }
     }
 
     fn reply(&self, reply: Reply) -> Step {

@@ -1,6 +1,6 @@
 //! A live gateway gives no client cause to resend a write, and runs nothing that a client has given up on.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -152,4 +152,40 @@ fn nothing_runs_of_a_pipeline_of_redis_py_whose_send_has_not_ended() {
     assert_eq!(other.call(&["INCR", "k"]).unwrap(), Value::Integer(1));
     connection.send_bytes(b" k\r\n").unwrap();
     assert_eq!([(); 3].map(|()| connection.receive().unwrap()), [2, 3, 4].map(Value::Integer));
+}
+
+#[test]
+fn asyncio_redis_py_has_its_timeout_renewed_while_it_waits_and_is_still_answered_in_time() {
+    let (ebb, url) = crate::small_cluster();
+    let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
+    let mut streams = ["3", "2"].map(|protocol| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(4 * TIMEOUT)).unwrap();
+        for (request, last) in [
+            (format!("HELLO {protocol} AUTH default {password}").as_str(), "*0"),
+            ("CLIENT MAINT_NOTIFICATIONS ON", "-ERR"),
+            ("CLIENT SETINFO LIB-NAME redis-py", "+OK"),
+        ] {
+            stream.write_all(format!("{request}\r\n").as_bytes()).unwrap();
+            lines_until(&stream, last);
+        }
+        stream
+    });
+    ebb.ok("chaos freeze db-1 db-2 db-3");
+    let began = Instant::now();
+    streams.iter_mut().for_each(|stream| stream.write_all(b"INCR k\r\n").unwrap());
+    let [new, old] = streams.each_ref().map(|stream| lines_until(stream, "-UNCERTAIN"));
+    assert!(began.elapsed() < TIMEOUT);
+    assert!(new.iter().filter(|line| *line == "+FAILED_OVER").count() >= 2, "{new:?}");
+    assert_eq!(old, [""; 0], "RESP2 has no pushes");
+
+    thread::sleep(Duration::from_secs(2));
+    streams[0].write_all(b"PING\r\n").unwrap();
+    assert_eq!(lines_until(&streams[0], "+PONG"), [""; 0], "an idle connection gets no notice");
+}
+
+/// Those before the one that starts with `last`.
+fn lines_until(stream: &TcpStream, last: &str) -> Vec<String> {
+    let lines = BufReader::with_capacity(1, stream).lines().map(Result::unwrap);
+    lines.take_while(|line| !line.starts_with(last)).collect()
 }

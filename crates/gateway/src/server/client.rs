@@ -28,6 +28,9 @@ const KEPT_BYTES: usize = 2 << 10;
 pub const PAUSE: Duration = Duration::from_millis(100);
 /// A client that ends its stream later than this after its request has given up, and is not just done sending.
 const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
+/// An event loop that stands still until a timeout is due ignores a reply that came meanwhile, and sends the request
+/// again. With a notice this often, it has to stand still for nearly the whole timeout.
+const NOTICE_EVERY: Duration = Duration::from_secs(1);
 /// A reply from the gateway itself that is larger takes more room than a refusal is worth.
 const SHORT_REPLY_BYTES: usize = 256;
 
@@ -61,7 +64,11 @@ pub struct Client {
     last_read: Time,
     /// Of the bytes that were read then.
     last_arrival: Time,
+    /// Of a reply. A notice doesn't count, so no wait grows longer for a client that ignores it.
     last_written: Time,
+    last_notice: Time,
+    /// Of a notice, at the front of its output.
+    notice_bytes: usize,
     session: Session,
     /// It was known to have sent more than the last burst.
     is_in_a_pipeline: bool,
@@ -96,6 +103,8 @@ impl Client {
             last_read: now,
             last_arrival: now,
             last_written: now,
+            last_notice: now,
+            notice_bytes: 0,
             replies: Replies::default(),
             charge: Charge::default(),
             is_admitted: false,
@@ -193,6 +202,7 @@ impl Client {
             self.review_gathering(now),
             self.review_hold(has_budget, now),
             self.review_refusal(now),
+            self.review_notice(now),
         ];
         ends.into_iter().flatten().min()
     }
@@ -253,6 +263,17 @@ impl Client {
             }
         }
         (end > now).then_some(end)
+    }
+
+    fn review_notice(&mut self, now: Time) -> Option<Time> {
+        if !(self.library.heeds_notices && self.replies.keeps_waiting()) {
+            return None;
+        }
+        let due = self.last_heard().max(self.last_notice) + NOTICE_EVERY;
+        if due <= now {
+            (self.last_notice, self.notice_bytes) = (now, self.replies.push_notice());
+        }
+        (due > now).then_some(due)
     }
 
     fn has_room(&self) -> bool {
@@ -332,7 +353,10 @@ impl Client {
             let output = &mut self.replies.output;
             match self.socket.write(output) {
                 Ok(count) => {
-                    (self.has_been_answered, self.last_written) = (true, now);
+                    if count > self.notice_bytes {
+                        (self.has_been_answered, self.last_written) = (true, now);
+                    }
+                    self.notice_bytes = self.notice_bytes.saturating_sub(count);
                     if count == output.len() && count <= KEPT_BYTES {
                         output.clear();
                     } else {

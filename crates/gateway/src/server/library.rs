@@ -25,6 +25,8 @@ pub struct Library {
     /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
     /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
     pub is_redirected: bool,
+    /// Its timeout for a reply starts anew at a notice, as that of redis-py's asyncio client does.
+    pub heeds_notices: bool,
 }
 
 const PATIENT: Library = Library {
@@ -35,6 +37,7 @@ const PATIENT: Library = Library {
     is_pooled: false,
     is_read_ahead: false,
     is_redirected: false,
+    heeds_notices: false,
 };
 const UNKNOWN: Library =
     Library { patience: Patience::of(PATIENCE), times_out: true, is_read_ahead: true, ..PATIENT };
@@ -77,13 +80,18 @@ impl Library {
         let Some(name) = session.library() else {
             return if session.is_proxied() || ignores_redirects { PATIENT } else { Self::NAMELESS };
         };
+        let heeds_notices = greeting.is_awaited() && session.speaks_resp3();
         // redis-py's asyncio client with its name turned off. ioredis may seem to await its greeting too.
         if name.is_empty() && greeting.is_awaited() && !session.logs_in_in_lower_case() {
-            return POOLED;
+            return Self { heeds_notices, ..POOLED };
         }
         let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
         let library = known.map_or(UNKNOWN, |(_, library)| *library);
         let is_blocking_redis_py = library.sends_in_parts && greeting.is_pipelined();
-        Self { is_gathered: library.is_gathered && !is_blocking_redis_py, ..library }
+        Self {
+            is_gathered: library.is_gathered && !is_blocking_redis_py,
+            heeds_notices: library.sends_in_parts && heeds_notices,
+            ..library
+        }
     }
 }

@@ -25,6 +25,8 @@ pub const TOO_SLOW: &str =
 pub const GIVEN_UP: &str =
     "UNCERTAIN not run, though later requests may have: an earlier request of its pipeline was given up";
 pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
+/// Two pushes, for the start and the end of a failover. redis-py then times its read anew, with the timeout that it had.
+const NOTICE: &[u8] = b">3\r\n+FAILING_OVER\r\n:0\r\n:1\r\n>2\r\n+FAILED_OVER\r\n:0\r\n";
 /// A longer reply may be dropped if its client leaves it unread.
 const KEPT_REPLY_BYTES: usize = 1 << 10;
 
@@ -137,6 +139,18 @@ impl Replies {
             _ => self.places.push_back(Place::Refused(1, error)),
         }
         self.refill_output();
+    }
+
+    /// Whether a reply is owed, and none is ready. A notice is then read before that reply, and never left over.
+    pub fn keeps_waiting(&self) -> bool {
+        !self.awaits_none() && self.output.is_empty()
+    }
+
+    /// Returns its length.
+    pub fn push_notice(&mut self) -> usize {
+        self.output.extend_from_slice(NOTICE);
+        self.entered += NOTICE.len();
+        NOTICE.len()
     }
 
     pub fn release_refusal(&mut self) {
