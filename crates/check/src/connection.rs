@@ -32,6 +32,12 @@ impl Endpoint {
     pub fn gateways(&self) -> anyhow::Result<Vec<SocketAddr>> {
         Ok(SlotMap::first(self)?.addresses().into_iter().collect())
     }
+
+    /// The same gateways, each by the port at which a scan has every key.
+    pub fn main_ports(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let map = SlotMap::first_for(Some(ebb_protocol::map::GATEWAY_LISTER), self)?;
+        Ok(map.addresses().into_iter().collect())
+    }
 }
 
 pub struct Connection {

@@ -25,11 +25,16 @@ pub(crate) struct SlotMap(Vec<(RangeInclusive<u16>, SocketAddr)>);
 impl SlotMap {
     /// Waits a little for a cluster that is still starting.
     pub fn first(endpoint: &Endpoint) -> anyhow::Result<Self> {
+        Self::first_for(None, endpoint)
+    }
+
+    /// The same, as a client of this library is shown it.
+    pub fn first_for(library: Option<&str>, endpoint: &Endpoint) -> anyhow::Result<Self> {
         let started = Instant::now();
         loop {
             // The longer this takes, the likelier it is that every member is slow.
             let timeout = FETCH_TIMEOUT.max(started.elapsed() / 2);
-            match Self::fetch(endpoint.address, &endpoint.password, timeout) {
+            match Self::fetch(library, endpoint.address, &endpoint.password, timeout) {
                 Err(error)
                     if error.kind() != ErrorKind::PermissionDenied
                         && started.elapsed() < FIRST_FETCH_PATIENCE =>
@@ -50,7 +55,7 @@ impl SlotMap {
 
     /// Asks a node of this map first, so that clients leave the control machine alone.
     pub fn newer(&self, endpoint: &Endpoint) -> io::Result<Self> {
-        let fetch = |address| Self::fetch(address, &endpoint.password, FETCH_TIMEOUT);
+        let fetch = |address| Self::fetch(None, address, &endpoint.password, FETCH_TIMEOUT);
         let from_node = self.0.choose(&mut rand::rng()).and_then(|(_, node)| fetch(*node).ok());
         from_node.map_or_else(|| fetch(endpoint.address), Ok)
     }
@@ -59,8 +64,17 @@ impl SlotMap {
         self.0.iter().map(|(_, address)| *address).collect()
     }
 
-    fn fetch(address: SocketAddr, password: &str, timeout: Duration) -> io::Result<Self> {
-        let reply = Connection::log_in(address, password, timeout)?.call(&["CLUSTER", "SLOTS"])?;
+    fn fetch(
+        library: Option<&str>,
+        address: SocketAddr,
+        password: &str,
+        timeout: Duration,
+    ) -> io::Result<Self> {
+        let mut connection = Connection::log_in(address, password, timeout)?;
+        if let Some(library) = library {
+            connection.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?;
+        }
+        let reply = connection.call(&["CLUSTER", "SLOTS"])?;
         let ranges = match &reply {
             Value::Array(ranges) if !ranges.is_empty() => ranges.iter().map(parse_range).collect(),
             _ => None,

@@ -160,6 +160,9 @@ pub struct MapUpdate {
     pub commits: Vec<(ShardId, Position)>,
 }
 
+/// A client that gives this as its library is shown each gateway's main port.
+pub const GATEWAY_LISTER: &str = "ebb-endpoint";
+
 /// Where a gateway listens for one cluster. Its two ports differ only in how they answer a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GatewayAddress {

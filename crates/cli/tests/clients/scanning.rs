@@ -6,6 +6,8 @@ use std::process::Command;
 
 use ebb_check::{Client, Connection, Endpoint, Value};
 use ebb_protocol::slots::slot_of;
+use redis::AsyncCommands;
+use redis::cluster::ClusterClient;
 
 use crate::stock::redis_py;
 use crate::support::{Ebb, Outcome, PATIENCE, eventually, gateways, items, log_in, text};
@@ -185,6 +187,45 @@ fn a_hash_tags_scan_at_the_node_of_an_old_map_misses_no_key() {
         found.extend(scan.finish());
     }
     assert_eq!(found, keys);
+}
+
+#[test]
+fn a_scan_at_any_listed_url_gives_each_key_once() {
+    let (ebb, _, keys) = filled_cluster("members: 3");
+    let urls = eventually("the endpoint and three gateways", || {
+        Some(ebb.ok("endpoint db --all")).filter(|urls| urls.lines().count() == 4)
+    });
+    for url in urls.lines() {
+        assert_eq!(
+            sorted(scan_each(&[Endpoint::parse(url).unwrap().address], url)),
+            Vec::from_iter(keys.clone())
+        );
+    }
+}
+
+#[test]
+fn the_async_scan_of_redis_rs_gives_each_key_once_even_after_any_machine_has_died() {
+    let (ebb, url, keys) = filled_cluster("members: 3");
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let client = ClusterClient::new([url.as_str()]).unwrap();
+    let mut connection = runtime.block_on(client.get_async_connection()).unwrap();
+    let mut scan = || {
+        runtime.block_on(async {
+            let (mut found, mut pages) = (Vec::new(), connection.scan::<String>().await.ok()?);
+            while let Some(key) = pages.next_item().await {
+                found.push(key.ok()?);
+            }
+            Some(sorted(found))
+        })
+    };
+    let keys = Vec::from_iter(keys);
+    (0..10).for_each(|_| assert_eq!(scan().as_ref(), Some(&keys)));
+    for pod in ebb.member_pods() {
+        ebb.ok(&format!("chaos down {}", text(&pod["host"])));
+        assert_eq!(eventually("a scan", &mut scan), keys);
+        ebb.ok(&format!("chaos revive {}", text(&pod["host"])));
+        ebb.wait("db");
+    }
 }
 
 fn node_of(map: &[Value], slot: u16) -> SocketAddr {

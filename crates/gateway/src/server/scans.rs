@@ -18,9 +18,14 @@ use super::view::MemberView;
 
 /// One of the gateways that have slots, each given with the primary that it is shown for. It seldom changes.
 /// One that lacks a quiet port goes first, since it answers in any case.
-pub fn scanner<'a>(shown: impl Iterator<Item = (&'a MemberView, GatewayAddress)>) -> Option<GatewayAddress> {
+pub fn scanner<'a>(
+    shown: impl Iterator<Item = (&'a MemberView, GatewayAddress)>,
+    preferred: Option<GatewayAddress>,
+) -> Option<GatewayAddress> {
     shown
-        .min_by_key(|(primary, gateway)| (gateway.quiet_port.is_some(), primary.is_leaving, primary.id))
+        .min_by_key(|(primary, gateway)| {
+            (gateway.quiet_port.is_some(), primary.is_leaving, Some(*gateway) != preferred, primary.id)
+        })
         .map(|(_, gateway)| gateway)
 }
 

@@ -38,6 +38,8 @@ pub enum Nodes {
     All,
     /// The same with the scanner first, and the endpoint as a node with no slots.
     AllAndEndpoint,
+    /// Each gateway by its main port, for a list of addresses of which a client takes any one.
+    MainPorts,
     /// This process alone.
     This,
     /// One host's gateway: this one if it is such, and else the one that the number picks.
@@ -46,7 +48,7 @@ pub enum Nodes {
 
 impl Viewer {
     fn sees_one_node(self) -> bool {
-        !matches!(self.nodes, Nodes::All | Nodes::AllAndEndpoint)
+        matches!(self.nodes, Nodes::This | Nodes::OneHost(_))
     }
 }
 
@@ -136,20 +138,28 @@ impl SlotMap {
     }
 
     fn show(&mut self) {
-        let led =
-            self.shards.iter().filter_map(|shard| Some((self.members.get(&shard.primary?)?, shard.gateway?)));
-        let scanner = scans::scanner(led);
-        let ranges = Vec::from_iter(self.sharding.shards_from(0).filter_map(|(shard, slots)| {
-            let (first, last) = slots.into_inner();
-            let node = scans::node(self.shards[usize::from(shard.0)].gateway?, scanner);
-            Some(SlotRange { first, last, node })
-        }));
-        self.topologies = [self.myself.main, self.myself.quiet().unwrap_or(self.myself.main)].map(|myself| {
+        // A client that starts from a host's main port finds that address in its map.
+        let main = (self.myself.main, Some(self.myself).filter(|_| self.role == Role::Host));
+        let quiet = self.myself.quiet().map_or(main, |quiet| (quiet, None));
+        self.topologies = [main, quiet].map(|(myself, preferred)| {
+            let led = self
+                .shards
+                .iter()
+                .filter_map(|shard| Some((self.members.get(&shard.primary?)?, shard.gateway?)));
+            let scanner = scans::scanner(led, preferred);
+            let ranges = self.ranges(|gateway| scans::node(gateway, scanner));
             let topology =
                 || Topology::new(self.cluster, self.version, myself, self.sharding, ranges.iter().copied());
             let first = scanner.map(|scanner| scanner.main);
             [topology(), topology().with_standby(self.endpoint).with_first(first)].map(Arc::new)
         });
+    }
+
+    fn ranges(&self, node: impl Fn(GatewayAddress) -> SocketAddr) -> Vec<SlotRange> {
+        Vec::from_iter(self.sharding.shards_from(0).filter_map(|(shard, slots)| {
+            let (first, last) = slots.into_inner();
+            Some(SlotRange { first, last, node: node(self.shards[usize::from(shard.0)].gateway?) })
+        }))
     }
 
     /// Whether there has been a map with every slot in it.
@@ -164,6 +174,10 @@ impl SlotMap {
                 self.has_stood_in.update(|has| has || self.is_standing_in);
                 let of_port = &self.topologies[usize::from(self.is_quiet(viewer))];
                 return of_port[usize::from(viewer.nodes == Nodes::AllAndEndpoint)].clone();
+            }
+            Nodes::MainPorts => {
+                let ranges = self.ranges(|gateway| gateway.main);
+                return Arc::new(Topology::new(cluster, version, myself.main, sharding, ranges));
             }
             Nodes::OneHost(number) if self.role != Role::Host => self.pick_host(number),
             Nodes::OneHost(_) | Nodes::This => None,

@@ -99,7 +99,8 @@ fn exactly_one_node_of_any_map_counts_the_keys() {
 fn assert_one_node_of_any_map(has_duty: fn(&SlotMap, Viewer) -> bool) {
     let views = all_views();
     let maps = views.iter().flat_map(|view| [1, 2, 3].map(|host| map_at(host, view.clone())));
-    let held = BTreeSet::from_iter(maps.map(|map| nodes(&map.topology(at(QUIET)))));
+    let held =
+        BTreeSet::from_iter(maps.flat_map(|map| [MAIN, QUIET].map(|port| nodes(&map.topology(at(port))))));
     for view in views {
         let answers = |node: &&SocketAddr| {
             let host = (1..=3).find(|&host| gateway(host).main.ip() == node.ip()).unwrap();
@@ -108,6 +109,15 @@ fn assert_one_node_of_any_map(has_duty: fn(&SlotMap, Viewer) -> bool) {
         for nodes in &held {
             assert_eq!(nodes.iter().filter(answers).count(), 1, "{nodes:?} in {view:?}");
         }
+    }
+}
+
+#[test]
+fn each_listed_address_is_a_main_port_and_is_in_the_map_that_it_shows() {
+    let listed = map_at(3, view([1, 2])).topology(Viewer { port: MAIN, nodes: Nodes::MainPorts });
+    assert_eq!(nodes(&listed), [1, 2].map(|host| gateway(host).main).into());
+    for host in [1, 2] {
+        assert!(nodes(&map_at(host, view([1, 2])).topology(at(MAIN))).contains(&gateway(host).main));
     }
 }
 
