@@ -16,7 +16,7 @@ const MAX_REQUEST_BYTES: usize = 32 << 20;
 const MAX_ARGUMENTS: usize = 650_000;
 /// About the memory that an argument takes beyond its length.
 const ARGUMENT_OVERHEAD: usize = 64;
-/// A request over the cap is read and thrown away, to keep the connection usable, up to this size.
+/// A request over the cap is read and thrown away, to keep the connection usable, up to this size. See [`Sender`].
 const MAX_DISCARDED_BYTES: usize = 1 << 30;
 const MAX_INLINE_BYTES: usize = 64 << 10;
 const MAX_HEADER_BYTES: usize = 32;
@@ -38,6 +38,16 @@ pub(crate) enum Parsed {
 /// The stream makes no sense from here on.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct ProtocolError(pub &'static str);
+
+/// Decides how large a request may be before it ends the connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sender {
+    Stranger,
+    /// It has logged in, but names no library and has run nothing.
+    Newcomer,
+    /// Closing its connection could make it send its pipeline again, so a request of any size is thrown away.
+    MayResend,
+}
 
 #[derive(Default)]
 pub(crate) struct Parser {
@@ -77,7 +87,7 @@ impl Skimmer {
     pub fn feed(&mut self, bytes: &[u8]) {
         self.rest.extend_from_slice(bytes);
         while !self.has_failed {
-            match self.parser.next(&mut self.rest, true) {
+            match self.parser.next(&mut self.rest, Sender::MayResend) {
                 Ok(None) => return,
                 parsed => self.has_failed = parsed.is_err(),
             }
@@ -115,7 +125,7 @@ impl Size {
     }
 
     pub fn memory(self) -> usize {
-        self.bytes.saturating_add(self.arguments * ARGUMENT_OVERHEAD)
+        self.bytes.saturating_add(self.arguments.saturating_mul(ARGUMENT_OVERHEAD))
     }
 }
 
@@ -146,11 +156,7 @@ impl Parser {
     }
 
     /// `None` asks for more input.
-    pub fn next(
-        &mut self,
-        input: &mut BytesMut,
-        authenticated: bool,
-    ) -> Result<Option<Parsed>, ProtocolError> {
+    pub fn next(&mut self, input: &mut BytesMut, sender: Sender) -> Result<Option<Parsed>, ProtocolError> {
         while let Some(&marker) = input.first() {
             if self.body_left.is_some() {
                 if !self.read_body(input)? {
@@ -166,12 +172,12 @@ impl Parser {
                     return Err(ProtocolError("expected '$'"));
                 }
                 let Some(length) = read_header(input, "invalid bulk length")? else { break };
-                if let Some(refusal) = self.begin_argument(length, authenticated)? {
+                if let Some(refusal) = self.begin_argument(length, sender)? {
                     return Ok(Some(refusal));
                 }
             } else if marker == b'*' {
                 let Some(count) = read_header(input, "invalid multibulk length")? else { break };
-                if let Some(refusal) = self.begin_request(count, authenticated)? {
+                if let Some(refusal) = self.begin_request(count, sender)? {
                     return Ok(Some(refusal));
                 }
             } else {
@@ -185,13 +191,13 @@ impl Parser {
         Ok(None)
     }
 
-    fn begin_request(&mut self, count: i64, authenticated: bool) -> Result<Option<Parsed>, ProtocolError> {
+    fn begin_request(&mut self, count: i64, sender: Sender) -> Result<Option<Parsed>, ProtocolError> {
         // As in Redis, a negative count is an empty request, which gets no reply.
         let count = usize::try_from(count).unwrap_or(0);
-        if !authenticated && count > MAX_ARGUMENTS_BEFORE_AUTH {
+        if sender == Sender::Stranger && count > MAX_ARGUMENTS_BEFORE_AUTH {
             return Err(ProtocolError("unauthenticated multibulk length"));
         }
-        if count > MAX_DISCARDED_BYTES / ARGUMENT_OVERHEAD {
+        if sender == Sender::Newcomer && count > MAX_DISCARDED_BYTES / ARGUMENT_OVERHEAD {
             return Err(ProtocolError("invalid multibulk length: a request may hold 32 MiB"));
         }
         (self.arguments_left, self.discarding) = (count, self.skims && count > 0);
@@ -200,13 +206,13 @@ impl Parser {
         Ok(self.refuse_if_too_large(0))
     }
 
-    fn begin_argument(&mut self, length: i64, authenticated: bool) -> Result<Option<Parsed>, ProtocolError> {
+    fn begin_argument(&mut self, length: i64, sender: Sender) -> Result<Option<Parsed>, ProtocolError> {
         let length = usize::try_from(length).map_err(|_| ProtocolError("invalid bulk length"))?;
-        if !authenticated && length > MAX_ARGUMENT_BYTES_BEFORE_AUTH {
+        if sender == Sender::Stranger && length > MAX_ARGUMENT_BYTES_BEFORE_AUTH {
             return Err(ProtocolError("unauthenticated bulk length"));
         }
         self.size.bytes = self.size.bytes.saturating_add(length);
-        if self.size.memory() > MAX_DISCARDED_BYTES {
+        if sender == Sender::Newcomer && self.size.memory() > MAX_DISCARDED_BYTES {
             return Err(ProtocolError("invalid bulk length: a value may have 8 MiB, and a request 32 MiB"));
         }
         self.body_left = Some(length);

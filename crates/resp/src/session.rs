@@ -7,7 +7,7 @@ use subtle::ConstantTimeEq;
 use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
-use crate::parser::{self, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE, Size};
+use crate::parser::{self, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE, Sender, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::request::{Request, Work};
 use crate::scan::Page;
@@ -42,6 +42,7 @@ pub struct Session {
     library: Option<Bytes>,
     has_asked_for_notices: bool,
     logs_in_in_lower_case: bool,
+    has_run_a_request: bool,
 }
 
 #[derive(Default)]
@@ -106,16 +107,27 @@ impl Session {
             input.clear();
             return None;
         }
-        let parsed = self.parser.next(input, self.authenticated).transpose()?;
+        let parsed = self.parser.next(input, self.sender()).transpose()?;
         let step = match parsed {
             Ok(Parsed::Request(words)) => self.dispatch(words, server),
             Ok(Parsed::TooLarge(reason)) => Err(Reply::error(reason)),
             Err(ProtocolError(cause)) => Ok(self.close(Reply::error(format!("ERR Protocol error: {cause}")))),
         };
+        self.has_run_a_request |= matches!(step, Ok(Step::Run(_)));
         Some(step.unwrap_or_else(|refusal| {
             self.abort_transaction(EXEC_ABORT);
             self.reply(refusal)
         }))
+    }
+
+    fn sender(&self) -> Sender {
+        if !self.authenticated {
+            Sender::Stranger
+        } else if self.library.is_some() || self.has_run_a_request {
+            Sender::MayResend
+        } else {
+            Sender::Newcomer
+        }
     }
 
     /// Frees the transaction if [`Self::held_bytes`] is over `most`, and has its `EXEC` get the error. Returns whether

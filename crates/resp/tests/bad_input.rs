@@ -62,6 +62,26 @@ fn an_oversized_value_is_refused_before_it_arrives_and_is_not_kept() {
 }
 
 #[test]
+fn no_size_closes_a_connection_whose_client_could_resend_a_write() {
+    for first in ["INCR k", "CLIENT SETINFO LIB-NAME redis-py"] {
+        let feed = |bytes: &[u8]| {
+            let mut connection = Connection::logged_in();
+            connection.say(first);
+            assert!(readable(&connection.feed(bytes)).contains("is too large") && !connection.closed);
+            connection
+        };
+        feed(b"*9223372036854775807\r\n$1\r\nx\r\n");
+        feed(b"*1\r\n$9223372036854775807\r\n");
+        let (mut connection, mebibyte) =
+            (feed(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1074790400\r\n"), vec![0; 1 << 20]);
+        for _ in 0..1025 {
+            assert!(connection.feed(&mebibyte).is_empty() && connection.session.held_bytes() == 0);
+        }
+        assert_eq!(connection.say("\r\nPING"), "+PONG");
+    }
+}
+
+#[test]
 fn a_request_or_a_transaction_is_capped_as_a_whole() {
     let mut connection = Connection::logged_in();
     let value = vec![b'x'; MAX_VALUE_BYTES];
