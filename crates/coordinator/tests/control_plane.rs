@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ebb_coordinator::{ControlPlane, LinkEvent};
 use ebb_net::admin::{AdminClient, AdminError, DirectCall, DirectReply};
 use ebb_net::cuts::{Cut, Cuts};
-use ebb_net::{Channel, Endpoint, Handshake, OPERATOR};
+use ebb_net::leader::Greeting;
+use ebb_net::{Channel, Endpoint, FrameReader, Handshake, OPERATOR};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Observation};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Registration, Report};
 use ebb_protocol::launch::{Directory, LAUNCH_FORMAT, MemberLaunch};
@@ -205,6 +206,26 @@ fn sessions_and_requests_leave_a_leader_that_has_gone_quiet() {
     });
     std::fs::remove_file(path).unwrap();
     cluster.wait_for_sessions();
+}
+
+#[test]
+fn no_member_names_a_leader_once_the_quorum_is_lost() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.wait_for_sessions().quorum.leader;
+    cluster.stop(&ids(1..=5).into_iter().filter(|voter| *voter != leader).take(3).collect());
+    let endpoint = Endpoint::new(CLUSTER, OPERATOR, BootId(1), KEY);
+    let names_none = async |member: MemberId| {
+        let dialled = endpoint.dial(member, cluster.directory.members[&member], Channel::Admin).await;
+        let greeting = FrameReader::new(dialled.unwrap().1).next().await;
+        matches!(greeting, Ok(Greeting::Elsewhere(known)) if known.leader.is_none())
+    };
+    let deadline = Instant::now() + Duration::from_secs(30);
+    for &member in cluster.running.keys() {
+        while !cluster.runtime.block_on(names_none(member)) {
+            assert!(Instant::now() < deadline, "member {member} still names a leader");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use ebb_net::leader::Greeting;
 use ebb_net::lineage::Highest;
-use ebb_net::search::Whereabouts;
+use ebb_net::search::{Contact, Whereabouts};
 use ebb_net::{Channel, Endpoint, Handshake, NetError};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::launch::MemberLaunch;
@@ -47,6 +47,16 @@ struct Belief {
     serving: bool,
     /// The link has a session, so `known` came from a leader.
     linked: bool,
+    /// Whom this member's own coordinator follows, if it runs one.
+    followed: Option<Contact>,
+}
+
+impl Belief {
+    /// The leader of a session that has ended is worth a try, but others would take its name for a sign of life.
+    fn for_others(self, lineage: Lineage) -> Whereabouts {
+        let leader = if self.linked { self.known.leader } else { self.followed };
+        Whereabouts { leader, lineage, ..self.known }
+    }
 }
 
 struct Shared {
@@ -160,7 +170,7 @@ impl ControlPlane {
                 return Ok(());
             }
             let lineage = self.shared.highest.get();
-            writer.send(&Greeting::Elsewhere(Whereabouts { lineage, ..belief.known })).await?;
+            writer.send(&Greeting::Elsewhere(belief.for_others(lineage))).await?;
             tokio::select! {
                 _ = beliefs.changed() => {}
                 _ = source.read_u8() => return Ok(()),

@@ -193,7 +193,7 @@ impl Service {
                 std::iter::from_fn(|| inbox.try_recv().ok()).for_each(|event| self.handle(event));
             }
         }
-        self.shared.believe(|belief| belief.serving = false);
+        self.shared.believe(|belief| (belief.serving, belief.followed) = (false, None));
     }
 
     fn is_needed(&self) -> bool {
@@ -300,7 +300,7 @@ impl Service {
             self.known = known;
         }
         self.shared.believe(|belief| {
-            belief.serving = serving;
+            (belief.serving, belief.followed) = (serving, self.known.leader);
             if has_changed && !belief.linked {
                 belief.known = self.known.clone();
             }
