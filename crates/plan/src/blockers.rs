@@ -82,7 +82,16 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             concerned.first().map(|member| format!("ebb logs {}", world.name(member.id)))
         }
         Hindrance::SoleWitness => Some(format!("ebb recover {name} --dry-run")),
-        Hindrance::Damaged => revive(world, &down).or_else(|| Some(format!("ebb recover {name} --dry-run"))),
+        Hindrance::Damaged => {
+            let (revival, recovery) = (revive(world, &down), format!("ebb recover {name} --dry-run"));
+            if revival.is_some() && !restarting {
+                text += &format!(
+                    "; bring back {}, which may have a sound copy, or if gone for good, see `{recovery}`",
+                    world.list(ids(down.iter().copied()))
+                );
+            }
+            revival.or(Some(recovery))
+        }
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";

@@ -1,6 +1,7 @@
 //! How long it will take, and what it waits for.
 
 use ebb_api::Stage;
+use ebb_protocol::MemberId;
 use ebb_protocol::copy::InFlight;
 
 use crate::model::*;
@@ -148,5 +149,28 @@ fn no_recovery_is_suggested_for_a_member_whose_host_has_yet_to_rejoin_a_new_stor
         (view.up, view.steady_millis) = (false, seconds_away * 1000);
         let status = ebb_plan::status(&snapshot, Some(&seen), jiff::Timestamp::UNIX_EPOCH);
         assert_eq!(status.blockers[0].help.as_deref(), Some(help));
+    }
+}
+
+#[test]
+fn a_damaged_shard_that_waits_for_a_member_says_how_to_go_on_without_it() {
+    use ebb_protocol::admin::{Blockage, Hindrance};
+    let model = Model::cluster("members: 6");
+    let (mut snapshot, mut seen) = (model.snapshot(), model.database.observe().unwrap());
+    let away = MemberId(6);
+    snapshot.hosts.get_mut(&model.host_of(away)).unwrap().ready = false;
+    let (text, members) = ("every copy that is up is damaged".into(), [MemberId(1), away].into());
+    seen.blocked.push(Blockage { kind: Hindrance::Damaged, text, shards: Vec::new(), members });
+    for (seconds_away, names_recovery) in [(0, false), (1000, true)] {
+        let view = seen.members.iter_mut().find(|view| view.spec.id == away).unwrap();
+        (view.up, view.steady_millis) = (false, seconds_away * 1000);
+        let status = ebb_plan::status(&snapshot, Some(&seen), jiff::Timestamp::UNIX_EPOCH);
+        let said = &status.waiting_on[0];
+        assert_eq!(status.blockers[0].help.as_deref(), Some("ebb up"));
+        assert_eq!(
+            said.contains("bring back db-6") && said.contains("ebb recover"),
+            names_recovery,
+            "{said}"
+        );
     }
 }
