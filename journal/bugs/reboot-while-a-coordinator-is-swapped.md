@@ -9,4 +9,10 @@
 **Why it isn't fixed.** The new half alone doesn't cover every commit. A change takes effect when it is applied, so until then a leader commits later entries with the old voters only. Such an entry
 may be on just the wiped disk and the one that is an old copy. A rule that uses the presence of the change's last entry might be safe. We have no proof of one, and tried no code.
 
-**Test.** `a_power_loss_while_a_wiped_coordinator_is_swapped_in_needs_a_person` in `crates/coordinator/tests/simulation/main.rs`, expected to fail.
+**The window lasts one sync longer than the change.** In seed 43022281 at `52810b0` the leader had applied the change's end, but the power failed before any disk recorded
+that commit. All three logs opened in the joint change, applied through entry 80 of 82. The simulator excuses the wait only while the latest applied membership is joint,
+so that seed fails, and we left the check as it is. Its message says that `status` can't reach the coordinators only because the check passes on none of their answers.
+All three report `suspects_old_disk`, from which the real `status` names `ebb recover`.
+
+**Tests.** `a_power_loss_while_a_wiped_coordinator_is_swapped_in_needs_a_person` and `a_power_loss_just_after_a_wiped_coordinator_is_swapped_in_needs_a_person` in
+`crates/coordinator/tests/simulation/main.rs`, both expected to fail.

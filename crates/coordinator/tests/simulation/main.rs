@@ -187,6 +187,27 @@ fn a_power_loss_while_a_wiped_coordinator_is_swapped_in_needs_a_person() {
     assert!(world.leader().is_some(), "three sound logs wait for a person");
 }
 
+/// The same open bug. The leader has left the joint change, but no disk says yet that its end was committed.
+#[test]
+#[should_panic(expected = "three sound logs wait for a person")]
+fn a_power_loss_just_after_a_wiped_coordinator_is_swapped_in_needs_a_person() {
+    let (mut world, three) = (World::seeded(1), ids(1..=3));
+    world.settle_on(&three);
+    world.write_and_read();
+    world.wipe(MemberId(3));
+    world.start_all();
+    let is_joint = |world: &World, id| world.machines[id].core.as_ref().unwrap().membership().is_joint();
+    world.run_until("its successor is seated", |world| three.iter().all(|id| is_joint(world, id)));
+    world.run_until("the change has ended", |world| !three.iter().all(|id| is_joint(world, id)));
+    for member in three {
+        world.machine(member).unwritten.clear();
+        world.cut_power(member);
+    }
+    world.start_all();
+    world.run_for(millis(10_000));
+    assert!(world.leader().is_some(), "three sound logs wait for a person");
+}
+
 /// A write reaches a bare majority. One of those returns on an older disk, and the others on empty ones.
 fn forget_a_write_beside_wiped_logs(size: u32) -> World {
     let (mut world, voters) = (World::seeded(1), ids(1..=size));

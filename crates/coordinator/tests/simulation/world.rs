@@ -40,7 +40,7 @@ pub struct Machine {
     pub named_voters: BTreeSet<MemberId>,
     pub frozen_until: Time,
     pub disk_hangs_until: Time,
-    unwritten: VecDeque<(Time, Write)>,
+    pub unwritten: VecDeque<(Time, Write)>,
 }
 
 impl Machine {
