@@ -13,7 +13,7 @@ Found by an independent test of the clients, by a model.
 **Cost.** One redis-rs client uses one gateway, so most of its requests cross to another host, and that gateway's death fails all that it has under way. If the gateway stays dead, it needs one of the
 URLs that it was given. A scan at each of the listed URLs gives each key several times.
 
-**What is left.** A gateway can't tell a scan of one node from a part of a scan of every node. So a quiet port still gives nothing to a client that asks only there: one with a URL that an
-earlier release listed, redis-rs under another `lib_name`, or perhaps an untested library.
+**What is left.** A gateway can't tell a scan of one node from a part of a scan of every node. So a quiet port still gives nothing to a client that asks only there: redis-rs under
+another `lib_name` (`renamed_redis_rs_scan_is_empty.py`, which is expected to fail), or perhaps an untested library.
 
 **Tests.** `the_async_scan_of_redis_rs_...`, `a_scan_at_any_listed_url_...`, and `regressions/wrong/redis_rs_async_scan_is_empty.py`.
