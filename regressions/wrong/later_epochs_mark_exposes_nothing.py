@@ -33,8 +33,6 @@ with Lab() as lab:
         set_all("new")
     time.sleep(7)
     lab.ebb("down")
-    shutil.rmtree(lab.home)
-    subprocess.run(["cp", "-a", lab.root / "backup", lab.home], check=True)
     rebooted = (
         [] if "--control" in sys.argv else [str(lab.home / "hosts" / host) for host in ("a-1", "b-1", "c-1", "d-1")]
     )
@@ -42,6 +40,8 @@ with Lab() as lab:
         with contextlib.suppress(OSError):
             if os.readlink(owner) in rebooted:
                 shutil.rmtree(owner.parent)
+    shutil.rmtree(lab.home)
+    subprocess.run(["cp", "-a", lab.root / "backup", lab.home], check=True)
     lab.ebb("up")
     lab.ebb("wait", "db", "--timeout", "10s", check=False)
     status = lab.status()

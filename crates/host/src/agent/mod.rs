@@ -182,7 +182,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
     Ok((agent.client.join(join).await?, has_volumes))
 }
 
-/// A destroyed cluster's marks go with its folders. These have no folder here, but may have had.
+/// A destroyed cluster's marks go with its folders. These have no such folder here, but may have had members.
 async fn forget_destroyed(agent: &Agent, unlisted: BTreeSet<ClusterId>) -> Result<()> {
     if unlisted.is_empty() {
         return Ok(());
@@ -215,7 +215,8 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
                     let before =
                         std::mem::replace(&mut listed, objects.clusters.values().map(|it| it.id).collect());
                     let mut gone = &before - &listed;
-                    gone.retain(|id| objects.tombstones.values().all(|volume| volume.cluster_id != *id));
+                    let folders = objects.tombstones.values().filter(|volume| volume.cluster_destroyed);
+                    folders.for_each(|volume| _ = gone.remove(&volume.cluster_id));
                     if let Err(error) = forget_destroyed(agent, gone).await {
                         warn!("{error:#}");
                     }
