@@ -42,7 +42,6 @@ pub struct Topology {
     sharding: Sharding,
     runs: Vec<Run>,
     standby: Option<Node>,
-    first: Option<SocketAddr>,
     /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
     encoded_slots: OnceLock<Bytes>,
 }
@@ -63,16 +62,7 @@ impl Topology {
                 _ => runs.push(Run { first, last, node: Node { address: node, is_alias: false } }),
             }
         }
-        Self {
-            cluster,
-            version,
-            myself,
-            sharding,
-            runs,
-            standby: None,
-            first: None,
-            encoded_slots: OnceLock::new(),
-        }
+        Self { cluster, version, myself, sharding, runs, standby: None, encoded_slots: OnceLock::new() }
     }
 
     /// Has `CLUSTER SLOTS` give its first range again, with this address as a replica. redis-py goes by a slot's first
@@ -81,11 +71,6 @@ impl Topology {
         // A primary that is also named as a replica would be left out of scans.
         let address = address.filter(|&address| self.runs.iter().all(|run| run.node.address != address));
         Self { standby: address.map(|address| Node { address, is_alias: false }), ..self }
-    }
-
-    /// Has `CLUSTER SLOTS` begin with this node's ranges. redis-py sends `DBSIZE` to the first node alone by default.
-    pub fn with_first(self, first: Option<SocketAddr>) -> Self {
-        Self { first, ..self }
     }
 
     /// Every slot is at `myself`, which has two names, because `redis-benchmark --cluster` wants two nodes.
@@ -143,10 +128,8 @@ impl Topology {
             Reply::Array(bounds.into_iter().chain(nodes).collect())
         };
         let encode = || {
-            let mut runs = self.runs.clone();
-            runs.sort_by_key(|run| Some(run.node.address) != self.first);
-            let again = runs.first().zip(self.standby).map(|(run, node)| describe(run, Some(node)));
-            let ranges = runs.iter().map(|run| describe(run, None)).chain(again);
+            let again = self.runs.first().zip(self.standby).map(|(run, node)| describe(run, Some(node)));
+            let ranges = self.runs.iter().map(|run| describe(run, None)).chain(again);
             Reply::Array(ranges.collect()).to_bytes(Protocol::Resp2)
         };
         Reply::Encoded(self.encoded_slots.get_or_init(encode).clone())
@@ -213,23 +196,5 @@ impl Topology {
             by_node.entry(run.node).or_default().push(run);
         }
         by_node
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_node_that_is_put_first_begins_the_slots_and_keeps_its_own() {
-        let range =
-            |first, last, port| SlotRange { first, last, node: SocketAddr::from(([10, 0, 0, 1], port)) };
-        let (low, high) = (range(0, 99, 7001), range(100, 16_383, 7002));
-        let map =
-            |ranges: [SlotRange; 2]| Topology::new(ClusterId(1), 1, low.node, Sharding::even(2), ranges);
-        let slots = |topology: &Topology| topology.slots().to_bytes(Protocol::Resp2);
-        let topology = map([low, high]).with_first(Some(high.node));
-        assert_eq!(slots(&topology), slots(&map([high, low])));
-        assert_eq!([0, 100].map(|slot| topology.node_of(slot)), [Some(low.node), Some(high.node)]);
     }
 }

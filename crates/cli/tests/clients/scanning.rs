@@ -159,21 +159,6 @@ fn a_map_from_a_hosts_maintenance_gives_each_key_once_when_its_members_are_gone(
 }
 
 #[test]
-fn dbsize_adds_up_over_the_nodes_of_an_old_map() {
-    let (ebb, url, _) = filled_cluster("members: 3");
-    let old_map = gateways(&url);
-    ebb.ok("scale db --members 9");
-    ebb.wait("db");
-    let count = |&node: &SocketAddr| match log_in(node, &url).call(&["DBSIZE"]).unwrap() {
-        Value::Integer(keys) => keys as usize,
-        other => panic!("{other:?}"),
-    };
-    for map in [old_map, gateways(&url)] {
-        eventually("each key to count once", || (map.iter().map(count).sum::<usize>() == KEYS).then_some(()));
-    }
-}
-
-#[test]
 fn a_hash_tags_scan_at_the_node_of_an_old_map_misses_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 3");
     let mut entrance = log_in(gateways(&url)[0], &url);

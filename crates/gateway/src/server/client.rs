@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 use ebb_protocol::Time;
 use ebb_protocol::map::GATEWAY_LISTER;
 use ebb_protocol::operation::Operation;
@@ -424,10 +424,11 @@ impl Client {
                 }
                 Some(_) if self.is_refusing() => self.push_refusal(service),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
-                Some(Step::CountKeys) if service.map.counts_keys(viewer) => {
-                    service.count_keys(id, self.replies.reserve(0, false, now));
-                }
-                Some(Step::CountKeys) => self.replies.push(Bytes::from_static(b":0\r\n")),
+                Some(Step::CountKeys) => service.count_keys(
+                    id,
+                    self.replies.reserve(0, false, now),
+                    service.map.counts_all(viewer),
+                ),
                 Some(Step::Run(operation)) => {
                     self.ignores_redirects |= !self.has_been_answered;
                     let may_write = operation.may_write();

@@ -4,7 +4,6 @@
 //! says who answers. A gateway's *main* port always answers with the whole cluster's keys, and its *quiet* port never
 //! does. Every map names the main port of one gateway, the *scanner*, and the quiet ports of the others. Gateways
 //! needn't agree on the scanner, and remember nothing about it. If the scanner of a map has died, the scan fails.
-//! `DBSIZE` is answered in the same way.
 //!
 //! A pattern within one slot is different, because a client may send it only to the node that its map has for the
 //! slot. That request looks just like one of a scan of every node, so any gateway at which the slot may ever have been

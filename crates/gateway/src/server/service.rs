@@ -37,8 +37,14 @@ pub struct Service {
     is_cut_off: bool,
     keys: FxHashMap<MemberId, u64>,
     /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.
-    counting: Option<Vec<(ClientId, Tag)>>,
-    uncounted: Vec<(ClientId, Tag)>,
+    counting: Option<Vec<KeyCount>>,
+    uncounted: Vec<KeyCount>,
+}
+
+struct KeyCount {
+    client: ClientId,
+    tag: Tag,
+    is_whole: bool,
 }
 
 impl Service {
@@ -103,18 +109,18 @@ impl Service {
     pub fn forget(&mut self, client: ClientId, now: Time) {
         self.feed(now).close(client);
         for counts in self.counting.iter_mut().chain([&mut self.uncounted]) {
-            counts.retain(|(asker, _)| *asker != client);
+            counts.retain(|count| count.client != client);
         }
     }
 
-    pub fn count_keys(&mut self, client: ClientId, tag: Tag) {
-        self.uncounted.push((client, tag));
+    pub fn count_keys(&mut self, client: ClientId, tag: Tag, is_whole: bool) {
+        self.uncounted.push(KeyCount { client, tag, is_whole });
         self.start_count();
     }
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            let members = self.map.primaries();
+            let members = self.map.counted_members(self.uncounted.iter().any(|count| count.is_whole));
             self.contacts.count_keys(members.into_iter().map(|id| (id, self.map.address(id))).collect());
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
@@ -126,15 +132,17 @@ impl Service {
 
     /// The replies that waited for the count.
     pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let sum = Bytes::from(format!(":{}\r\n", self.counted_keys()));
-        let reply = |(client, tag)| (client, tag, sum.clone());
+        let sums = [false, true].map(|is_whole| self.keys_of(&self.map.counted_members(is_whole)));
+        let reply = |KeyCount { client, tag, is_whole }| {
+            (client, tag, format!(":{}\r\n", sums[usize::from(is_whole)]).into())
+        };
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
         self.start_count();
         replies
     }
 
-    fn counted_keys(&self) -> u64 {
-        self.map.primaries().iter().filter_map(|member| self.keys.get(member)).sum()
+    fn keys_of(&self, members: &BTreeSet<MemberId>) -> u64 {
+        members.iter().filter_map(|member| self.keys.get(member)).sum()
     }
 
     pub fn front(&self, viewer: Viewer) -> impl Server {
@@ -169,7 +177,8 @@ impl Server for Front<'_> {
         let GatewayMetrics {
             connections, most_connections, requests, refused, displaced, over_budget, ..
         } = self.service.metrics;
-        let keys = if self.service.map.counts_keys(self.viewer) { self.service.counted_keys() } else { 0 };
+        let map = &self.service.map;
+        let keys = self.service.keys_of(&map.counted_members(map.counts_all(self.viewer)));
         vec![
             ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),
             (

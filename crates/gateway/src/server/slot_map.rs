@@ -36,7 +36,7 @@ pub struct Viewer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Nodes {
     All,
-    /// The same with the scanner first, and the endpoint as a node with no slots.
+    /// The same, and the endpoint as a node with no slots.
     AllAndEndpoint,
     /// Each gateway by its main port, for a list of addresses of which a client takes any one.
     MainPorts,
@@ -150,8 +150,7 @@ impl SlotMap {
             let ranges = self.ranges(|gateway| scans::node(gateway, scanner));
             let topology =
                 || Topology::new(self.cluster, self.version, myself, self.sharding, ranges.iter().copied());
-            let first = scanner.map(|scanner| scanner.main);
-            [topology(), topology().with_standby(self.endpoint).with_first(first)].map(Arc::new)
+            [topology(), topology().with_standby(self.endpoint)].map(Arc::new)
         });
     }
 
@@ -254,13 +253,19 @@ impl SlotMap {
         }
     }
 
-    /// Whether its `DBSIZE` is that of the whole cluster, or 0. As for a scan, any map has one such node.
-    pub fn counts_keys(&self, viewer: Viewer) -> bool {
-        self.scan_duty(viewer, None) == Duty::Answer
+    /// Whether its `DBSIZE` is that of the whole cluster.
+    pub fn counts_all(&self, viewer: Viewer) -> bool {
+        viewer.sees_one_node() || self.role == Role::Endpoint && !self.is_quiet(viewer)
     }
 
-    pub fn primaries(&self) -> BTreeSet<MemberId> {
-        self.shards.iter().filter_map(|shard| shard.primary).collect()
+    /// The primaries whose keys `DBSIZE` adds up.
+    pub fn counted_members(&self, is_whole: bool) -> BTreeSet<MemberId> {
+        let is_counted = |shard: &&Shard| match self.role {
+            _ if is_whole => true,
+            Role::Host | Role::Endpoint => shard.gateway == Some(self.myself),
+            Role::Member(member) => shard.primary == Some(member),
+        };
+        self.shards.iter().filter(is_counted).filter_map(|shard| shard.primary).collect()
     }
 }
 

@@ -88,15 +88,6 @@ fn a_redirect_always_leads_to_a_gateway_that_gives_none() {
 
 #[test]
 fn exactly_one_node_of_any_map_answers_a_scan_whatever_the_gateways_know_by_then() {
-    assert_one_node_of_any_map(|map, viewer| map.scan_duty(viewer, None) == Duty::Answer);
-}
-
-#[test]
-fn exactly_one_node_of_any_map_counts_the_keys() {
-    assert_one_node_of_any_map(SlotMap::counts_keys);
-}
-
-fn assert_one_node_of_any_map(has_duty: fn(&SlotMap, Viewer) -> bool) {
     let views = all_views();
     let maps = views.iter().flat_map(|view| [1, 2, 3].map(|host| map_at(host, view.clone())));
     let held =
@@ -104,7 +95,7 @@ fn assert_one_node_of_any_map(has_duty: fn(&SlotMap, Viewer) -> bool) {
     for view in views {
         let answers = |node: &&SocketAddr| {
             let host = (1..=3).find(|&host| gateway(host).main.ip() == node.ip()).unwrap();
-            has_duty(&map_at(host, view.clone()), at(node.port()))
+            map_at(host, view.clone()).scan_duty(at(node.port()), None) == Duty::Answer
         };
         for nodes in &held {
             assert_eq!(nodes.iter().filter(answers).count(), 1, "{nodes:?} in {view:?}");
