@@ -20,6 +20,9 @@ with Lab() as lab:
     lab.create(members=7)
     endpoint = lab.json("endpoint", "db", "--all")
     urls = {endpoint["url"], *endpoint["urls"]}
+    seed = urllib.parse.urlparse(endpoint["url"])
+    ranges = Link((seed.hostname, seed.port), seed.password, 10).call("CLUSTER", "SLOTS")
+    urls |= {f"redis://{row[2][0].decode()}:{row[2][1]}" for row in ranges}
     lab.expect(len(urls) > 1 and all(map(is_open, urls)), f"{len(urls)} ports take clients")
     if control:
         lab.ebb("delete", "cluster", "db")

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail: the bug is open.
 """A scan returns every key that exists from its start to its end, or it fails with an error (docs/clients.md).
 
 There is no fault. redis-rs's async cluster connection sends each page of `scan()` to a random node of its map. This does

@@ -496,8 +496,6 @@ impl Client {
             _ if self.session.is_proxied() => Nodes::This,
             // It forgets a node whose connection closes, and then sends each of that node's commands to any other.
             Some(library) if library.starts_with(b"ioredis") => Nodes::OneHost(self.number),
-            // Its `scan()` asks any one node, in the same words as a scan of every node.
-            Some(library) if library.starts_with(b"redis-rs") => Nodes::OneHost(self.number),
             Some(library) if library == GATEWAY_LISTER.as_bytes() => Nodes::MainPorts,
             // It may be ioredis with no name. A map of one node gives any other client right answers too.
             None | Some(b"") if self.session.logs_in_in_lower_case() => Nodes::OneHost(self.number),

@@ -62,13 +62,28 @@ fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
 
 #[test]
 fn a_table_whose_rows_are_sound_offers_none_to_a_salvage_while_it_cannot_be_written_again() {
+    rebuild_a_table_on_a_full_disk(true);
+}
+
+/// The next start may flush, which logs. A log that waits for room rings no alarm, and nothing else wakes this test.
+#[test]
+#[ignore = "expected to fail"]
+fn a_table_is_checked_again_while_the_log_waits_for_room() {
+    rebuild_a_table_on_a_full_disk(false);
+}
+
+fn rebuild_a_table_on_a_full_disk(is_flushed: bool) {
     let home = Home::in_memory();
     let device = Device::under(home.data());
     let mut running = home.open(TINY);
     running.store.hold_log(SHARD, false);
     running.write(SHARD, 1..=500);
-    // Or the next start may flush, which logs. A log that waits for room rings no alarm, and nothing else wakes this test.
-    running.flush(SHARD, 500);
+    if is_flushed {
+        running.flush(SHARD, 500);
+    } else {
+        running
+            .until(|store| store.state(SHARD).log.base.index > 0 && store.synced() == store.pending_sync());
+    }
     drop(running);
     for table in home.files("table") {
         flip_bit(&table, table.metadata().unwrap().len() as usize - 200, 0);
