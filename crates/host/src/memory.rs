@@ -145,8 +145,15 @@ impl Memory {
             }
         }
         let mut hosts = vec![self.of_host(host_dir)?];
-        while let Some(next) = moves.iter().position(|(_, to)| hosts.iter().any(|it| to.starts_with(it))) {
-            hosts.push(moves.swap_remove(next).0);
+        // A path that also leads elsewhere leads to another installation, whose cluster may live.
+        let leads_only_to = |host: &Path, hosts: &[PathBuf]| {
+            let mut heirs = moves.iter().filter(|(from, _)| from == host);
+            heirs.all(|(_, to)| hosts.iter().any(|it| to.starts_with(it)))
+        };
+        while let Some((next, _)) =
+            moves.iter().find(|(it, _)| !hosts.contains(it) && leads_only_to(it, &hosts))
+        {
+            hosts.push(next.clone());
         }
         hosts.iter().rev().flat_map(|it| children(it)).filter(is_its).try_for_each(|it| remove_dir(&it))
     }
@@ -452,6 +459,17 @@ mod tests {
             paths.memory.forget_cluster(&paths.host("copy"), ClusterId(1)).unwrap();
             assert_eq!(paths.start("a", "a"), Some(1));
         }
+    }
+
+    #[test]
+    fn destroying_a_trial_leaves_the_way_to_a_moved_homes_marks() {
+        let paths = Paths::new();
+        paths.move_and_run("a", "b", 1);
+        paths.start("a", "trial");
+        paths.write("b", 2);
+        paths.memory.forget_cluster(&paths.host("trial"), ClusterId(1)).unwrap();
+        paths.lose("b");
+        assert_eq!(paths.start("a", "a"), Some(2));
     }
 
     #[test]
