@@ -16,7 +16,7 @@ If nothing had been flushed, it lost all 300 later keys of both halves.
    since the halves' later entries can have the same positions.
 2. An epoch's first entry has the replica's manifest before it, in the same frame. This also closes the limit of `idle-shard-loses-its-fragments`.
 
-**Cost.** No change of format. Each replica logs one more manifest for each change of epoch, with no sync of its own. A start that finds a new half short of entries reads its log once more.
+**Cost.** No change of format. Each replica logs one more manifest for each change of epoch, with no sync of its own. A start that finds a new half short of entries reads its log once more. See also `hidden-split-in-an-older-segment`.
 
 **Limit.** Frames that an earlier release wrote have no such manifest, so the second cause holds for them until their shards are flushed. A member on which some half has logged nothing since the lost frame makes the split again,
 and its new half gets no fragments from the parent. The new half also stops at an epoch before the split whose first frame is lost, unless a manifest follows that frame.

@@ -6,27 +6,60 @@
 use std::collections::BTreeMap;
 
 use ebb_protocol::log::Position;
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{EpochNumber, ShardId};
 
-/// For each new half, the shards that it comes from, and the last epoch that it is known to share with each.
-#[derive(Default)]
-pub struct Lineage(BTreeMap<ShardId, Vec<(ShardId, EpochNumber)>>);
+use super::entry::Head;
+use super::log::frame::Frame;
+use super::log::record::{self, Record};
 
-/// The same, from each of those shards to its halves.
+/// The last epoch that each shard is known to have had while there were so many shards.
 #[derive(Default)]
-pub struct Heirs(BTreeMap<ShardId, Vec<(ShardId, EpochNumber)>>);
+pub struct Lineage(BTreeMap<(ShardId, usize), EpochNumber>);
+
+/// For each shard, the halves that come from it, and the last epoch that it is known to share with each.
+#[derive(Default)]
+pub struct Heirs(BTreeMap<ShardId, BTreeMap<ShardId, EpochNumber>>);
 
 impl Lineage {
-    pub fn add(&mut self, half: ShardId, parent: ShardId, shared: EpochNumber) {
-        let earlier = self.0.get(&parent).into_iter().flatten().copied();
-        self.0.insert(half, earlier.chain([(parent, shared)]).collect());
+    /// Takes one segment's sound frames. A gap may hide a split, so nothing after one counts until the sharding is shown.
+    pub fn search<'a>(&mut self, frames: impl Iterator<Item = Frame<'a>>) -> postcard::Result<()> {
+        let (mut end, mut known) = (0, None);
+        for frame in frames {
+            if std::mem::replace(&mut end, frame.end()) != frame.offset {
+                known = None;
+            }
+            for record in record::decode(frame.records) {
+                match (record?, known) {
+                    (Record::Split(sharding), _) => known = Some(sharding),
+                    (Record::Checkpoint(_, sharding, all), _) => {
+                        known = Some(sharding);
+                        all.iter().for_each(|(shard, it)| self.add(*shard, sharding, it.state.log.last()));
+                    }
+                    (Record::Manifest(shard, it), Some(sharding)) => {
+                        self.add(shard, sharding, it.state.log.last())
+                    }
+                    (Record::Append(shard, entry), Some(sharding)) => {
+                        self.add(shard, sharding, Head::of(entry)?.position)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
     }
 
-    pub fn heirs(self, lacks_entries: impl Fn(ShardId) -> bool) -> Heirs {
+    fn add(&mut self, shard: ShardId, sharding: Sharding, position: Position) {
+        let last = self.0.entry((shard, sharding.count())).or_default();
+        *last = position.epoch.max(*last);
+    }
+
+    pub fn heirs(self, sharding: Sharding, lacks_entries: impl Fn(ShardId) -> bool) -> Heirs {
         let mut heirs = Heirs::default();
-        for (half, ancestors) in self.0.into_iter().filter(|(half, _)| lacks_entries(*half)) {
-            for (ancestor, shared) in ancestors {
-                heirs.0.entry(ancestor).or_default().push((half, shared));
+        for ((ancestor, count), epoch) in self.0 {
+            for half in sharding.descendants(ancestor, count).filter(|half| lacks_entries(*half)) {
+                let shared = heirs.0.entry(ancestor).or_default().entry(half).or_default();
+                *shared = epoch.max(*shared);
             }
         }
         heirs
@@ -41,6 +74,6 @@ impl Heirs {
     /// The halves that have a part of this entry.
     pub fn of(&self, shard: ShardId, position: Position) -> impl Iterator<Item = ShardId> {
         let halves = self.0.get(&shard).into_iter().flatten();
-        halves.filter(move |(_, shared)| position.epoch <= *shared).map(|(half, _)| *half)
+        halves.filter(move |(_, shared)| position.epoch <= **shared).map(|(half, _)| *half)
     }
 }

@@ -59,7 +59,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     // Touching fresh memory is half of a start's cost, so one buffer serves all segments, and never moves.
     let lengths = segments.iter().filter_map(|&number| volume.path(Kind::Segment, number).metadata().ok());
     let mut buffer = Vec::with_capacity(lengths.map(|file| file.len() as usize).max().unwrap_or(0));
-    let (mut buffered, mut lineage) = (None, Lineage::default());
+    let mut buffered = None;
     for &number in segments.iter().rev() {
         let reading = read_segment(volume, number, &mut buffer)?;
         recovered.damaged |= reading.end_is_in_doubt;
@@ -68,12 +68,8 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         if let Some(mut manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
         {
-            let mut past_damage = PastDamage {
-                sharding: &mut recovered.sharding,
-                manifests: &mut manifests,
-                lineage: &mut lineage,
-                split: None,
-            };
+            let mut past_damage =
+                PastDamage { sharding: &mut recovered.sharding, manifests: &mut manifests, split: None };
             for &later in segments.range(number..).filter(|_| recovered.damaged) {
                 if buffered.replace(later) != Some(later) {
                     read_segment(volume, later, &mut buffer)?;
@@ -104,7 +100,17 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         }
         found.search(Salt::new(volume.first_disk_id, number), number, &buffer)?;
     }
-    recovered.heirs = lineage.heirs(|half| found.of(half).is_some_and(|it| found.wanted[it].lacks_entries()));
+    // Even if a half inherits all that it lacks, since only a start that finds damage logs those entries again.
+    recovered.damaged |= found.missing > 0;
+    let mut lineage = Lineage::default();
+    for &number in segments.iter().filter(|_| found.missing > 0 && recovered.sharding.has_split()) {
+        if buffered.replace(number) != Some(number) {
+            read_segment(volume, number, &mut buffer)?;
+        }
+        lineage.search(sound_frames(Salt::new(volume.first_disk_id, number), &buffer)).map_err(unreadable)?;
+    }
+    let lacks_entries = |half| found.of(half).is_some_and(|it| found.wanted[it].lacks_entries());
+    recovered.heirs = lineage.heirs(recovered.sharding, lacks_entries);
     for &number in segments.iter().rev().filter(|_| !recovered.heirs.is_empty()) {
         if buffered.replace(number) != Some(number) {
             read_segment(volume, number, &mut buffer)?;
@@ -207,7 +213,6 @@ fn replay(
 struct PastDamage<'a> {
     sharding: &'a mut Sharding,
     manifests: &'a mut BTreeMap<ShardId, Manifest>,
-    lineage: &'a mut Lineage,
     /// A later sharding and its manifests. They wait until every half has one, or a half's tree would pass for the whole.
     split: Option<(Sharding, BTreeMap<ShardId, Manifest>)>,
 }
@@ -260,10 +265,6 @@ impl PastDamage<'_> {
                 })
         };
         if let Some((later, halves)) = self.split.take_if(is_whole) {
-            for (&parent, manifest) in self.manifests.iter() {
-                let shared = manifest.state.log.last().epoch;
-                later.descendants(parent, count).for_each(|half| self.lineage.add(half, parent, shared));
-            }
             *self.sharding = later;
             self.manifests.extend(halves);
         }

@@ -1,6 +1,7 @@
 //! What a recovery can make of logs that are each damaged in both files.
 
 use std::fs;
+use std::path::PathBuf;
 
 use ebb_protocol::log::Entry;
 use ebb_protocol::recovery::{Survey, best_copy};
@@ -17,9 +18,13 @@ fn spoil(home: &Home, index: u64) {
 }
 
 fn spoil_frame_with(home: &Home, bytes: &[u8]) {
-    for file in [home.files("log"), home.files("mirror")].concat() {
-        let offset = memchr::memmem::find(&fs::read(&file).unwrap(), bytes);
-        flip_bit(&file, offset.unwrap(), 0);
+    spoil_in(&[home.files("log"), home.files("mirror")].concat(), bytes);
+}
+
+fn spoil_in(files: &[PathBuf], bytes: &[u8]) {
+    for file in files {
+        let offset = memchr::memmem::find(&fs::read(file).unwrap(), bytes);
+        flip_bit(file, offset.unwrap(), 0);
     }
 }
 
@@ -58,9 +63,8 @@ fn entry_of(half: ShardId, index: u64) -> Entry {
 
 const HALVES: [ShardId; 2] = [ShardId(0), ShardId(2)];
 
-/// A member whose log has lost the split's frame, and those of the entries in `also_lost`. The split's has no new
-/// entry of either half. They each log ten more.
-fn member_with_a_hidden_split(also_lost: &[Entry]) -> Home {
+/// A member, and another shard's entry in the split's frame. That has no new entry of either half. They each log ten more.
+fn member_with_a_split() -> (Home, Entry) {
     let (home, other) = (Home::new(), put(at(1, 1), "beside the split", None));
     let mut running = home.open(Limits::default());
     (1..=30).for_each(|index| running.write(HALVES[0], index..=index));
@@ -72,6 +76,12 @@ fn member_with_a_hidden_split(also_lost: &[Entry]) -> Home {
         running.sync();
     }
     drop(running);
+    (home, other)
+}
+
+/// Its log has lost the split's frame, and those of the entries in `also_lost`.
+fn member_with_a_hidden_split(also_lost: &[Entry]) -> Home {
+    let (home, other) = member_with_a_split();
     also_lost.iter().chain([&other]).for_each(|entry| spoil_frame_with(&home, entry.encoded()));
     home
 }
@@ -108,6 +118,39 @@ fn the_new_half_of_a_hidden_split_is_joined_across_other_gaps() {
 fn the_new_half_of_a_hidden_split_never_takes_the_other_halfs_entry_for_one_that_it_lost() {
     let home = member_with_a_hidden_split(&[entry_of(HALVES[1], 35)]);
     assert_eq!(halves_are_recovered_to(&[home]), [40, 34]);
+}
+
+/// The same member, but its log has gone on to a sound segment before the frames are lost.
+fn member_with_a_split_hidden_in_an_older_segment(also_lost: &[Entry]) -> Home {
+    let (home, other) = member_with_a_split();
+    let mut running = home.open(Limits { segment_bytes: 1, ..Limits::default() });
+    running.store.append(ShardId(1), &[put(at(1, 2), "in the next segment", None)]);
+    running.sync();
+    drop(running);
+    let [older, _] = &home.files("log")[..] else { panic!("there are two segments") };
+    for entry in also_lost.iter().chain([&other]) {
+        spoil_in(&[older.clone(), older.with_extension("mirror")], entry.encoded());
+    }
+    home
+}
+
+#[test]
+fn a_split_whose_frame_is_lost_in_an_older_segment_costs_no_entry() {
+    assert_eq!(halves_are_recovered_to(&[member_with_a_split_hidden_in_an_older_segment(&[])]), [40, 40]);
+}
+
+#[test]
+fn the_new_half_of_a_split_hidden_in_an_older_segment_is_joined_across_other_gaps() {
+    let homes = [10, 20].map(|index| member_with_a_split_hidden_in_an_older_segment(&[numbered(index)]));
+    assert_eq!(halves_are_recovered_to(&homes), [40, 40]);
+}
+
+#[test]
+fn the_new_half_of_a_split_hidden_in_an_older_segment_never_takes_the_other_halfs_entry() {
+    for lost in [31, 35] {
+        let home = member_with_a_split_hidden_in_an_older_segment(&[entry_of(HALVES[1], lost)]);
+        assert_eq!(halves_are_recovered_to(&[home]), [40, lost - 1]);
+    }
 }
 
 #[test]
