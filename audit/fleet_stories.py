@@ -43,10 +43,10 @@ def full_disks(home: Home, seed: int) -> None:
     home.run("apply -f -", document(SIX, "other"))
     home.run("wait other --timeout 90s")
 
-    def narrow() -> None:
-        """Each disk holds 48 MiB and has room for about 30 more, where the shrinks need 48."""
+    def narrow(room: int) -> None:
+        """Each disk holds 48 MiB. The shrinks need 48 more if both clusters keep its host, and 24 if one does."""
         for disk in disks:
-            leave_free(disk, 162 * MIB)
+            leave_free(disk, (128 + room) * MIB)
         time.sleep(2)
 
     def free() -> None:
@@ -58,12 +58,12 @@ def full_disks(home: Home, seed: int) -> None:
         load.fill(groups=1200, size=40_000)
         home.run("bench other --data 48MiB --value-size 32KiB --rate 10 --duration 1s")
         with busy(load):
-            narrow()
+            narrow(34)
             changes.ask("scale --all --members 3", expect=(3,))
             free()
             home.run("pause --all")
             changes.ask("scale --all --members 3", {"members": 3})
-            narrow()
+            narrow(17)
             home.run("resume --all")
             frees: list[int] = []
             for harm in [faults.linger, faults.delete_pods, faults.kill_members]:
