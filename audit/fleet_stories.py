@@ -66,9 +66,16 @@ def full_disks(home: Home, seed: int) -> None:
             narrow(17)
             home.run("resume --all")
             frees: list[int] = []
+
+            def keep_narrow() -> None:
+                """Logs shorten as a disk runs low, which would make room for the drains."""
+                frees.extend(shutil.disk_usage(disk).free for disk in disks)
+                for disk in disks:
+                    leave_free(disk, (128 + 17) * MIB)
+
             for harm in [faults.linger, faults.delete_pods, faults.kill_members]:
                 harm()
-                until(lambda: frees.extend(shutil.disk_usage(d).free for d in disks), 4)
+                until(keep_narrow, 4)
             load.each(load.write_to_each(home.view("shards")), "squeezed", 20)
             statuses = home.read("status")
             home.record.add("squeezed", least_free=min(frees), statuses=statuses)
