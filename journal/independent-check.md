@@ -377,3 +377,13 @@ Seed 441 made 3,181,626 requests through 214 faults and changes, and destroyed 3
 
 One check broke: in 2 of the 4 cases of `paused-copies`, lost replicas weren't rebuilt during a pause. "Let repairs have the streams of copies that a pause holds" mended one cause, which the
 director's model showed. We hadn't run `audit/run.py --only paused` on it, and there is evidently another. It hasn't been traced.
+
+## The runs on `983b7f6`
+
+Seed 4302 made 3,009,180 requests, destroyed 287 volumes, and held all 55 checks. Seed 4301 made 2,836,841, and held all but `room`. Neither had a lost write or a wrong answer.
+
+`room` broke because its story was wrong. The drains waited and said why, but the logs then shortened, which made room, and both had ended before the story read `status`. Earlier they had also
+fitted outright when the two clusters kept different hosts. The story now leaves less room and keeps the disks narrow, with no check changed, and a review by a model found it as strict. It held on
+4 of 4 seeds, 4301 among them. The change may now be held before it starts, so the story no longer shows a running drain that stops at the reserve.
+
+Of 100,000 simulator seeds from 45000000, three broke a check: [two on slow proofs](bugs/slow-proof-is-older-than-3-s.md), and [one on a follower that lagged](bugs/follower-misses-the-last-commit.md).

@@ -14,6 +14,19 @@ fn every_promise_holds_under_faults() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
+/// A change to any core may give these seeds other stories.
+#[test]
+#[ignore = "expected to fail"]
+fn a_slow_proof_is_no_older_than_3_s_when_its_folder_goes() {
+    assert_eq!([45058725, 45098875].map(|seed| ebb_sim::run(seed).err()), [None, None]);
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn a_follower_hears_of_the_last_commit_though_its_answers_were_reordered() {
+    assert_eq!(ebb_sim::run(45056579).err(), None);
+}
+
 #[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
     for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
