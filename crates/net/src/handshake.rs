@@ -23,7 +23,7 @@ use crate::{Gate, NetError};
 /// The first byte of a peer's connection. No RESP request or inline command begins with it.
 pub const MAGIC: u8 = 0xEB;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const NONCE_BYTES: usize = 16;
 const TAG_BYTES: usize = 32;
 const HELLO_BYTES: usize = 3 + 8 + 4 + 4 + 8 + NONCE_BYTES;
