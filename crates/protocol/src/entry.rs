@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::log::Position;
 use crate::slots::{MAX_KEY_BYTES, SLOTS, first_rank, rank_of};
+use crate::value::{Header, Value};
 
 /// The most that the numbers in an entry take, and those in each of its effects.
 const ENTRY_OVERHEAD: usize = 36;
@@ -13,10 +14,29 @@ const EFFECT_OVERHEAD: usize = 8;
 const SOUND: &str = "an entry is sound";
 
 /// A key's new value, or its deletion.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Effect {
     pub key: Bytes,
-    pub value: Option<Bytes>,
+    pub value: Option<Value>,
+}
+
+/// What follows an effect's key in an entry.
+#[derive(Serialize, Deserialize)]
+enum Change<B> {
+    Delete,
+    Set(B),
+    SetWithHeader(Header, B),
+}
+
+impl Serialize for Effect {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let change = match &self.value {
+            None => Change::Delete,
+            Some(value) if value.has_default_header() => Change::Set(&value.bytes),
+            Some(value) => Change::SetWithHeader(value.header, &value.bytes),
+        };
+        (&self.key, change).serialize(serializer)
+    }
 }
 
 /// A receipt's key begins with its slot, in two bytes.
@@ -33,7 +53,7 @@ fn receipt_slot(key: &[u8]) -> Option<u16> {
     (RECEIPT_KEY_BYTES.contains(&key.len()) && usize::from(slot) < SLOTS).then_some(slot)
 }
 
-type BorrowedEffect<'a> = (&'a [u8], Option<&'a [u8]>);
+type BorrowedEffect<'a> = (&'a [u8], Change<&'a [u8]>);
 
 /// One atomic write. It names each key once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +75,7 @@ impl Entry {
         proof_nonce: Option<u64>,
         receipts: &[Effect],
     ) -> Self {
-        let bytes = |effect: &Effect| effect.key.len() + effect.value.as_ref().map_or(0, Bytes::len);
+        let bytes = |effect: &Effect| effect.key.len() + effect.value.as_ref().map_or(0, Value::size);
         let room =
             effects.iter().chain(receipts).map(|effect| EFFECT_OVERHEAD + bytes(effect)).sum::<usize>();
         let mut encoded = Vec::with_capacity(ENTRY_OVERHEAD + room);
@@ -124,9 +144,14 @@ impl Entry {
             if part == count {
                 take::<Option<u64>>(&mut rest).expect(SOUND);
             }
-            let (key, value): BorrowedEffect = take(&mut rest)?;
+            let (key, change): BorrowedEffect = take(&mut rest)?;
             let slice = |part| self.encoded.slice_ref(part);
-            Some((Effect { key: slice(key), value: value.map(slice) }, part >= count))
+            let value = match change {
+                Change::Delete => None,
+                Change::Set(bytes) => Some(slice(bytes).into()),
+                Change::SetWithHeader(header, bytes) => Some(Value { header, bytes: slice(bytes) }),
+            };
+            Some((Effect { key: slice(key), value }, part >= count))
         })
     }
 
@@ -183,6 +208,16 @@ mod tests {
         let sent: Entry = postcard::from_bytes(&postcard::to_stdvec(&entry).unwrap()).unwrap();
         assert_eq!((sent.position, sent.proof_nonce()), (POSITION, Some(7)));
         assert_eq!(sent.effects().collect::<Vec<_>>(), effects());
+    }
+
+    #[test]
+    fn a_header_has_its_stored_form_and_an_unknown_type_is_refused() {
+        let header = Header { deadline: 300.try_into().ok(), ..Header::default() };
+        let effects = [Effect { key: "a".into(), value: Some(Value { header, bytes: "xy".into() }) }];
+        let entry = Entry::new(POSITION, &effects, None);
+        assert_eq!(entry.encoded(), &b"\x02\xac\x02\x01\x01a\x02\x00\x01\xac\x02\x02xy\x00"[..]);
+        assert!(Entry::parse(entry.encoded().clone()).unwrap().effects().eq(effects));
+        assert!(!Entry::is_sound(b"\x02\xac\x02\x01\x01a\x02\x01\x01\xac\x02\x02xy\x00"));
     }
 
     #[test]

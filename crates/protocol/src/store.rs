@@ -9,6 +9,7 @@ use crate::copy::{CopyProgress, FilesWanted};
 use crate::fragments::Fragments;
 use crate::log::{Entry, LogShape, Position};
 use crate::sharding::Sharding;
+use crate::value::Value;
 use crate::{BootId, DiskId, ShardId};
 
 pub const HELD_LOG_BYTES: u64 = 64 << 20;
@@ -107,7 +108,7 @@ pub struct RowPage {
     /// The last entry in the tree.
     pub index: u64,
     pub from: Place,
-    pub rows: Vec<(Place, Bytes)>,
+    pub rows: Vec<(Place, Value)>,
     /// `None` at the end of the shard.
     pub next: Option<Place>,
 }
@@ -176,7 +177,11 @@ pub trait Store {
     fn let_cool(&mut self, _shard: ShardId) {}
 
     /// Committed values of a full replica.
-    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage>;
+    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage>;
+    /// The same without the header.
+    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        Ok(self.value(shard, key)?.map(|value| value.bytes))
+    }
     /// The same for a row of receipts, which no key can name, and which scans and counts of keys leave out.
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage>;
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.

@@ -28,9 +28,9 @@ impl Message {
                 entries.iter().map(|entry| size_of::<Entry>() + entry.size()).sum()
             }
             Body::Answer(Answer::Rows(page) | Answer::Rest { page: Some(page), .. }) => {
-                page.rows.iter().map(|(_, value)| value.len()).sum()
+                page.rows.iter().map(|(_, value)| value.size()).sum()
             }
-            Body::Answer(Answer::Layer(it)) => it.page.rows.iter().map(|(_, value)| value.len()).sum(),
+            Body::Answer(Answer::Layer(it)) => it.page.rows.iter().map(|(_, value)| value.size()).sum(),
             _ => 0,
         };
         size_of::<Self>() + carried

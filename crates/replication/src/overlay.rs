@@ -46,7 +46,7 @@ impl Overlay {
     pub fn add(&mut self, index: u64, effects: Vec<Effect>) {
         for Effect { key, value } in effects {
             self.written.push_back((index, key.clone()));
-            self.latest.insert(key, (index, value));
+            self.latest.insert(key, (index, value.map(|value| value.bytes)));
         }
     }
 
@@ -99,7 +99,11 @@ impl<'a, S: Store> View<'a, S> {
 
     /// The operation's effects and receipts, and the last uncommitted entry that it saw (0 for none).
     pub fn finish(self) -> (Vec<Effect>, Vec<Effect>, u64) {
-        let effects = self.writes.into_iter().map(|(key, value)| Effect { key, value }).collect();
+        let effects = self
+            .writes
+            .into_iter()
+            .map(|(key, value)| Effect { key, value: value.map(Into::into) })
+            .collect();
         (effects, self.receipts, self.observed)
     }
 

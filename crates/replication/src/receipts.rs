@@ -128,7 +128,7 @@ pub(crate) fn restart(slot: u16) -> Effect {
 
 impl Receipts {
     pub fn inherit(&mut self, rows: impl Iterator<Item = Effect>) {
-        self.inherited.0.extend(rows.map(|row| (row.key, row.value)));
+        self.inherited.0.extend(rows.map(|row| (row.key, row.value.map(|value| value.bytes))));
     }
 
     pub fn recall<S: Store>(
@@ -192,7 +192,7 @@ impl Receipts {
         let receipt = receipt.unwrap_or(&ok);
         rows.push(Effect {
             key: cell_key(slot, seat, place),
-            value: Some(encode_cell(turn.number, Some(receipt))),
+            value: Some(encode_cell(turn.number, Some(receipt)).into()),
         });
 
         let is_bulky = cells.len() > MANY_RECEIPTS || receipt.is_bulky();
@@ -254,7 +254,7 @@ impl Receipts {
                     cells.push_back(Cell { place: 0, number, index });
                     rows.push(Effect {
                         key: cell_key(slot, seat, 0),
-                        value: Some(encode_cell(number, None)),
+                        value: Some(encode_cell(number, None).into()),
                     });
                     list.seats[seat].is_bulky = false;
                     pages.insert(seat / PAGE_SEATS);
@@ -336,7 +336,7 @@ impl List {
         let seats = self.seats.iter().skip(page * PAGE_SEATS).take(PAGE_SEATS);
         let seats = seats.map(|seat| (seat.session, seat.is_bulky)).collect();
         let stored = Page { floor: self.floor, seats, is_restarted: self.is_restarted };
-        Effect { key: page_key(slot, page), value: Some(stored.encode()) }
+        Effect { key: page_key(slot, page), value: Some(stored.encode().into()) }
     }
 }
 
@@ -378,7 +378,10 @@ impl<S: Store> Stored<'_, S> {
         let key = cell_key(self.slot, seat, place);
         let row = if index > self.store.state(self.shard).committed {
             let entries = self.store.entries(self.shard, index, 0)?;
-            entries.first().and_then(|entry| entry.receipts().find(|row| row.key == key)?.value)
+            entries
+                .first()
+                .and_then(|entry| entry.receipts().find(|row| row.key == key)?.value)
+                .map(|it| it.bytes)
         } else {
             self.row(&key)?
         };

@@ -188,8 +188,9 @@ impl World {
             let entries = store.entries(shard, from + 1, usize::MAX).expect("memory doesn't fail");
             let effects =
                 entries.iter().filter(|it| it.position.index <= committed).flat_map(|it| it.effects());
-            let versions =
-                effects.filter(|effect| effect.key == key).map(|effect| Version::decode(effect.value));
+            let versions = effects
+                .filter(|effect| effect.key == key)
+                .map(|effect| Version::decode(effect.value.map(|value| value.bytes)));
             count = versions.map(|version| version.count).fold(count, u64::max);
             reach = Some(committed);
         }

@@ -16,6 +16,7 @@ use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
     Damage, KeyPage, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
 };
+use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use self::copies::FilesName;
@@ -398,12 +399,13 @@ impl Store for MemoryStore {
         }
     }
 
-    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        self.value(shard, rank_of(key), key)
+    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {
+        self.value_at(shard, rank_of(key), key)
     }
 
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        receipt_rank(key).map_or(Ok(None), |rank| self.value(shard, rank, key))
+        let Some(rank) = receipt_rank(key) else { return Ok(None) };
+        Ok(self.value_at(shard, rank, key)?.map(|value| value.bytes))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {

@@ -6,6 +6,7 @@ use std::collections::BinaryHeap;
 use bytes::Bytes;
 use ebb_protocol::log::{Effect, Entry, receipt_rank};
 use ebb_protocol::store::{KeyPage, Place as RowPlace, RowPage};
+use ebb_protocol::value::Value;
 use hashbrown::HashTable;
 
 /// A key with its value, or with none if it was deleted.
@@ -13,7 +14,7 @@ use hashbrown::HashTable;
 pub struct Row {
     pub rank: u64,
     pub key: Bytes,
-    pub value: Option<Bytes>,
+    pub value: Option<Value>,
 }
 
 impl Row {
@@ -23,7 +24,7 @@ impl Row {
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.key.len() + self.value.as_ref().map_or(0, Bytes::len)) as u64
+        (self.key.len() + self.value.as_ref().map_or(0, Value::size)) as u64
     }
 }
 
@@ -96,7 +97,7 @@ impl Memtable {
     }
 
     /// `Some(None)` if the key was deleted.
-    pub fn get(&self, rank: u64, key: &[u8]) -> Option<Option<Bytes>> {
+    pub fn get(&self, rank: u64, key: &[u8]) -> Option<Option<Value>> {
         self.find(rank, key).map(|place| self.rows[place].value.clone())
     }
 

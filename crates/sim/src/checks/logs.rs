@@ -158,7 +158,8 @@ impl Logs {
     fn track(&mut self, slots: RangeInclusive<u16>, entry: &Entry, now: Time) {
         let tracked =
             |slots| Tracked { slots, position: entry.position, written_at: now, holders: BTreeMap::new() };
-        let writer = entry.effects().find_map(|effect| Some(Version::decode(Some(effect.value?)).writer));
+        let writer =
+            entry.effects().find_map(|effect| Some(Version::decode(Some(effect.value?.bytes)).writer));
         if let Some(writer) = writer.filter(|writer| !self.answered.contains(writer)) {
             let slot = entry.effects().map(|effect| slot_of(&effect.key)).next().expect("it has a writer");
             self.unanswered.entry(writer).or_default().push(tracked(slot..=slot));

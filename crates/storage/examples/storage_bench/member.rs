@@ -49,7 +49,7 @@ impl Member {
         let start = rand::rng().random_range(0..self.noise.len() - value_bytes);
         let value = Some(self.noise.slice(start..start + value_bytes));
         let position = Position { epoch: 1, index: self.store.state(shard).log.last().index + 1 };
-        let effects = vec![Effect { key: key_named(key).into(), value }];
+        let effects = vec![Effect { key: key_named(key).into(), value: value.map(Into::into) }];
         self.store.hold_log(shard, false);
         self.store.append(shard, &[Entry::new(position, &effects, None)]);
         self.unsynced.push_back((self.store.pending_sync(), shard, position.index, due));

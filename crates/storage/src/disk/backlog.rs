@@ -12,7 +12,7 @@ use crate::rules::take_bytes;
 
 /// A spill file is a table with a row for each entry, ranked by index.
 pub fn spill_row(entry: StoredEntry) -> Row {
-    Row { rank: entry.head().position.index, key: Bytes::new(), value: Some(entry.0) }
+    Row { rank: entry.head().position.index, key: Bytes::new(), value: Some(entry.0.into()) }
 }
 
 pub fn last_index(spill: &Table) -> u64 {
@@ -88,7 +88,8 @@ impl Backlog {
         else {
             return Ok(take_bytes(self.recent(from - 1, u64::MAX).cloned(), max_bytes, StoredEntry::len));
         };
-        let entries = spill.rows_from(from, &[]).map(|row| Ok(StoredEntry(row?.value.unwrap_or_default())));
+        let entries =
+            spill.rows_from(from, &[]).map(|row| Ok(StoredEntry(row?.value.unwrap_or_default().bytes)));
         take_bytes(entries, max_bytes, |entry| entry.as_ref().map_or(max_bytes, StoredEntry::len))
             .into_iter()
             .collect()

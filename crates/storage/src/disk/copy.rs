@@ -20,6 +20,7 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::log::Position;
 use ebb_protocol::slots::rank_of;
+use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, invalid, read_array};
@@ -59,7 +60,7 @@ pub(super) struct Offer {
 /// A source's first messages: `None` while it prepares, and then its offer, or why it makes none.
 pub(super) type Opening = Result<Option<Offer>, String>;
 /// Each row says first whether it is a receipt, which has another rank. An empty chunk ends the rows.
-pub(super) type RowChunk = Vec<(bool, Bytes, Option<Bytes>)>;
+pub(super) type RowChunk = Vec<(bool, Bytes, Option<Value>)>;
 
 /// A full replica as it was at one position. It keeps its tables from being removed.
 pub struct Export {
@@ -169,8 +170,8 @@ fn send_rows(memtables: &[Arc<Memtable>], stream: &mut TcpStream) -> io::Result<
     }
 }
 
-pub(super) fn row_bytes(key: &Bytes, value: &Option<Bytes>) -> usize {
-    key.len() + value.as_ref().map_or(0, Bytes::len)
+pub(super) fn row_bytes(key: &Bytes, value: &Option<Value>) -> usize {
+    key.len() + value.as_ref().map_or(0, Value::size)
 }
 
 /// Leaves the kernel's cache about as it found it, for the sake of the source's own clients.

@@ -100,7 +100,7 @@ mod tests {
 
     fn mended(bad: [u64; 2]) -> Option<Vec<Bytes>> {
         let page = stack(bad.map(layers_around).iter().flatten(), 4)?;
-        Some(page.rows.into_iter().map(|(_, value)| value).collect())
+        Some(page.rows.into_iter().map(|(_, value)| value.bytes).collect())
     }
 
     #[test]

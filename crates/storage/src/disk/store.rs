@@ -11,6 +11,7 @@ use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
     Damage, KeyPage, Layer, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
 };
+use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use super::entry::StoredEntry;
@@ -149,13 +150,13 @@ impl Store for DiskStore {
         }
     }
 
-    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {
         self.read(shard, |tree, temperature| tree.get(rank_of(key), key, temperature))
     }
 
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
         let Some(rank) = receipt_rank(key) else { return Ok(None) };
-        self.read(shard, |tree, temperature| tree.get(rank, key, temperature))
+        Ok(self.read(shard, |tree, temperature| tree.get(rank, key, temperature))?.map(|value| value.bytes))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {

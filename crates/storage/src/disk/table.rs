@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
+use ebb_protocol::value::Value;
 use itertools::Itertools;
 use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
@@ -31,6 +32,9 @@ use super::volume::{Kind, Volume, WRITE_BEHIND_BYTES, stop, write_behind};
 use crate::memtable::Row;
 
 const RANK_BYTES: usize = 8;
+/// A table names each key once, so a row's sequence number is free to say whether a header precedes its value.
+const BARE: SeqNo = 0;
+const WITH_HEADER: SeqNo = 1;
 const TAIL_BYTES: u64 = 1024;
 const BLOCK_BYTES: usize = 4096;
 /// A value of this size gets a block of its own, so that its neighbours are read without it.
@@ -65,7 +69,7 @@ pub struct BadTable {
 }
 
 /// `Some(None)` if the key was deleted.
-type Lookup = Result<Option<Option<Bytes>>, BadTable>;
+type Lookup = Result<Option<Option<Value>>, BadTable>;
 
 /// Why tables couldn't be written.
 #[derive(Debug)]
@@ -198,7 +202,8 @@ impl Table {
     fn get_by_index(&self, key: &TableKey) -> Lookup {
         let table = self.open()?;
         let found = table.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
-        Ok(found.map(|item| to_row(item).value.map(detach)))
+        let row = found.map(to_row).transpose().map_err(|error| self.bad(error))?;
+        Ok(row.map(|row| row.value.map(|value| Value { bytes: detach(value.bytes), ..value })))
     }
 
     pub fn rows_from(&self, rank: u64, key: &[u8]) -> impl Iterator<Item = Result<Row, BadTable>> + use<'_> {
@@ -234,8 +239,10 @@ impl Table {
             Ok(items) => (Some(items), None),
             Err(failure) => (None, Some(Err(failure))),
         };
-        let rows =
-            items.into_iter().flatten().map(|item| item.map(to_row).map_err(|error| self.bad(to_io(error))));
+        let rows = items
+            .into_iter()
+            .flatten()
+            .map(|item| item.map_err(to_io).and_then(to_row).map_err(|error| self.bad(error)));
         failure.into_iter().chain(rows)
     }
 
@@ -432,10 +439,29 @@ fn ranked(rank: u64, key: &[u8]) -> Vec<u8> {
     [&rank.to_be_bytes(), key].concat()
 }
 
-pub fn to_row(item: InternalValue) -> Row {
-    let value = (!item.is_tombstone()).then(|| item.value.into());
+fn to_item(Row { rank, key, value }: Row) -> InternalValue {
+    let (stored, form, kind) = match value {
+        None => (Bytes::new(), BARE, ValueType::Tombstone),
+        Some(value) if value.has_default_header() => (value.bytes, BARE, ValueType::Value),
+        Some(Value { header, bytes }) => {
+            let header = postcard::to_stdvec(&header).expect("memory takes any header");
+            ([&header[..], &bytes].concat().into(), WITH_HEADER, ValueType::Value)
+        }
+    };
+    InternalValue::from_components(ranked(rank, &key), stored, form, kind)
+}
+
+fn to_row(item: InternalValue) -> io::Result<Row> {
+    let value = match (item.is_tombstone(), Bytes::from(item.value)) {
+        (true, _) => None,
+        (false, stored) if item.key.seqno == BARE => Some(stored.into()),
+        (false, stored) => {
+            let (header, rest) = postcard::take_from_bytes(&stored).map_err(io::Error::other)?;
+            Some(Value { header, bytes: stored.slice_ref(rest) })
+        }
+    };
     let mut key = Bytes::from(item.key.user_key);
-    Row { rank: bytes::Buf::get_u64(&mut key), key, value }
+    Ok(Row { rank: bytes::Buf::get_u64(&mut key), key, value })
 }
 
 /// A slice keeps its whole block in memory. Only a value that fills a block is sure to be most of it.
@@ -505,7 +531,7 @@ impl TableWriter {
         if crossed.is_some() {
             self.finish_table()?;
         }
-        if row.value.as_ref().is_some_and(|value| value.len() >= LARGE_VALUE_BYTES) {
+        if row.value.as_ref().is_some_and(|value| value.size() >= LARGE_VALUE_BYTES) {
             self.current = self.current.take().map(Unfinished::end_block).transpose()?;
         }
         let open = match &mut self.current {
@@ -516,16 +542,13 @@ impl TableWriter {
         open.table.meta.first_rank = crossed.unwrap_or(open.table.meta.first_rank);
         open.index_bytes += index_bytes(&row);
         let meta = &mut open.table.meta;
-        let kind = if row.value.is_some() { ValueType::Value } else { ValueType::Tombstone };
         if !row.is_receipt() {
             meta.rows += 1;
-            meta.deletions += u64::from(kind == ValueType::Tombstone);
+            meta.deletions += u64::from(row.value.is_none());
         }
-        let value = row.value.unwrap_or_default();
-        meta.bytes += (RANK_BYTES + row.key.len() + value.len()) as u64;
+        meta.bytes += RANK_BYTES as u64 + row.bytes();
         open.last_rank = row.rank;
-        let item = InternalValue::from_components(ranked(row.rank, &row.key), value, 0, kind);
-        if let Some(previous) = open.held.replace(item) {
+        if let Some(previous) = open.held.replace(to_item(row)) {
             open.writer.write(previous).map_err(to_io)?;
         }
         if meta.bytes >= open.written_behind + WRITE_BEHIND_BYTES {

@@ -3,9 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use ebb_protocol::store::{KeyPage, Place, RowPage};
+use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
 use super::entry::StoredEntry;
@@ -164,7 +163,7 @@ impl Tree {
         stored.head().cost
     }
 
-    pub fn get(&self, rank: u64, key: &[u8], temperature: &Temperature) -> Result<Option<Bytes>, BadTable> {
+    pub fn get(&self, rank: u64, key: &[u8], temperature: &Temperature) -> Result<Option<Value>, BadTable> {
         if let Some(value) = self.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
             return Ok(value);
         }
@@ -244,7 +243,7 @@ impl Tree {
 pub fn newest_value<'a>(
     newest_first: impl IntoIterator<Item = &'a Arc<Table>>,
     key: &TableKey,
-) -> Result<Option<Bytes>, BadTable> {
+) -> Result<Option<Value>, BadTable> {
     newest_first.into_iter().find_map(|table| table.get(key).transpose()).unwrap_or(Ok(None))
 }
 

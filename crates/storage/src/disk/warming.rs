@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::slots::rank_of;
+use ebb_protocol::value::Value;
 
 use super::table::{BadTable, Table, TableKey};
 use super::tree::newest_value;
@@ -30,7 +30,7 @@ const READS_PER_TIMED_READ: u32 = 4;
 const DEEP_CACHES: u64 = 8;
 const OPENERS: usize = 4;
 
-type Read = Result<Option<Bytes>, BadTable>;
+type Read = Result<Option<Value>, BadTable>;
 
 /// How often reads have lately waited for the disk. Threads may lose each other's updates.
 #[derive(Default)]
@@ -84,7 +84,7 @@ impl Warming {
 fn timed(read: impl FnOnce() -> Read) -> (Read, bool) {
     let began = Instant::now();
     let value = read();
-    let bytes = value.iter().flatten().map(Bytes::len).sum::<usize>();
+    let bytes = value.iter().flatten().map(Value::size).sum::<usize>();
     (value, began.elapsed() >= COLD_READ + Duration::from_nanos(bytes as u64))
 }
 

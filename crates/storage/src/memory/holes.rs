@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::store::{Damage, Place, RowPage, Store, end_rank};
+use ebb_protocol::value::Value;
 
 use super::{Change, MemoryDisk, MemoryStore, Replica};
 use crate::memtable::{self, Memtable, Row};
@@ -147,7 +148,12 @@ impl MemoryStore {
         }
     }
 
-    pub(super) fn value(&mut self, shard: ShardId, rank: u64, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    pub(super) fn value_at(
+        &mut self,
+        shard: ShardId,
+        rank: u64,
+        key: &[u8],
+    ) -> Result<Option<Value>, Damage> {
         self.read(shard, |replica| {
             let place = || (rank, Bytes::copy_from_slice(key));
             let is_in_hole = replica.holes.0.iter().any(|hole| hole.contains(&place()));

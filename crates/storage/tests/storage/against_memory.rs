@@ -3,6 +3,7 @@
 
 use ebb_protocol::log::{Effect, Entry, Position};
 use ebb_protocol::store::Store;
+use ebb_protocol::value::{Header, Value};
 use ebb_protocol::{BootId, DiskId, ShardId};
 use ebb_storage::{Limits, MemoryDisk, MemoryStore};
 use rand::rngs::StdRng;
@@ -96,9 +97,11 @@ impl<'a> Pair<'a> {
             let effects = (first_key..KEYS.min(first_key + self.rng.random_range(0..4))).map(|key| {
                 let longest = if self.rng.random_ratio(1, 50) { 9000 } else { 200 };
                 let value = vec![self.rng.random::<u8>(); self.rng.random_range(0..longest)];
+                let deadline = u64::MAX.unbounded_shr(value.len() as u32).try_into().ok();
+                let header = Header { deadline, ..Header::default() };
                 Effect {
                     key: key_named(key).into(),
-                    value: self.rng.random_ratio(4, 5).then(|| value.into()),
+                    value: self.rng.random_ratio(4, 5).then(|| Value { header, bytes: value.into() }),
                 }
             });
             let effects: Vec<_> = effects.collect();
@@ -215,7 +218,7 @@ impl<'a> Pair<'a> {
         }
         assert_eq!(entries, memory.entries(shard, base + 1, usize::MAX).unwrap());
         for key in (0..KEYS).map(key_named) {
-            assert_eq!(disk.get(shard, key.as_bytes()), memory.get(shard, key.as_bytes()), "{key}");
+            assert_eq!(disk.value(shard, key.as_bytes()), memory.value(shard, key.as_bytes()), "{key}");
         }
         if !expected.log_only {
             assert_eq!(scan_all(disk, shard, 17), scan_all(memory, shard, usize::MAX));

@@ -164,7 +164,7 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
         for index in 1..=log.last().index {
             let entry = numbered(index);
             let effect = entry.effects().next().unwrap();
-            match running.store.get(SHARD, &effect.key) {
+            match running.store.value(SHARD, &effect.key) {
                 Ok(value) => assert_eq!(value, effect.value),
                 Err(_) => assert!(is_damaged(&running.store)),
             }
@@ -223,7 +223,7 @@ fn a_flipped_bit_anywhere_in_a_table_is_never_served() {
         let mut running = home.open(TINY);
         let effects = (1..=60).flat_map(|index| numbered(index).effects().next());
         let reads =
-            effects.map(|it| running.store.get(SHARD, &it.key).map(|value| assert_eq!(value, it.value)));
+            effects.map(|it| running.store.value(SHARD, &it.key).map(|value| assert_eq!(value, it.value)));
         if reads.filter(Result::is_err).count() == 0 {
             // No read needs this byte, but it is still not passed on.
             let (sent, _) =

@@ -33,7 +33,7 @@ fn assert_has(running: &mut Running, last_index: u64, keys: u64) {
     // If flushes were behind, a start leaves part of the log to be applied.
     running.until(|store| !store.state(SHARD).log_only);
     for Effect { key, value } in (last_index + 1 - SLOTS..=last_index).map(receipt) {
-        assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value);
+        assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value.map(|it| it.bytes));
         assert_eq!(running.store.get(SHARD, &key).unwrap(), None);
     }
     let page = running.store.scan(SHARD, 0, usize::MAX).unwrap();
@@ -74,7 +74,7 @@ fn a_key_with_the_bytes_of_a_receipts_is_another_row() {
         put(at(1, 2), key.clone(), Some("mine".into())),
     ];
     write(&mut running, entries.into_iter());
-    assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value);
+    assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value.map(|it| it.bytes));
     assert_eq!(running.store.get(SHARD, &key).unwrap(), Some("mine".into()));
     assert_eq!(running.store.scan(SHARD, 0, 10).unwrap().keys, [key]);
 }
@@ -87,7 +87,7 @@ fn the_largest_receipt_goes_in_a_copy() {
     write(&mut source, [Entry::with_receipts(at(1, 1), &[], None, std::slice::from_ref(&row))].into_iter());
     let copy = copy(&mut source, &mut target, SHARD);
     target.store.install(SHARD, copy);
-    assert!(target.store.receipt(SHARD, &row.key).unwrap() == row.value);
+    assert!(target.store.receipt(SHARD, &row.key).unwrap() == row.value.map(|it| it.bytes));
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn a_large_receipt_among_many_keys_gives_its_space_back_once_it_is_dropped() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { tick: Duration::from_millis(20), ..TINY });
     running.store.hold_log(SHARD, false);
-    let row = |slot, value: Option<Vec<u8>>| Effect { key: receipt_key(slot), value: value.map(Bytes::from) };
+    let row = |slot, value: Option<Vec<u8>>| Effect { key: receipt_key(slot), value: value.map(Into::into) };
     let large = Entry::with_receipts(at(1, 1), &[], None, &[row(1, Some(vec![7; 1 << 20]))]);
     write(&mut running, [large].into_iter().chain((2..=2000).map(numbered)));
     running.until(|store| store.state(SHARD).log.base.index > 1000);

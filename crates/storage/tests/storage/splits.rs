@@ -35,7 +35,7 @@ fn write(running: &mut Running, numbers: std::ops::RangeInclusive<u64>) {
     for Effect { key, value } in numbers.map(row) {
         let shard = sharding_of(&running.store).shard_of(slot_of(&key)).unwrap();
         let next = running.store.state(shard).log.last().index + 1;
-        running.store.append(shard, &[put(at(1, next), key, value)]);
+        running.store.append(shard, &[put(at(1, next), key, value.map(|it| it.bytes))]);
     }
     running.sync();
     running.store.shards().into_iter().for_each(|shard| running.store.commit(shard, u64::MAX));
@@ -56,7 +56,7 @@ fn assert_has(running: &mut Running, shard: ShardId, count: u64) {
     assert!(scanned.iter().all(|key| slots.contains(&slot_of(key))));
     for Effect { key, value } in (1..=count).map(row).filter(|row| slots.contains(&slot_of(&row.key))) {
         assert!(scanned.contains(&key), "{key:?}");
-        assert_eq!(running.store.get(shard, &key).unwrap(), value, "{key:?}");
+        assert_eq!(running.store.value(shard, &key).unwrap(), value, "{key:?}");
     }
 }
 

@@ -194,7 +194,7 @@ impl Running {
     #[track_caller]
     pub fn assert_holds(&mut self, shard: ShardId, indexes: std::ops::RangeInclusive<u64>) {
         for Effect { key, value } in indexes.flat_map(|index| numbered(index).effects().next()) {
-            assert_eq!(self.store.get(shard, &key).unwrap(), value, "{key:?}");
+            assert_eq!(self.store.value(shard, &key).unwrap(), value, "{key:?}");
         }
     }
 }
@@ -204,7 +204,7 @@ pub fn at(epoch: u64, index: u64) -> Position {
 }
 
 pub fn put(position: Position, key: impl Into<Bytes>, value: Option<Bytes>) -> Entry {
-    Entry::new(position, &[Effect { key: key.into(), value }], None)
+    Entry::new(position, &[Effect { key: key.into(), value: value.map(Into::into) }], None)
 }
 
 /// An entry of epoch 1 that sets a key of its own.

@@ -132,7 +132,8 @@ mod tests {
 
     fn entries() -> impl Strategy<Value = Vec<Entry>> {
         let bytes = || vec(any::<u8>(), 0..40).prop_map(bytes::Bytes::from);
-        let effect = (bytes(), proptest::option::of(bytes())).prop_map(|(key, value)| Effect { key, value });
+        let effect = (bytes(), proptest::option::of(bytes()))
+            .prop_map(|(key, value)| Effect { key, value: value.map(Into::into) });
         let entry = (any::<(u64, u64, Option<u64>)>(), vec(effect, 0..4));
         let entry = entry.prop_map(|((epoch, index, proof_nonce), effects)| {
             Entry::new(Position { epoch, index }, &effects, proof_nonce)

@@ -31,7 +31,7 @@ pub fn read_block(file: &File, handle: BlockHandle) -> Option<Block> {
 
 fn read_rows(file: &File, handle: BlockHandle) -> Option<Vec<Row>> {
     let block = DataBlock::new(read_block(file, handle)?);
-    Some(block.iter().map(|item| to_row(detach_item(item.materialize(block.as_slice())))).collect())
+    block.iter().map(|item| to_row(detach_item(item.materialize(block.as_slice()))).ok()).collect()
 }
 
 impl Table {
