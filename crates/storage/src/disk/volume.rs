@@ -62,8 +62,7 @@ impl Kind {
 
 /// The identity's format covers every file in the volume. It is raised before anything else is written, so that an
 /// earlier release refuses the volume.
-const FORMAT: u32 = 2;
-const FORMAT_WITHOUT_TRAILERS: u32 = 1;
+const FORMAT: u32 = 3;
 /// They are equal. No log can be read without the disk id in them, so either one makes good the loss of the other.
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.spare"];
 
@@ -92,8 +91,9 @@ impl Volume {
             Self { folder: File::open(&dir)?, dir, first_disk_id: DiskId(0), trash: Trash::default() };
         let paths = IDENTITY_FILES.map(|name| volume.dir.join(name));
         let read = |path, format| block::read_as::<Identity>(format, &mut File::open(path)?);
-        let others = || read(&paths[0], FORMAT_WITHOUT_TRAILERS).or_else(|_| read(&paths[1], FORMAT));
-        let identity = match read(&paths[0], FORMAT).or_else(|error| others().map_err(|_| error)) {
+        let earlier = |path| (1..FORMAT).find_map(|format| read(path, format).ok());
+        let others = || read(&paths[1], FORMAT).ok().or_else(|| paths.iter().find_map(earlier));
+        let identity = match read(&paths[0], FORMAT).or_else(|error| others().ok_or(error)) {
             Ok(identity) => identity,
             Err(error) if error.kind() == io::ErrorKind::NotFound => volume.new_identity(options)?,
             Err(error) => {
@@ -111,20 +111,23 @@ impl Volume {
         // A log is begun only once the identity is durable. Until there is one, an earlier sync may have failed.
         let bytes = block::encode_as(FORMAT, &identity);
         let differs = |path| !fs::read(path).is_ok_and(|found| found == bytes);
-        if read(&paths[0], FORMAT_WITHOUT_TRAILERS).is_ok() {
-            // In place, since a full disk has no block for a new file. It is one sector, so it can't be torn.
-            let file = File::options().write(true).open(&paths[0])?;
-            file.write_all_at(&bytes, 0)?;
-            file.sync_all()?;
-        }
-        if differs(&paths[0]) || volume.list(Kind::Segment)?.is_empty() {
-            ebb_files::replace(&paths[0], &bytes)?;
-            ebb_files::sync_folder_of(&volume.dir)?;
-        }
-        if differs(&paths[1]) {
-            match ebb_files::replace(&paths[1], &bytes) {
-                Err(error) if is_full(&error) => tracing::warn!("the disk is too full for a spare identity"),
-                outcome => outcome?,
+        // The spare goes first, so that one of the two is always sound.
+        for path in paths.iter().rev() {
+            if earlier(path).is_some() {
+                // In place, since a full disk has no block for a new file.
+                let file = File::options().write(true).open(path)?;
+                file.write_all_at(&bytes, 0)?;
+                file.sync_all()?;
+            } else if *path == paths[0] && (differs(path) || volume.list(Kind::Segment)?.is_empty()) {
+                ebb_files::replace(path, &bytes)?;
+                ebb_files::sync_folder_of(&volume.dir)?;
+            } else if differs(path) {
+                match ebb_files::replace(path, &bytes) {
+                    Err(error) if is_full(&error) => {
+                        tracing::warn!("the disk is too full for a spare identity")
+                    }
+                    outcome => outcome?,
+                }
             }
         }
         volume.first_disk_id = identity.disk;

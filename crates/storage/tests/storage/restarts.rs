@@ -197,16 +197,22 @@ fn a_replica_that_was_still_applying_its_log_at_the_start_says_when_it_is_full()
 
 #[test]
 fn an_earlier_releases_identity_is_taken_and_raised_so_that_it_refuses_the_volume() {
-    let home = Home::new();
-    home.open(TINY).write(SHARD, 1..=10);
-    let identity = home.data().join("identity");
-    let new = std::fs::read(&identity).unwrap();
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&new[16..], 1).to_le_bytes();
-    std::fs::write(&identity, [&[1, 0, 0, 0], &new[4..8], &checksum, &new[16..]].concat()).unwrap();
-    std::fs::remove_file(identity.with_extension("spare")).unwrap();
-    let same_file = std::fs::File::open(&identity).unwrap();
-    assert_eq!(home.open(TINY).store.state(SHARD).log.last().index, 10);
-    assert_eq!(std::fs::read(&identity).unwrap()[..4], [2, 0, 0, 0]);
-    let bytes = Vec::from_iter(std::io::Read::bytes(std::io::BufReader::new(same_file)).flatten());
-    assert_eq!(bytes, new, "a full disk has no room for a new file");
+    for (format, names) in [(1, &["identity"][..]), (2, &["identity", "identity.spare"])] {
+        let home = Home::new();
+        home.open(TINY).write(SHARD, 1..=10);
+        let new = std::fs::read(home.data().join("identity")).unwrap();
+        assert_eq!(new[..4], [3, 0, 0, 0]);
+        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&new[16..], format.into()).to_le_bytes();
+        let old = [&[format, 0, 0, 0], &new[4..8], &checksum, &new[16..]].concat();
+        std::fs::remove_file(home.data().join("identity.spare")).unwrap();
+        let same_files = Vec::from_iter(names.iter().map(|name| {
+            std::fs::write(home.data().join(name), &old).unwrap();
+            std::fs::File::open(home.data().join(name)).unwrap()
+        }));
+        assert_eq!(home.open(TINY).store.state(SHARD).log.last().index, 10);
+        for file in same_files {
+            let bytes = Vec::from_iter(std::io::Read::bytes(std::io::BufReader::new(file)).flatten());
+            assert_eq!(bytes, new, "a full disk has no room for a new file");
+        }
+    }
 }
