@@ -29,6 +29,12 @@ pub enum Request {
     Join(Join),
     /// From an agent, on every change and at least every [`HEARTBEAT`].
     Report(Report),
+    /// From a host's gateway, whenever its status differs from the stored one.
+    GatewayStatus {
+        host: String,
+        ip: IpAddr,
+        status: crate::GatewayStatus,
+    },
     /// From an agent that has a tombstone: is the proof for this folder still fresh? If not, the operator is
     /// asked for another.
     MayDelete {
@@ -129,6 +135,10 @@ pub enum Command {
     },
     Forget {
         host: String,
+    },
+    /// Has each gateway hand over the clients whose map would now name another.
+    SpreadClients {
+        clusters: crate::Selection,
     },
     /// The reply waits until the agents of all ready hosts have killed the processes.
     DeletePods {

@@ -94,6 +94,7 @@ fn waits(world: &World, plan: &Membership, hindsight: Hindsight, is_down: bool) 
     }
     if !hindsight.overlooks_retiring_hosts {
         waits.extend(retiring_hosts(world));
+        waits.extend(crate::gateways::unsealed(world));
     }
     if waits.is_empty() {
         waits.extend(open_operation(world));

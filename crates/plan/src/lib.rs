@@ -20,6 +20,7 @@ pub mod coordinators;
 mod disks;
 mod drain;
 pub mod gate;
+mod gateways;
 mod guards;
 mod judgement;
 mod maintenance;

@@ -177,6 +177,7 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     let mut warnings = Vec::new();
     warnings.extend(blockers::reported(world).filter(|_| converged).map(|wait| wait.text));
     warnings.extend(disks::warnings(world));
+    warnings.extend(crate::gateways::warnings(world));
     let unattended = world.members().filter(|member| member.is_up() && !member.host_is_ready());
     let unattended: BTreeSet<&str> = unattended.map(|member| member.volume.host.as_str()).collect();
     if !unattended.is_empty() {

@@ -1,6 +1,7 @@
 //! What the orchestrator stores.
 
 mod cluster;
+mod gateway;
 mod history;
 mod label;
 mod ledger;
@@ -11,6 +12,7 @@ mod workload;
 use std::{collections::BTreeMap, fmt};
 
 pub use cluster::*;
+pub use gateway::*;
 pub use history::*;
 use jiff::Timestamp;
 pub use label::*;

@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, MemberId, capacity::DiskReport};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, History, Metadata, Uid};
+use super::{Cluster, History, HostGateway, Metadata, Uid};
 use crate::{Config, member_name};
 
 /// A machine, or a share of one, looked after by one agent.
@@ -52,6 +52,8 @@ pub struct Host {
     /// As of its last join: volumes that the store has on it, though it has removed them. So the store is an old copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revived: Vec<Uid>,
+    #[serde(default)]
+    pub gateway: Box<HostGateway>,
 }
 
 /// A folder that claims a cluster's or a member's name which the store gives to another. It is never deleted.
@@ -109,6 +111,7 @@ impl Host {
             contest: None,
             set_aside: Vec::new(),
             revived: Vec::new(),
+            gateway: Box::default(),
         }
     }
 

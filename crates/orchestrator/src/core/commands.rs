@@ -106,6 +106,7 @@ impl Transaction<'_> {
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
             Command::Maintenance { hosts, duration } => self.maintain(&hosts, duration, asker)?,
             Command::Forget { host } => self.forget(host, dry_run, asker)?,
+            Command::SpreadClients { clusters } => self.spread_clients(&clusters, dry_run)?,
             Command::DeletePods { pods, new_addresses } => self.delete_pods(pods, new_addresses, by)?,
             Command::Note { cluster, reason, message } => {
                 self.warn(Some(&cluster), &reason, format!("{message}, by {by}"));

@@ -13,6 +13,7 @@ mod commands;
 mod destroy;
 mod disks;
 mod fleet;
+mod gateways;
 mod host_requests;
 mod identity;
 mod invariants;
@@ -219,6 +220,9 @@ impl Transaction<'_> {
                 Some(Reply::MayDelete(self.may_delete(&host, volume, observed)?))
             }
             Request::Report(report) => self.report(report).map(|()| None)?,
+            Request::GatewayStatus { host, ip, status } => {
+                self.note_gateway(&host, ip, status).map(|()| None)?
+            }
             Request::SetEndpoint { cluster, address, quiet_port, replaces } => {
                 self.set_endpoint(&cluster, address, quiet_port, replaces).map(|()| None)?
             }

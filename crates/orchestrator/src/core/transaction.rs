@@ -41,6 +41,7 @@ impl<'a> Transaction<'a> {
         }
         self.note_unheard_hosts();
         self.end_roll_call();
+        self.review_seals();
         self.place_operator();
         super::invariants::check(self.objects(), &self.undo);
         self.undo.clear();

@@ -2,6 +2,7 @@
 
 mod admission;
 mod capacity;
+mod gateways;
 mod hosts;
 mod ledger;
 mod lost_store;

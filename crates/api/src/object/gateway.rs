@@ -1,0 +1,82 @@
+//! What a host's gateway is asked to do, and what it has reported.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Uid;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct HostGateway {
+    /// While there is one, the gateway is to hand its clients over, and then start no request.
+    pub seal: Option<Seal>,
+    /// The latest. A gateway acts on it once, when it changes.
+    pub spread: Option<Spread>,
+    /// `None` until the gateway first reports.
+    pub status: Option<GatewayStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Seal {
+    /// New each time, so that a report about an earlier seal counts for nothing.
+    pub id: Uid,
+    pub since: Timestamp,
+    /// The maintenance that it is for, if any.
+    pub maintenance_until: Option<Timestamp>,
+    /// [`GatewayStatus::boot`] when that began.
+    pub boot: Option<Uid>,
+}
+
+/// A request to hand over the clients that belong at other gateways, and to go on serving the rest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Spread {
+    pub id: Uid,
+    pub clusters: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct GatewayStatus {
+    /// Changes when the whole host restarts, and not when only its agent or its gateway does.
+    pub boot: Uid,
+    /// The one that it obeys.
+    pub seal: Option<Seal>,
+    /// No request can start there, even after a restart, and no write is under way.
+    pub is_sealed: bool,
+    /// Its connections, for each cluster that it serves.
+    pub clients: BTreeMap<String, u64>,
+}
+
+impl HostGateway {
+    /// Once true, it stays so until the seal is lifted, whether or not the host is up.
+    pub fn is_sealed(&self) -> bool {
+        self.has_heard_of_seal() && self.status.as_ref().is_some_and(|status| status.is_sealed)
+    }
+
+    pub fn has_heard_of_seal(&self) -> bool {
+        self.seal.zip(self.obeyed()).is_some_and(|(asked, obeyed)| asked.id == obeyed.id)
+    }
+
+    /// What a gateway that holds `own` must obey. A store that doesn't know of a seal can't lift it.
+    pub fn next_seal(&self, own: Option<Seal>) -> Option<Seal> {
+        self.seal.or(own.filter(|_| self.obeyed() != own))
+    }
+
+    pub fn obeyed(&self) -> Option<Seal> {
+        self.status.as_ref()?.seal
+    }
+
+    /// Connections, of all clusters.
+    pub fn clients(&self) -> u64 {
+        self.status.iter().flat_map(|status| status.clients.values()).sum()
+    }
+
+    /// `None` if it doesn't serve the cluster.
+    pub fn clients_of(&self, cluster: &str) -> Option<u64> {
+        self.status.as_ref()?.clients.get(cluster).copied()
+    }
+}
