@@ -130,6 +130,7 @@ impl Observer<'_> {
             exclusion_version: self.view.map.exclusion_version,
             last_member: self.view.map.last_member(),
             policy: self.view.map.policy.clone(),
+            once_window: self.view.map.once_window,
             proof_stretch: crate::proof::stretch(self.view),
             rest_limits: self.view.map.rest_limits.clone(),
             given_up: self.view.map.given_up.clone(),

@@ -47,6 +47,7 @@ struct Totals {
 
 #[derive(Default)]
 struct Told {
+    once_window: Option<std::time::Duration>,
     volume_size: Option<u64>,
     shards: BTreeMap<ShardId, Room>,
 }
@@ -187,11 +188,13 @@ impl Rooms {
             let room = |shard: &ShardId| Some((*shard, *self.shards.get(shard)?));
             let short = if self.shards.is_empty() { None } else { Some(&presence.shards) };
             let now = Told {
+                once_window: view.map.once_window,
                 volume_size: view.map.members.get(id).map(|member| member.spec.capacity_bytes),
                 shards: short.into_iter().flatten().filter_map(room).collect(),
             };
             let before = told.remove(&session).unwrap_or_default();
             let orders = [
+                now.once_window.filter(|_| now.once_window != before.once_window).map(Order::OnceWindow),
                 now.volume_size.filter(|_| now.volume_size != before.volume_size).map(Order::VolumeSize),
                 (now.shards != before.shards).then(|| Order::Room(now.shards.clone())),
             ];

@@ -90,6 +90,8 @@ pub enum Change {
     NoteRequest(u64),
     /// What [`AdminRequest::Prove`] commits. These drained members stand in for nobody while they stay excluded.
     MarkProved(BTreeSet<MemberId>),
+    /// How long tokens of `ONCE` are remembered. Until this is first set, none is forgotten.
+    SetOnceWindow(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +162,7 @@ pub struct Observation {
     /// The highest id ever admitted or passed over, forgotten ones included.
     pub last_member: MemberId,
     pub policy: Policy,
+    pub once_window: Option<Duration>,
     /// How much longer than usual a proof or a commit may take now, because disks are slow.
     pub proof_stretch: Duration,
     /// What is left of [`Change::LimitRests`].

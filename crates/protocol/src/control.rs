@@ -207,6 +207,8 @@ pub enum Order {
     Room(BTreeMap<ShardId, Room>),
     /// What the member holds its reservations to. A session starts with this.
     VolumeSize(u64),
+    /// How long to remember tokens of `ONCE`. A member that has not been told forgets none.
+    OnceWindow(Duration),
     /// Only to be kept, and given back at each registration.
     Sidelined(Option<Sidelined>),
     /// To a recovery's source, ahead of its decision: among these ranks, it may give up the keys that no holder can read.

@@ -17,6 +17,7 @@ use crate::{Error, Result, validate_name};
 pub const API_VERSION: &str = "ebb/v1";
 pub const MOST_MEMBERS: u32 = 10_000;
 const MOST_SHARDS: u32 = 16_384;
+const DEFAULT_ONCE_WINDOW: Period = Period(std::time::Duration::from_mins(30));
 /// For labels and annotations together, as each volume keeps a copy. Kubernetes allows as much.
 const MOST_METADATA_BYTES: usize = 256 << 10;
 
@@ -99,6 +100,9 @@ pub struct ClusterSpec {
     /// How long a member may stay dead before a new one takes its place.
     #[serde(default = "default_replace_after")]
     pub replace_after: Period,
+    /// How long a token of `ONCE` is remembered, counting only time in which its shard serves. Default: 30m.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub once_window: Option<Period>,
     /// What every member must be running with.
     #[serde(default, deserialize_with = "default_if_empty")]
     pub config: Config,
@@ -202,8 +206,13 @@ impl ClusterSpec {
             volume_size: default_volume_size(),
             drain_rate: DrainRate::Auto,
             replace_after: default_replace_after(),
+            once_window: None,
             config: Config::default(),
         }
+    }
+
+    pub fn once_window(&self) -> Period {
+        self.once_window.unwrap_or(DEFAULT_ONCE_WINDOW)
     }
 
     /// The number of distinct zones that the coordinators must span.
@@ -228,6 +237,8 @@ impl ClusterSpec {
             problem("coordinatorZones", message)
         } else if let Some(shards) = self.shards.filter(|shards| !(1..=MOST_SHARDS).contains(shards)) {
             problem("shards", format!("shards is {shards}; use 1 to {MOST_SHARDS}, or auto"))
+        } else if self.once_window().0.as_secs() == 0 {
+            problem("onceWindow", format!("onceWindow is {}; give at least 1s", self.once_window()))
         } else if self.volume_size.0 == 0 {
             problem("volumeSize", "volumeSize is 0; give a member's capacity, such as 256GiB".into())
         } else {

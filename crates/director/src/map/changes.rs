@@ -33,6 +33,10 @@ impl ClusterMap {
                 self.policy = policy;
                 Ok(())
             }
+            Change::SetOnceWindow(window) => {
+                self.once_window = Some(window);
+                Ok(())
+            }
             Change::LimitRests(limits) => {
                 self.rest_limits = limits;
                 Ok(())

@@ -54,6 +54,7 @@ pub struct ClusterMap {
     pub(crate) recovering: BTreeSet<ShardId>,
     /// An entry of each shard's log that was committed a few seconds ago. It exposes old disks when no mark is left.
     commits: BTreeMap<ShardId, Position>,
+    pub(crate) once_window: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,9 +97,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last eight fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last nine fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 8]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 9]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 

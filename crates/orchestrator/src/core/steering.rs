@@ -294,7 +294,8 @@ fn follow(origin: &mut Revision, before: &Revision, after: &Revision) {
         min_members,
         volume_size,
         drain_rate,
-        replace_after
+        replace_after,
+        once_window
     );
     take_changed!(config.log_level, config.cache_size);
     if before.layout.zones != after.layout.zones {
