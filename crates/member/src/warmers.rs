@@ -12,7 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_protocol::Time;
 use ebb_protocol::operation::{Keys, Operation};
+use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage};
+use ebb_protocol::token::Token;
 use ebb_resp::Request;
 use ebb_storage::Warming;
 use tokio::sync::oneshot;
@@ -61,9 +63,9 @@ impl Warmers {
         }
         let shard = node.routing().shard_of(request.slot()).filter(|&shard| node.may_serve(shard))?;
         let mut warmings = Vec::new();
-        let mut note_read = |key: &[u8]| {
+        let mut note_read = |rank: u64, key: &[u8]| {
             if warmings.len() < KEYS_OF_A_REQUEST {
-                warmings.extend(store.warming(shard, key));
+                warmings.extend(store.warming(shard, rank, key));
             }
         };
         request.run(&mut Rehearsal(&mut note_read)).ok()?;
@@ -122,16 +124,25 @@ impl Pool {
     }
 }
 
-/// An empty shard that tells which keys a request reads, and forgets what it writes.
-struct Rehearsal<'a>(&'a mut dyn FnMut(&[u8]));
+/// An empty shard that tells which rows a request reads, and forgets what it writes.
+struct Rehearsal<'a>(&'a mut dyn FnMut(u64, &[u8]));
 
 impl Keys for Rehearsal<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        (self.0)(key);
+        (self.0)(rank_of(key), key);
         Ok(None)
     }
 
     fn set(&mut self, _: Bytes, _: Option<Bytes>) {}
+
+    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
+        (self.0)(token.rank(), &token.key());
+        Ok(None)
+    }
+
+    fn keep_token(&mut self, _: &Token, _: Bytes) -> Result<(), Damage> {
+        Ok(())
+    }
 
     fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {
         Ok(KeyPage { keys: Vec::new(), next_rank: None })

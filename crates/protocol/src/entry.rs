@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::log::Position;
 use crate::slots::{MAX_KEY_BYTES, SLOTS, first_rank, rank_of};
+use crate::token::{self, Token};
 use crate::value::{Header, Value};
 
 /// The most that the numbers in an entry take, and those in each of its effects.
@@ -45,12 +46,14 @@ const RECEIPT_KEY_BYTES: std::ops::RangeInclusive<usize> = 3..=7;
 /// Where a receipt's row is in a tree, or `None` if no receipt has this key. It lies among the keys of its slot. Its
 /// hash is the inverse of the one in [`rank_of`], so a user's key with the same bytes is another row.
 pub fn receipt_rank(key: &[u8]) -> Option<u64> {
-    Some(first_rank(receipt_slot(key)?) | (!rank_of(key) & (first_rank(1) - 1)))
+    let first = first_rank(receipt_slot(key)?);
+    Some(Token::from_key(key).map_or_else(|| first | (!rank_of(key) & (first_rank(1) - 1)), |it| it.rank()))
 }
 
 fn receipt_slot(key: &[u8]) -> Option<u16> {
     let slot = u16::from_be_bytes(*key.first_chunk()?);
-    (RECEIPT_KEY_BYTES.contains(&key.len()) && usize::from(slot) < SLOTS).then_some(slot)
+    let fits = RECEIPT_KEY_BYTES.contains(&key.len()) || key.len() == token::KEY_BYTES;
+    (fits && usize::from(slot) < SLOTS).then_some(slot)
 }
 
 type BorrowedEffect<'a> = (&'a [u8], Change<&'a [u8]>);

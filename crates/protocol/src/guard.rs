@@ -55,6 +55,8 @@ pub enum Guard {
     IdsPassedOver,
     Receipts,
     LateCopies,
+    UncommittedTokensCount,
+    TokensAreDatedByTheShard,
     ForgottenSessions,
     Lifetimes,
     WriteFences,
@@ -79,7 +81,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 73] = [
+    pub const ALL: [Guard; 75] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -132,6 +134,8 @@ impl Guard {
         Guard::IdsPassedOver,
         Guard::Receipts,
         Guard::LateCopies,
+        Guard::UncommittedTokensCount,
+        Guard::TokensAreDatedByTheShard,
         Guard::ForgottenSessions,
         Guard::Lifetimes,
         Guard::WriteFences,

@@ -22,6 +22,7 @@ mod routes;
 pub mod sharding;
 pub mod slots;
 pub mod store;
+pub mod token;
 pub mod value;
 pub mod waits;
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::store::{Damage, KeyPage};
+use crate::token::Token;
 
 /// How long a member keeps a gateway's request while its shard has no primary. The gateway then sends it again.
 pub const HOLD: Duration = Duration::from_millis(500);
@@ -24,6 +25,10 @@ pub trait Keys {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage>;
     /// `None` deletes.
     fn set(&mut self, key: Bytes, value: Option<Bytes>);
+    /// What was kept with a token of `ONCE`, if its window is still open.
+    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage>;
+    /// Keeps a token, atomically with the operation's writes.
+    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage>;
     /// See [`crate::store::Store::scan`]. At the end of the shard, the next rank may be the next shard's first.
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
     /// False only if no other member has ever been the shard's primary.
@@ -40,7 +45,7 @@ pub trait Receipts: Keys {
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage>;
     /// Whether a numbered request that is [`Recall::Due`] may follow those of other gateways. `serial` is a new one.
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced>;
-    /// Takes back all that the operation has written to keys.
+    /// Takes back all that the operation has written to keys and tokens.
     fn discard(&mut self);
 }
 

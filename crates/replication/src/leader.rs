@@ -28,6 +28,7 @@ use crate::proof::Proof;
 use crate::receipts::Budget;
 use crate::requests::{Request, Waiter, Waiters};
 use crate::timing;
+use crate::tokens::Tokens;
 
 const DAMAGED: &str = "this copy of the shard is damaged, and is being replaced or mended";
 const BUSY: &str = "the shard's primary has too much that waits for its other replicas";
@@ -170,8 +171,9 @@ impl Leader {
             return;
         }
         local.store.commit(self.term.shard, self.committable(self.activation.start.index));
+        let tokens = Tokens::new(self.term.shard, local.routing.sharding(), local.now);
         // The store reports any damage, which ends this member's role.
-        if let Ok(overlay) = Overlay::of_uncommitted(&mut local.store, self.term.shard) {
+        if let Ok(overlay) = Overlay::of_uncommitted(&mut local.store, self.term.shard, tokens) {
             (self.overlay, self.serving_since) = (overlay, Some(local.now));
             local.routing.redirect(self.term.shard, local.me);
         }
@@ -224,6 +226,7 @@ impl Leader {
         {
             return local.reply(request.ticket, Outcome::TryAgain(BUSY));
         }
+        self.overlay.tokens.window = local.once_window;
         let mut view = View::new(self.term.shard, local.now, &mut local.store, &mut self.overlay);
         let mut reply = request.operation.run_once(&mut view).ok();
         if reply.is_none() && have_holes_lasted {
@@ -254,7 +257,9 @@ impl Leader {
         }
         let entry = (self.term.shard, local.log(self.term.shard).last().index + 1);
         let slots = local.routing.sharding().slots(self.term.shard);
-        let rows = self.overlay.receipts.sweep(&mut local.store, entry, slots, local.now, budget);
+        let mut rows = self.overlay.receipts.sweep(&mut local.store, entry, slots, local.now, budget);
+        self.overlay.tokens.window = local.once_window;
+        rows.extend(self.overlay.tokens.sweep(&mut local.store, local.now, budget));
         if !rows.is_empty() {
             self.append(local, Vec::new(), None, &rows);
         }
@@ -281,6 +286,7 @@ impl Leader {
         let position = Position { epoch: self.term.epoch, index };
         let entry = Entry::with_receipts(position, &effects, proof_nonce, receipts);
         self.overlay.add(index, effects);
+        self.overlay.tokens.add(index, receipts);
         local.store.append(self.term.shard, &[entry]);
         index
     }

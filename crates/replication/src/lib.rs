@@ -44,6 +44,7 @@ mod shard;
 mod split;
 mod stopwatch;
 mod timing;
+mod tokens;
 
 pub use commits::Commits;
 pub use copying::CopyRequest;

@@ -71,6 +71,7 @@ pub(crate) struct Local<S, Reply> {
     pub is_sidelined: bool,
     /// Whether `ebb pause` holds the cluster.
     pub is_paused: bool,
+    pub once_window: Option<Time>,
     pub value_bytes_read: usize,
     /// Unsynced bytes that may be in flight to one follower.
     pub window: usize,
@@ -94,6 +95,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             copies_started: 0,
             is_sidelined: false,
             is_paused: false,
+            once_window: None,
             value_bytes_read: 0,
             window: WINDOW,
             waits: Waits::default(),

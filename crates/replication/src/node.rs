@@ -233,6 +233,7 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards
                     .touch_active(Shard::watches_routing, |shard| shard.pause_changed(&mut self.local));
             }
+            Order::OnceWindow(window) => self.local.once_window = Some(window),
             Order::Sidelined(sidelined) => {
                 (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
             }
@@ -323,7 +324,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
     }
 
-    /// Drops some of the replies that silent gateways have left. Due with each heartbeat. Returns whether to flush.
+    /// Drops some old tokens, and replies that silent gateways have left. Due with each heartbeat. Returns whether to flush.
     pub fn sweep_receipts(&mut self, has_time: impl Fn() -> bool) -> bool {
         let (mut budget, mut swept) = (Budget::new(&has_time), Vec::new());
         for (id, shard) in &mut self.shards.all {

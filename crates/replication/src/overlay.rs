@@ -10,12 +10,14 @@ use ebb_protocol::log::Effect;
 use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stamp, Turn};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, Store};
+use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, Time};
 
 use self::fences::Fences;
 use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
 use crate::timing;
+use crate::tokens::Tokens;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -23,6 +25,7 @@ pub(crate) struct Overlay {
     latest: HashMap<Bytes, (u64, Option<Bytes>)>,
     written: VecDeque<(u64, Bytes)>,
     pub receipts: Receipts,
+    pub tokens: Tokens,
     fences: Fences,
     /// The index of each uncommitted entry with a receipt, and when it was made.
     made: VecDeque<(u64, Time)>,
@@ -30,13 +33,14 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     /// For a primary that begins to serve.
-    pub fn of_uncommitted(store: &mut impl Store, shard: ShardId) -> Result<Self, Damage> {
-        let mut overlay = Self::default();
+    pub fn of_uncommitted(store: &mut impl Store, shard: ShardId, tokens: Tokens) -> Result<Self, Damage> {
+        let mut overlay = Self { tokens, ..Self::default() };
         let mut next = store.state(shard).committed + 1;
         while next <= store.state(shard).log.last().index {
             for entry in store.entries(shard, next, BATCH_BYTES)? {
                 overlay.add(next, entry.effects().collect());
                 overlay.receipts.inherit(entry.receipts());
+                overlay.tokens.add(next, &Vec::from_iter(entry.receipts()));
                 next += 1;
             }
         }
@@ -57,6 +61,7 @@ impl Overlay {
 
     /// Forgets what the tree now holds.
     pub fn release(&mut self, committed: u64) {
+        self.tokens.release(committed);
         while self.made.pop_front_if(|(index, _)| *index <= committed).is_some() {}
         while let Some((index, key)) = self.written.pop_front_if(|(index, _)| *index <= committed) {
             if let Occupied(latest) = self.latest.entry(key)
@@ -76,6 +81,7 @@ pub(crate) struct View<'a, S> {
     overlay: &'a mut Overlay,
     writes: BTreeMap<Bytes, Option<Bytes>>,
     receipts: Vec<Effect>,
+    token_rows: BTreeMap<Bytes, Effect>,
     observed: u64,
     /// Its reply may hold a copy of each, wherever they came from.
     pub bytes_read: usize,
@@ -91,6 +97,7 @@ impl<'a, S: Store> View<'a, S> {
             overlay,
             writes: BTreeMap::new(),
             receipts: Vec::new(),
+            token_rows: BTreeMap::new(),
             observed: 0,
             bytes_read: 0,
             has_scanned: false,
@@ -98,12 +105,13 @@ impl<'a, S: Store> View<'a, S> {
     }
 
     /// The operation's effects and receipts, and the last uncommitted entry that it saw (0 for none).
-    pub fn finish(self) -> (Vec<Effect>, Vec<Effect>, u64) {
+    pub fn finish(mut self) -> (Vec<Effect>, Vec<Effect>, u64) {
         let effects = self
             .writes
             .into_iter()
             .map(|(key, value)| Effect { key, value: value.map(Into::into) })
             .collect();
+        self.receipts.extend(self.token_rows.into_values());
         (effects, self.receipts, self.observed)
     }
 
@@ -147,6 +155,7 @@ impl<S: Store> operation::Receipts for View<'_, S> {
 
     fn discard(&mut self) {
         self.writes.clear();
+        self.token_rows.clear();
     }
 }
 
@@ -163,6 +172,19 @@ impl<S: Store> Keys for View<'_, S> {
 
     fn may_have_moved(&self) -> bool {
         self.store.state(self.shard).log.last().epoch > 1
+    }
+
+    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
+        self.observed = self.last_index();
+        let reply = self.overlay.tokens.reply(self.store, token)?;
+        self.bytes_read += reply.as_ref().map_or(0, Bytes::len);
+        Ok(reply)
+    }
+
+    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage> {
+        let rows = self.overlay.tokens.rows_for(self.store, token, reply, self.now)?;
+        self.token_rows.extend(rows.into_iter().flatten().map(|row| (row.key.clone(), row)));
+        Ok(())
     }
 
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {

@@ -78,7 +78,7 @@ impl<'a> Budget<'a> {
     }
 
     /// Returns whether it allows the reads.
-    fn spend(&mut self, rows: usize) -> bool {
+    pub fn spend(&mut self, rows: usize) -> bool {
         let is_left = self.rows > 0 && (self.has_time)();
         self.rows = self.rows.saturating_sub(rows);
         is_left

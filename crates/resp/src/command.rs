@@ -5,8 +5,7 @@ mod draft;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::draft::Draft;
-use self::draft::Stop;
+pub(crate) use self::draft::{Draft, Stop};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::table::{Data, is};

@@ -9,6 +9,7 @@ mod discovery;
 mod glob;
 mod inline;
 mod old_receipts;
+mod once;
 mod parser;
 mod reply;
 mod request;
@@ -16,6 +17,7 @@ mod scan;
 mod session;
 mod table;
 mod topology;
+mod transaction;
 
 use std::sync::Arc;
 

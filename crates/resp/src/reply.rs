@@ -98,7 +98,7 @@ impl Reply {
         out.freeze()
     }
 
-    fn write(&self, protocol: Protocol, out: &mut BytesMut) {
+    pub(crate) fn write(&self, protocol: Protocol, out: &mut BytesMut) {
         let resp3 = protocol == Protocol::Resp3;
         match self {
             Self::Status(status) => write_line(b'+', status.as_bytes(), out),

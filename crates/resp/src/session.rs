@@ -7,11 +7,13 @@ use subtle::ConstantTimeEq;
 use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
-use crate::parser::{self, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE, Sender, Size};
+use crate::once::Once;
+use crate::parser::{self, Parsed, Parser, ProtocolError, Sender, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
-use crate::request::{Request, Work};
+use crate::request::{Call, Request, Work};
 use crate::scan::Page;
 use crate::table::{self, Control, Kind, Query, Spec, is, unknown_subcommand};
+use crate::transaction::Transaction;
 
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
 /// Asks to be shown a cluster of one node, which takes every request.
@@ -43,16 +45,6 @@ pub struct Session {
     has_asked_for_notices: bool,
     logs_in_in_lower_case: bool,
     has_run_a_request: bool,
-}
-
-#[derive(Default)]
-struct Transaction {
-    commands: Vec<Command>,
-    size: Size,
-    slot: Option<u16>,
-    crosses_slots: bool,
-    /// A command was refused, so `EXEC` will be too, with this error.
-    aborted: Option<&'static str>,
 }
 
 impl Session {
@@ -141,8 +133,7 @@ impl Session {
 
     fn abort_transaction(&mut self, error: &'static str) {
         if let Some(transaction) = &mut self.transaction {
-            let (crosses_slots, aborted) = (transaction.crosses_slots, transaction.aborted.or(Some(error)));
-            *transaction = Transaction { aborted, crosses_slots, ..Transaction::default() };
+            transaction.abort(error);
         }
     }
 
@@ -156,8 +147,14 @@ impl Session {
         }
         self.logs_in_in_lower_case |= !self.authenticated && matches!(&name[..], b"auth" | b"hello");
         let slot = common_slot(spec, &arguments)?;
-        let command = match spec.kind {
-            Kind::Data(data) => Command::parse(data, arguments)?,
+        if let Some(transaction) =
+            self.transaction.as_mut().filter(|_| !matches!(spec.kind, Kind::Control(_)))
+        {
+            transaction.cover(spec.name, &arguments);
+        }
+        let call = match spec.kind {
+            Kind::Data(data) => Command::parse(data, arguments)?.into(),
+            Kind::Once => self.once(arguments)?,
             // Their replies are far larger than the requests, so a transaction could hoard memory.
             Kind::Query(Query::Cluster | Query::Command | Query::Info | Query::Config)
                 if self.transaction.is_some() =>
@@ -165,19 +162,45 @@ impl Session {
                 return Err(not_in_a_transaction(spec));
             }
             Kind::Query(query) => {
-                Command::Answered(discovery::answer(query, &arguments, server).to_bytes(self.protocol))
+                Command::Answered(discovery::answer(query, &arguments, server).to_bytes(self.protocol)).into()
             }
             Kind::Control(control) => return self.control(control, spec, &arguments, server),
         };
         if let Some(transaction) = &mut self.transaction {
-            transaction.queue(command, slot, size)?;
+            transaction.queue(call, slot, size)?;
             return Ok(Step::Reply(Bytes::from_static(b"+QUEUED\r\n")));
         }
-        Ok(match (command, slot) {
-            (Command::Answered(reply), _) => Step::Reply(reply),
-            (command, Some(slot)) => self.run(slot, size, Work::One(command)),
-            (command, None) => unreachable!("{command:?} has a key"),
+        Ok(match (call, slot) {
+            (Call { command: Command::Answered(reply), .. }, _) => Step::Reply(reply),
+            (call, Some(slot)) => self.run(slot, size, Work::One(call)),
+            (call, None) => unreachable!("{call:?} has a key"),
         })
+    }
+
+    /// `arguments` are a key, a token and perhaps a command.
+    fn once(&mut self, mut arguments: Vec<Bytes>) -> Result<Call, Reply> {
+        let mut once = Once::new(&arguments[0], &arguments[1]);
+        if arguments[1].is_empty() {
+            return Err(Reply::error("ERR the token of ONCE is empty"));
+        }
+        let Some(name) = arguments.get(2) else {
+            let transaction = self.transaction.as_mut().filter(|transaction| transaction.is_empty());
+            let misplaced = "ERR ONCE needs a command after its token, unless it comes first in a MULTI";
+            return Ok(transaction.ok_or(Reply::error(misplaced))?.guard(once));
+        };
+        let spec = table::look_up(name, &arguments[3..])?;
+        let Kind::Data(data) = spec.kind else {
+            return Err(Reply::error(format!("ERR ONCE takes a command on keys, not '{}'", spec.name)));
+        };
+        arguments.drain(..3);
+        if common_slot(spec, &arguments)? != Some(once.token.slot) {
+            return Err(CROSS_SLOT);
+        }
+        once.cover(spec.name, &arguments);
+        let command = Command::parse(data, arguments)?;
+        // A mistake in its words runs nothing, so it doesn't use the token up.
+        let once = (!matches!(command, Command::Answered(_))).then(|| Box::new(once));
+        Ok(Call { once, command })
     }
 
     fn control(
@@ -223,20 +246,8 @@ impl Session {
     }
 
     fn execute(&self, transaction: Transaction) -> Step {
-        if transaction.crosses_slots {
-            return self.reply(CROSS_SLOT);
-        }
-        if let Some(error) = transaction.aborted {
-            return self.reply(Reply::error(error));
-        }
-        if let Some(slot) = transaction.slot {
-            return self.run(slot, transaction.size, Work::Transaction(transaction.commands));
-        }
-        let replies = transaction.commands.into_iter().map(|command| match command {
-            Command::Answered(reply) => Reply::Encoded(reply),
-            command => unreachable!("{command:?} has a key"),
-        });
-        self.reply(Reply::Array(replies.collect()))
+        let size = transaction.size;
+        transaction.finish().map_or_else(|reply| self.reply(reply), |(slot, work)| self.run(slot, size, work))
     }
 
     fn log_in(&mut self, user: &[u8], password: &[u8], server: &dyn Server) -> Result<Reply, Reply> {
@@ -348,23 +359,6 @@ impl Session {
     fn close(&mut self, reply: Reply) -> Step {
         self.closed = true;
         Step::Close(reply.to_bytes(self.protocol))
-    }
-}
-
-impl Transaction {
-    fn queue(&mut self, command: Command, slot: Option<u16>, size: Size) -> Result<(), Reply> {
-        if self.aborted.is_some() {
-            return Ok(());
-        }
-        self.size = self.size.plus(size);
-        if self.size.is_too_large() {
-            return Err(Reply::error(REQUEST_TOO_LARGE));
-        }
-        if let Some(slot) = slot {
-            self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
-        }
-        self.commands.push(command);
-        Ok(())
     }
 }
 

@@ -7,6 +7,8 @@ use crate::reply::{Reply, excerpt};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Data(Data),
+    /// Names the command that follows it, or its transaction.
+    Once,
     Query(Query),
     Control(Control),
 }
@@ -109,6 +111,7 @@ pub(crate) static COMMANDS: &[Spec] = &[
     data("strlen", Data::StrLen, 2, KeyLayout::First, READ),
     data("decr", Data::Decr, 2, KeyLayout::First, WRITE),
     data("decrby", Data::DecrBy, 3, KeyLayout::First, WRITE),
+    Spec { name: "once", kind: Kind::Once, arity: -3, keys: KeyLayout::First, flags: WRITE },
     control("multi", Control::Multi, 1, ANY_TIME),
     control("exec", Control::Exec, 1, ANY_TIME),
     control("discard", Control::Discard, 1, ANY_TIME),

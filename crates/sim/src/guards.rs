@@ -24,6 +24,7 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
             return crate::old_quorum(seed);
         }
+        Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => return tokens(seed),
         _ => return storm(faults_for(guard), seed),
     };
     controllers::run(&faults, seed).map(Summary::from)
@@ -46,6 +47,14 @@ pub fn lasting_damage(seed: u64) -> Result<Summary, Broken> {
     let damage = [DiskFault::DamagedEverywhere, DiskFault::DamagedTree, DiskFault::Empty].map(Fault::Disk);
     let mut scenario = stormy([&damage[..], &[Fault::Crash(Reach::Member)]].concat(), seed);
     scenario.conditions.loses_disks_freely = true;
+    salvage::play(scenario)
+}
+
+/// An ordinary seed, whose writes have tokens with a short window.
+pub fn tokens(seed: u64) -> Result<Summary, Broken> {
+    let mut scenario = Scenario::random(seed);
+    scenario.conditions.uses_tokens = true;
+    scenario.spec.once_window = Some(ebb_api::Period(millis(4000)));
     salvage::play(scenario)
 }
 
@@ -131,6 +140,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
             unreachable!("old quorums have a plot of their own")
         }
+        Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => unreachable!("they need tokens"),
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::RecoveryWaitsForHolders | Guard::RecoveryKeepsItsWord => {
             vec![Fault::Scheme(Scheme::OldSoleWitness), Fault::Scheme(Scheme::Amnesia)]

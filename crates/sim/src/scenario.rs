@@ -52,6 +52,8 @@ pub struct Conditions {
     pub window: Option<usize>,
     /// Disks may be emptied or damaged at any time and in any number, but none is put back.
     pub loses_disks_freely: bool,
+    /// Writes have tokens of `ONCE`, many of which they share.
+    pub uses_tokens: bool,
 }
 
 impl Conditions {
@@ -66,6 +68,7 @@ impl Conditions {
         value_bytes: 16,
         window: None,
         loses_disks_freely: false,
+        uses_tokens: false,
     };
 }
 
@@ -97,6 +100,7 @@ impl Scenario {
             value_bytes: pick(random, &[16, 16, 16, 100_000]),
             window: None,
             loses_disks_freely: random.random_bool(0.15),
+            uses_tokens: false,
         };
         let kinds = random.random_range(2..=10);
         let plot = Plot::Storm {

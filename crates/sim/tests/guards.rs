@@ -9,7 +9,8 @@ const MOST_SEEDS: u64 = 2000;
 
 #[test]
 fn the_loss_of_any_guard_is_noticed() {
-    Guard::ALL.into_par_iter().for_each(|guard| {
+    let wanted = std::env::var("EBB_GUARDS").unwrap_or_default();
+    Guard::ALL.into_par_iter().filter(|guard| format!("{guard:?}").contains(&wanted)).for_each(|guard| {
         Guard::switch_off(Some(guard));
         let caught = (0..MOST_SEEDS).find_map(|seed| Some((seed, stress(guard, seed).err()?)));
         Guard::switch_off(None);

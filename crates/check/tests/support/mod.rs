@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::slots::{shard_of, slots_of};
 use ebb_protocol::store::{Damage, KeyPage};
+use ebb_protocol::token::Token;
 use ebb_protocol::{ClusterId, ShardId};
 use ebb_resp::{Reply, Request, Server, Session, SlotRange, Step, Topology};
 use rand::Rng;
@@ -192,6 +193,14 @@ impl Keys for Map {
             None => self.current.remove(&key),
         };
         self.previous.insert(key, old);
+    }
+
+    fn token(&mut self, _: &Token) -> Result<Option<Bytes>, Damage> {
+        unreachable!("nothing has a token")
+    }
+
+    fn keep_token(&mut self, _: &Token, _: Bytes) -> Result<(), Damage> {
+        unreachable!("nothing has a token")
     }
 
     fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {

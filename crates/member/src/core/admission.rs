@@ -214,8 +214,9 @@ impl<C: Command> Admission<C> {
         let lacks_room = shard.zip(adding).is_some_and(|(shard, command)| {
             self.rooms.refuses(shard, stamp.slot, command.bytes()) && node.may_serve(shard)
         });
+        let may_have_run = stamp.turn.is_some_and(|turn| turn.is_repeat) || adding.is_some_and(C::has_token);
         // A full disk shouldn't have to log each refusal.
-        if lacks_room && stamp.turn.is_none_or(|turn| !turn.is_repeat) {
+        if lacks_room && !may_have_run {
             self.meter.note(&Outcome::NoRoom, Some(true), Time::ZERO);
             return self.give(link, id, 0, Verdict::NoRoom);
         }

@@ -24,6 +24,14 @@ pub trait Command: Operation {
     fn bytes(&self) -> usize;
     /// Whether it may write anything other than deletions.
     fn may_add_data(&self) -> bool;
+    /// Whether its client has named it with `ONCE`, so that it may have run before through another gateway.
+    fn has_token(&self) -> bool {
+        false
+    }
+    /// Whether one that may add data would do so now, and not just get its first reply again.
+    fn needs_room(&self, _keys: &mut dyn Keys) -> Result<bool, Damage> {
+        Ok(true)
+    }
     /// As the client is to get it.
     fn encode(&self, reply: Self::Reply) -> Bytes;
     /// The error for a request that needs what no replica can read, if the client knows of one.
@@ -39,6 +47,14 @@ impl Command for ebb_resp::Request {
 
     fn may_add_data(&self) -> bool {
         self.may_add_data()
+    }
+
+    fn has_token(&self) -> bool {
+        self.has_token()
+    }
+
+    fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, Damage> {
+        self.needs_room(keys)
     }
 
     fn encode(&self, reply: Reply) -> Bytes {
@@ -136,7 +152,7 @@ impl<C: Command> Forwarded<C> {
     fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Receipt>, Damage> {
         Ok(match &self.command {
             None => None,
-            Some(_) if self.lacks_room => Some(Receipt::NoRoom),
+            Some(command) if self.lacks_room && command.needs_room(keys)? => Some(Receipt::NoRoom),
             Some(command) => Some(Receipt::Reply(command.encode(command.run(keys)?))),
         })
     }
@@ -156,6 +172,7 @@ mod tests {
 
     use ebb_protocol::operation::{Lifetime, Serials, Session, Turn};
     use ebb_protocol::store::KeyPage;
+    use ebb_protocol::token::Token;
 
     use super::*;
 
@@ -174,6 +191,14 @@ mod tests {
 
         fn set(&mut self, _: Bytes, _: Option<Bytes>) {
             self.is_deleted = true;
+        }
+
+        fn token(&mut self, _: &Token) -> Result<Option<Bytes>, Damage> {
+            unreachable!("nothing has a token")
+        }
+
+        fn keep_token(&mut self, _: &Token, _: Bytes) -> Result<(), Damage> {
+            unreachable!("nothing has a token")
         }
 
         fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {

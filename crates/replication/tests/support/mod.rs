@@ -15,6 +15,7 @@ use ebb_protocol::operation::{Keys, Operation, Outcome, Recall, Receipts, Sessio
 use ebb_protocol::recovery::{Decision, Survey, best_copy, next_era};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, Ranks, ReplicaState, Store};
+use ebb_protocol::token::Token;
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
 use ebb_replication::{Message, Node, Output, TICK, Ticket};
 use ebb_storage::{MemoryDisk, MemoryStore};
@@ -25,6 +26,8 @@ pub const SHARD: ShardId = ShardId(0);
 pub enum Op {
     Read,
     Increment,
+    /// An increment with a token.
+    Named(u8),
     /// Writes this many bytes to another key, and leaves the counter alone.
     Bulk(usize),
     /// Counts the keys instead.
@@ -67,6 +70,14 @@ impl Operation for Op {
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<u8, Damage> {
+        if let Op::Named(name) = *self {
+            let token = Token { slot: 0, name: [name; 16] };
+            if let Some(reply) = keys.token(&token)? {
+                return Ok(reply[0]);
+            }
+            let reply = Op::Increment.run(keys)?;
+            return keys.keep_token(&token, vec![reply].into()).map(|()| reply);
+        }
         if let Op::ReadBulk = self {
             return keys.get(b"bulk").map(|_| 0);
         }
@@ -112,6 +123,8 @@ pub struct Cluster {
     in_transit: VecDeque<(Time, u32, (MemberId, BootId), Message)>,
     pub news: Vec<ShardNews>,
     pub copies_made: usize,
+    /// With one, members sweep at each tick.
+    pub once_window: Option<Time>,
 }
 
 impl Cluster {
@@ -346,6 +359,10 @@ impl Cluster {
             for (_, node) in self.nodes.values_mut() {
                 node.set_time(self.now);
                 node.tick();
+                if let Some(window) = self.once_window {
+                    node.order(Order::OnceWindow(window));
+                    node.sweep_receipts(|| true);
+                }
             }
             let now = self.now;
             while let Some((_, to, (from, boot), message)) = self.in_transit.pop_front_if(|it| it.0 <= now) {

@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::slots::{rank_of, shard_of, slot_of, slots_of};
 use ebb_protocol::store::{Damage, KeyPage};
+use ebb_protocol::token::Token;
 use ebb_protocol::{ClusterId, ShardId};
 use ebb_resp::{Server, Session, SlotRange, Step, Topology};
 
@@ -20,6 +21,7 @@ pub struct Connection {
     pub session: Session,
     pub input: BytesMut,
     pub keys: BTreeMap<Bytes, Bytes>,
+    pub tokens: BTreeMap<Token, Bytes>,
     pub closed: bool,
 }
 
@@ -29,6 +31,7 @@ struct Shard<'a> {
     slot: u16,
     writable: bool,
     keys: &'a mut BTreeMap<Bytes, Bytes>,
+    tokens: &'a mut BTreeMap<Token, Bytes>,
 }
 
 impl Connection {
@@ -60,8 +63,12 @@ impl Connection {
                 }
                 Step::CountKeys => output.extend_from_slice(b":42\r\n"),
                 Step::Run(request) => {
-                    let mut shard =
-                        Shard { slot: request.slot(), writable: request.may_write(), keys: &mut self.keys };
+                    let mut shard = Shard {
+                        slot: request.slot(),
+                        writable: request.may_write(),
+                        keys: &mut self.keys,
+                        tokens: &mut self.tokens,
+                    };
                     let reply = request.run(&mut shard).unwrap();
                     ebb_resp::encode(&Outcome::Done(reply), request.protocol(), &mut output);
                 }
@@ -121,6 +128,17 @@ impl Keys for Shard<'_> {
             Some(value) => self.keys.insert(key, value),
             None => self.keys.remove(&key),
         };
+    }
+
+    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
+        assert!(token.slot == self.slot);
+        Ok(self.tokens.get(token).cloned())
+    }
+
+    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage> {
+        assert!(self.writable && token.slot == self.slot);
+        self.tokens.insert(*token, reply);
+        Ok(())
     }
 
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {

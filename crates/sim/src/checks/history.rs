@@ -95,6 +95,10 @@ impl History {
         self.before = Some(Box::new(before));
     }
 
+    pub fn has_started_over(&self) -> bool {
+        self.before.is_some()
+    }
+
     pub fn raise_floors(&mut self, shown: &[(Bytes, u64)]) {
         for (key, count) in shown {
             self.left.entry(key.clone()).and_modify(|floor| *floor = (*count).max(*floor));
@@ -171,7 +175,7 @@ impl History {
         }
     }
 
-    fn judge(&mut self, key: &Bytes, floor: u64, best: u64, Seen { ticket, found, wrote }: Seen) {
+    fn judge(&mut self, key: &Bytes, floor: u64, best: u64, Seen { ticket, found, wrote, .. }: Seen) {
         require!(
             Linearizable,
             found.count >= floor,
@@ -263,8 +267,16 @@ mod tests {
     fn accepts_read(count: u64, is_answered_before: bool) -> bool {
         let mut history = History::default();
         history.show(&KEY, 5, 5);
-        history.sent(&Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0 }, Default::default());
-        let seen = Seen { ticket: 9, found: Version { count, writer: count, has_twin: true }, wrote: false };
+        history.sent(
+            &Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None },
+            Default::default(),
+        );
+        let seen = Seen {
+            ticket: 9,
+            found: Version { count, writer: count, has_twin: true },
+            wrote: false,
+            counted: None,
+        };
         if is_answered_before {
             history.note_answer(seen);
         }
@@ -282,9 +294,14 @@ mod tests {
             history.start_over(|_| false);
             history.give_up(&KEY);
             history.start_over(|_| false);
-            let access = Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0 };
+            let access = Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None };
             history.sent(&access, Default::default());
-            let seen = Seen { ticket: 9, found: Version { count, writer, has_twin: true }, wrote: false };
+            let seen = Seen {
+                ticket: 9,
+                found: Version { count, writer, has_twin: true },
+                wrote: false,
+                counted: None,
+            };
             let reply = Reply::Done(postcard::to_stdvec(&seen).unwrap().into());
             crate::verdict::catch(|| history.answered(9, &reply)).is_ok()
         };

@@ -5,6 +5,7 @@ mod logs;
 mod reports;
 pub mod space;
 mod survival;
+pub mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,7 @@ use crate::world::World;
 
 pub struct Checks {
     pub history: History,
+    pub first_replies: tokens::FirstReplies,
     pub logs: Logs,
     pub reports: reports::Reports,
     /// As of the last entry that any coordinator has applied.
@@ -61,6 +63,7 @@ impl Checks {
         let (logs, coordinator_zones) =
             (Logs::new(scenario.shards()), scenario.spec.required_coordinator_zones());
         Checks {
+            first_replies: tokens::FirstReplies::new(),
             history,
             logs,
             reports: Default::default(),

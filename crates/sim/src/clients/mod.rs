@@ -10,6 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use ebb_member::core::Command;
 use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::store::Damage;
+use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, slots};
 use ebb_replication::Ticket;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,8 @@ pub struct Access {
     pub key: Bytes,
     pub kind: Kind,
     pub value_bytes: usize,
+    /// It also adds one to a counter beside the key, once for each such number.
+    pub token: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,8 @@ pub struct Seen {
     pub ticket: Ticket,
     pub found: Version,
     pub wrote: bool,
+    /// The request's token, and what its first run made of the counter.
+    pub counted: Option<(Token, u64)>,
 }
 
 impl Operation for Access {
@@ -105,7 +110,24 @@ impl Operation for Access {
             keys.set(self.key.clone(), Some(version.encode(self.value_bytes)));
             keys.set(twin_of(&self.key), has_twin.then(|| version.encode(0)));
         }
-        Ok(Seen { ticket: self.ticket, found, wrote })
+        let counted = self.token.filter(|_| wrote).map(|number| self.count_once(keys, number)).transpose()?;
+        Ok(Seen { ticket: self.ticket, found, wrote, counted })
+    }
+}
+
+impl Access {
+    fn count_once(&self, keys: &mut dyn Keys, number: u64) -> Result<(Token, u64), Damage> {
+        let mut name = [0; 16];
+        (&mut name[..]).put_slice(&[&number.to_be_bytes()[..], &self.key].concat());
+        let token = Token { slot: self.slot(), name };
+        if let Some(mut first) = keys.token(&token)? {
+            return Ok((token, first.get_u64()));
+        }
+        let counter = Bytes::from([b"{", &self.key[..], b"}counter"].concat());
+        let count = keys.get(&counter)?.map_or(0, |mut value| value.get_u64()) + 1;
+        let value = Bytes::copy_from_slice(&count.to_be_bytes());
+        keys.set(counter, Some(value.clone()));
+        keys.keep_token(&token, value).map(|()| (token, count))
     }
 }
 

@@ -10,6 +10,7 @@ use ebb_replication::Ticket;
 use rand::Rng;
 use tracing::debug;
 
+use crate::checks::tokens::token_of;
 use crate::clients::gateways::GatewayId;
 use crate::clients::{Access, Kind, keys_for};
 use crate::environment::{HostId, millis};
@@ -153,7 +154,9 @@ impl World {
             ticket = self.env.new_id();
             step.state = State::Sent(to, ticket);
             let (key, value_bytes) = (step.key.clone(), self.env.conditions.value_bytes);
-            let operation = Access { ticket, key, kind: step.kind, value_bytes };
+            let has_token = self.env.conditions.uses_tokens && step.kind != Kind::Read;
+            let token = has_token.then(|| token_of(since.saturating_sub(self.env.up_to(millis(5000)))));
+            let operation = Access { ticket, key, kind: step.kind, value_bytes, token };
             debug!("{operation:?}, at {place} in pipeline {id}, goes to gateway {to}");
             self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
@@ -172,6 +175,7 @@ impl World {
         let is_only_a_delay = matches!(self.scenario.plot, Plot::Shrink { .. });
         require!(Convergence, is_served || !is_only_a_delay, "request {ticket} got {reply:?} in a shrink");
         self.checks.history.answered(ticket, &reply);
+        self.check_token(&reply);
         self.checks.logs.answered(ticket, None);
         let pipeline = self.clients.pipelines.get_mut(&id).expect("only an open request is answered");
         let step =

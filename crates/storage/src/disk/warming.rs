@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
-use ebb_protocol::slots::rank_of;
 use ebb_protocol::value::Value;
 
 use super::table::{BadTable, Table, TableKey};
@@ -126,9 +125,8 @@ impl DiskStore {
     }
 
     /// `None` if a read of the key would need no table.
-    pub fn warming(&self, shard: ShardId, key: &[u8]) -> Option<Warming> {
+    pub fn warming(&self, shard: ShardId, rank: u64, key: &[u8]) -> Option<Warming> {
         let tree = &self.replicas.get(&shard).filter(|replica| !replica.state.log_only)?.tree;
-        let rank = rank_of(key);
         let is_in_memory = tree.memtables.iter().any(|memtable| memtable.get(rank, key).is_some());
         (!is_in_memory && !tree.runs.is_empty()).then(|| Warming {
             key: TableKey::new(rank, key),

@@ -1,0 +1,244 @@
+//! A primary's view of its shard's tokens, by which a write that a client sends many times with `ONCE` runs once.
+//!
+//! A token is a hidden row, written in its request's own entry, so it is wherever that write is. It holds the reply, and
+//! the shard's *serving time*: how long the shard's primaries have been seen to commit. Each primary counts on from the
+//! last time that was logged. So that time can fall behind the true one, but never run ahead, and no machine's clock
+//! is compared with another's.
+//!
+//! The primary sweeps the shard's slots a few times in each window, and logs the deletion of the tokens that are older.
+//! A shard that is split off starts its time again from 0. The sweep finds its tokens dated in the future, and dates them anew.
+
+mod clock;
+mod rows;
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry::Occupied;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Effect;
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::{first_rank, slot_of_rank};
+use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::token::Token;
+use ebb_protocol::{ShardId, Time};
+use rustc_hash::FxHashMap;
+
+use self::clock::ServingClock;
+use self::rows::{Kept, Pass, Sweep};
+use crate::receipts::Budget;
+
+/// Tokens that wait for the sweep then take an eighth more room, on average.
+const PASSES_PER_WINDOW: u32 = 4;
+/// The serving time is logged this often in a window, and at least once in the longest step.
+const STEPS_PER_WINDOW: u32 = 32;
+const LONGEST_STEP: Duration = Duration::from_secs(5);
+/// A page runs on into the slot's keys, and most slots have few tokens.
+const FIRST_PAGE_BYTES: usize = 4 << 10;
+const PAGE_BYTES: usize = 64 << 10;
+/// This much of a page costs a sweep's budget as much as a small row that is read by itself.
+const BYTES_PER_READ: usize = 8 << 10;
+/// Half of a sweep's budget, so that a busy shard leaves some for the others.
+const MOST_SWEPT_BYTES: usize = 1 << 20;
+
+/// Includes uncommitted entries, so it must not outlive the primary's log.
+#[derive(Default)]
+pub(crate) struct Tokens {
+    /// No token is forgotten until this is known.
+    pub window: Option<Duration>,
+    shard: ShardId,
+    slots: Range<u16>,
+    was_split_off: bool,
+    /// Each token's latest uncommitted row, and the index of its entry.
+    pending: FxHashMap<Token, (u64, Option<Bytes>)>,
+    written: VecDeque<(u64, Token)>,
+    clock: ServingClock,
+    /// `None` until it is needed. Its time is the one that this primary counts on from.
+    sweep: Option<Sweep>,
+    /// How much of a pass is due, as a time.
+    due: Duration,
+    since_logged: Duration,
+}
+
+impl Tokens {
+    pub fn new(shard: ShardId, sharding: Sharding, now: Time) -> Self {
+        let (first, last) = sharding.slots(shard).into_inner();
+        Self {
+            shard,
+            slots: first..last + 1,
+            was_split_off: usize::from(shard.0) >= sharding.first(),
+            clock: ServingClock::new(now),
+            ..Self::default()
+        }
+    }
+
+    /// Takes in the hidden rows of an entry.
+    pub fn add(&mut self, index: u64, rows: &[Effect]) {
+        for row in rows {
+            let Some(token) = Token::from_key(&row.key) else { continue };
+            self.pending.insert(token, (index, row.value.as_ref().map(|value| value.bytes.clone())));
+            self.written.push_back((index, token));
+            if let Some(sweep) = self.sweep.as_mut().filter(|_| row.value.is_some()) {
+                sweep.pass = Pass::HasTokens;
+            }
+        }
+    }
+
+    /// Forgets what the tree now holds.
+    pub fn release(&mut self, committed: u64) {
+        while let Some((index, token)) = self.written.pop_front_if(|(index, _)| *index <= committed) {
+            if let Occupied(latest) = self.pending.entry(token)
+                && latest.get().0 == index
+            {
+                latest.remove();
+            }
+        }
+    }
+
+    /// The token's reply, unless its window is over.
+    pub fn reply(&mut self, store: &mut impl Store, token: &Token) -> Result<Option<Bytes>, Damage> {
+        let row = match self.pending.get(token).filter(|_| Guard::UncommittedTokensCount.holds()) {
+            Some((_, row)) => row.clone(),
+            None => store.receipt(self.shard, &token.key())?,
+        };
+        let Some(row) = row else { return Ok(None) };
+        let kept = Kept::decode(&row).ok_or_else(|| self.malformed())?;
+        let sweep = self.load(store)?;
+        Ok(self.window.is_none_or(|window| self.age(sweep, &kept) < window).then_some(kept.reply))
+    }
+
+    /// The rows that keep a token. They count only once they are [added](Self::add).
+    pub fn rows_for(
+        &mut self,
+        store: &mut impl Store,
+        token: &Token,
+        reply: Bytes,
+        now: Time,
+    ) -> Result<[Option<Effect>; 2], Damage> {
+        let sweep = self.load(store)?;
+        let before = if Guard::TokensAreDatedByTheShard.holds() { sweep.served } else { Duration::ZERO };
+        let kept = Kept { written: before + self.clock.at_most(now), reply };
+        let noted = Sweep { pass: Pass::HasTokens, ..sweep };
+        Ok([Some(kept.row(token)), (noted != sweep).then(|| self.row_of(noted))])
+    }
+
+    /// The rows, if any, that delete old tokens and record the time. They must go into the log.
+    pub fn sweep(&mut self, store: &mut impl Store, now: Time, budget: &mut Budget) -> Vec<Effect> {
+        let Some(window) = self.window else { return Vec::new() };
+        let step = (window / STEPS_PER_WINDOW).min(LONGEST_STEP);
+        let served = self.clock.advance(now, store.state(self.shard), step + Duration::from_secs(1));
+        let Some(gap) = served else { return Vec::new() };
+        self.since_logged += gap;
+        let ends_step = self.since_logged >= step;
+        if ends_step {
+            self.since_logged = Duration::ZERO;
+        }
+        // A new primary waits a step before it reads, and so does one that met damage, which the store reports.
+        let loaded = if ends_step { self.load(store).ok() } else { self.sweep };
+        let Some(before) = loaded.filter(|sweep| sweep.pass != Pass::Unneeded) else { return Vec::new() };
+
+        let pass_length = window / PASSES_PER_WINDOW;
+        let slot_length = pass_length / self.slots.len() as u32;
+        self.due = (self.due + gap).min(pass_length);
+        let (mut sweep, mut rows, mut swept_bytes) = (before, Vec::new(), 0);
+        while self.due >= slot_length && swept_bytes < MOST_SWEPT_BYTES {
+            let Some(slot) = slot_of_rank(sweep.cursor).filter(|slot| self.slots.contains(slot)) else {
+                self.end_pass(&mut sweep);
+                break;
+            };
+            let page_bytes = if sweep.cursor == first_rank(slot) { FIRST_PAGE_BYTES } else { PAGE_BYTES };
+            if !budget.spend(page_bytes.div_ceil(BYTES_PER_READ)) {
+                break;
+            }
+            swept_bytes += page_bytes;
+            let next = self.sweep_page(store, &mut sweep, page_bytes, (window, now), &mut rows);
+            sweep.cursor = next.filter(|next| Token::ranks(slot).contains(next)).unwrap_or_else(|| {
+                self.due -= slot_length;
+                first_rank(slot + 1)
+            });
+        }
+        if sweep.pass != before.pass || (ends_step && sweep.pass != Pass::Searching) {
+            rows.push(self.row_of(sweep));
+        }
+        self.sweep = Some(sweep);
+        rows
+    }
+
+    /// Returns the rank to go on from, if there is one.
+    fn sweep_page(
+        &self,
+        store: &mut impl Store,
+        sweep: &mut Sweep,
+        page_bytes: usize,
+        (window, now): (Duration, Time),
+        rows: &mut Vec<Effect>,
+    ) -> Option<u64> {
+        let slot = slot_of_rank(sweep.cursor)?;
+        let Ok(page) = store.rows(self.shard, &(sweep.cursor, Bytes::new()), page_bytes) else {
+            sweep.pass = Pass::HasTokens;
+            return None;
+        };
+        // A page may end among the rows of one rank, which are then all left to the next.
+        let end = page.next.map(|(rank, _)| rank);
+        if end == Some(sweep.cursor) {
+            return self.sweep_page(store, sweep, 2 * page_bytes, (window, now), rows);
+        }
+        let latest = sweep.served + self.clock.at_most(now);
+        for ((rank, key), value) in page.rows {
+            let is_next = |token: &Token| {
+                (token.slot, token.rank()) == (slot, rank) && end.is_none_or(|end| rank < end)
+            };
+            let Some(token) = Token::from_key(&key).filter(is_next) else { continue };
+            match Kept::decode(&value.bytes).filter(|_| !self.pending.contains_key(&token)) {
+                Some(kept) if self.age(*sweep, &kept) >= window => rows.push(Effect { key, value: None }),
+                kept => {
+                    let early = kept.filter(|kept| kept.written > latest + window / PASSES_PER_WINDOW);
+                    rows.extend(early.map(|kept| Kept { written: latest, ..kept }.row(&token)));
+                    sweep.pass = Pass::HasTokens;
+                }
+            }
+        }
+        end
+    }
+
+    fn end_pass(&self, sweep: &mut Sweep) {
+        sweep.cursor = first_rank(self.slots.start);
+        // The next pass reads only the tree, and may have gone by before these reach it.
+        let has_pending = self.pending.values().any(|(_, row)| row.is_some());
+        sweep.pass = match sweep.pass {
+            _ if has_pending => Pass::HasTokens,
+            Pass::HasTokens => Pass::EmptySoFar,
+            _ => Pass::Unneeded,
+        };
+    }
+
+    fn age(&self, sweep: Sweep, kept: &Kept) -> Duration {
+        (sweep.served + self.clock.at_least()).saturating_sub(kept.written)
+    }
+
+    fn row_of(&self, sweep: Sweep) -> Effect {
+        Sweep { served: sweep.served + self.clock.at_least(), ..sweep }.row(self.slots.start)
+    }
+
+    /// An epoch that takes writes has committed all that it inherited, so the tree has the latest row.
+    fn load(&mut self, store: &mut impl Store) -> Result<Sweep, Damage> {
+        if let Some(sweep) = self.sweep {
+            return Ok(sweep);
+        }
+        let first_slot = self.slots.start;
+        let sweep = match store.receipt(self.shard, &Sweep::key(first_slot))? {
+            Some(row) => Sweep::decode(&row).ok_or_else(|| self.malformed())?,
+            None => {
+                let pass = if self.was_split_off { Pass::Searching } else { Pass::Unneeded };
+                Sweep { served: Duration::ZERO, cursor: first_rank(first_slot), pass }
+            }
+        };
+        Ok(*self.sweep.insert(sweep))
+    }
+
+    fn malformed(&self) -> Damage {
+        Damage { shard: self.shard, cause: "a row of ONCE is malformed".into() }
+    }
+}

@@ -1,0 +1,79 @@
+//! A token of `ONCE` goes wherever its write does, lasts for its window of serving, and then gives its room back.
+
+mod support;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_protocol::operation::Outcome::Done;
+use ebb_protocol::store::Store;
+use ebb_protocol::token::Token;
+use support::Op::{Named, Read, Scan};
+use support::{Cluster, SHARD};
+
+fn with_window(seconds: u64) -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.once_window = Some(Duration::from_secs(seconds));
+    assert_eq!(cluster.ask(1, Named(0)), Some(Done(1)));
+    cluster
+}
+
+fn tokens(cluster: &mut Cluster, member: u32) -> usize {
+    let page = cluster.store(member).rows(SHARD, &(0, Bytes::new()), usize::MAX).unwrap();
+    page.rows.iter().filter(|((_, key), _)| Token::from_key(key).is_some()).count()
+}
+
+#[test]
+fn a_repeat_waits_for_the_commit_of_the_first_and_finds_it_on_any_later_primary() {
+    let mut cluster = Cluster::new();
+    cluster.hung_disks.insert(3);
+    let copies = [Named(0), Named(0)].map(|copy| cluster.send(1, copy));
+    assert_eq!(copies.map(|copy| cluster.reply(copy)), [None, None]);
+    cluster.hung_disks.clear();
+    cluster.order_copy(4, 2);
+    assert_eq!(copies.map(|copy| cluster.reply(copy)), [Some(Done(1)), Some(Done(1))]);
+    assert!(cluster.change_epoch(&[4, 2, 3]));
+    assert_eq!([Named(0), Read, Scan].map(|op| cluster.ask(4, op)), [1, 1, 1].map(|it| Some(Done(it))));
+}
+
+#[test]
+fn a_token_goes_soon_after_its_window_and_the_shard_then_writes_nothing_more() {
+    let mut cluster = with_window(60);
+    cluster.wait_seconds(30);
+    (1..200).for_each(|name| _ = cluster.ask(1, Named(name)));
+    cluster.wait_seconds(29);
+    assert_eq!((cluster.ask(1, Named(0)), tokens(&mut cluster, 2)), (Some(Done(1)), 200));
+    cluster.wait_seconds(6);
+    assert_eq!([0, 1].map(|name| cluster.ask(1, Named(name))), [Some(Done(201)), Some(Done(2))]);
+    cluster.wait_seconds(60 + 2 * 20);
+    assert_eq!(tokens(&mut cluster, 2), 0);
+    let last = cluster.state(1).log.last();
+    cluster.wait_seconds(60);
+    assert_eq!(cluster.state(1).log.last(), last);
+}
+
+#[test]
+fn neither_outages_nor_pauses_nor_jumps_of_the_clock_count() {
+    let mut cluster = with_window(60);
+    for _ in 0..25 {
+        cluster.wait_seconds(2);
+        cluster.hung_disks.insert(3);
+        cluster.wait_seconds(9);
+        cluster.hung_disks.clear();
+        cluster.wait(Duration::from_hours(1), Duration::from_hours(1));
+    }
+    assert_eq!(cluster.ask(1, Named(0)), Some(Done(1)));
+}
+
+#[test]
+fn the_window_goes_on_from_one_primary_to_the_next() {
+    let mut cluster = with_window(60);
+    let mut members = [1, 2, 3];
+    for turn in 0..12 {
+        members.rotate_left(1);
+        assert!(cluster.change_epoch(&members));
+        assert!(turn >= 6 || tokens(&mut cluster, members[0]) == 1);
+        cluster.wait_seconds(10);
+    }
+    assert_eq!(tokens(&mut cluster, 1), 0);
+}

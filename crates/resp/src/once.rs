@@ -1,0 +1,81 @@
+//! `ONCE key token`: a command or a transaction that its client has named, so that a repeat gets the first reply.
+
+use bytes::{Bytes, BytesMut};
+use ebb_protocol::slots::slot_of;
+use ebb_protocol::token::Token;
+use ring::digest::{Context, SHA256};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Draft, Stop};
+use crate::parser::parse_integer;
+use crate::reply::{Protocol, Reply};
+
+const DIGEST_BYTES: usize = 8;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Once {
+    pub token: Token,
+    /// Of the words that it guards. It is stored before the reply.
+    digest: [u8; DIGEST_BYTES],
+}
+
+impl Once {
+    /// Tokens often come from an application's own users, who mustn't be able to make two alike.
+    pub fn new(key: &[u8], token: &[u8]) -> Self {
+        Self { token: Token { slot: slot_of(key), name: hash([key, token]) }, digest: [0; DIGEST_BYTES] }
+    }
+
+    /// Adds a command to what a repeat must have. `name` is in lower case.
+    pub fn cover(&mut self, name: &str, arguments: &[Bytes]) {
+        let arguments = arguments.iter().map(|argument| &argument[..]);
+        self.digest = hash([&self.digest[..], name.as_bytes()].into_iter().chain(arguments));
+    }
+
+    pub fn run(
+        &self,
+        keys: &mut Draft,
+        protocol: Protocol,
+        work: impl FnOnce(&mut Draft, Protocol) -> Result<Reply, Stop>,
+    ) -> Result<Reply, Stop> {
+        let kept = match keys.token(&self.token)? {
+            Some(kept) if kept.starts_with(&self.digest) => {
+                keys.count_reply(kept.len())?;
+                kept
+            }
+            Some(_) => return Ok(Reply::error("ERR this token of ONCE was used with another command")),
+            None => {
+                // A repeat may come on a connection of either version.
+                let mut kept = BytesMut::from(&self.digest[..]);
+                work(keys, Protocol::Resp2)?.write(Protocol::Resp2, &mut kept);
+                let kept = kept.freeze();
+                keys.keep_token(self.token, kept.clone())?;
+                kept
+            }
+        };
+        let reply = kept.slice(DIGEST_BYTES..);
+        Ok(Reply::Encoded(if protocol == Protocol::Resp3 { to_resp3(&reply) } else { reply }))
+    }
+}
+
+/// Part of the stored format.
+fn hash<'a, const BYTES: usize>(words: impl IntoIterator<Item = &'a [u8]>) -> [u8; BYTES] {
+    let mut context = Context::new(&SHA256);
+    for word in words {
+        context.update(&(word.len() as u32).to_be_bytes());
+        context.update(word);
+    }
+    *context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes")
+}
+
+/// The replies of commands on keys differ between the versions only in their nulls.
+fn to_resp3(mut resp2: &[u8]) -> Bytes {
+    let mut resp3 = Vec::with_capacity(resp2.len());
+    while let Some(line) = resp2.split_inclusive(|&byte| byte == b'\n').next() {
+        let bulk = line.strip_prefix(b"$").and_then(|length| parse_integer(length.trim_ascii_end()));
+        let payload = bulk.and_then(|length| usize::try_from(length).ok()).map_or(0, |length| length + 2);
+        let (part, rest) = resp2.split_at((line.len() + payload).min(resp2.len()));
+        resp3.extend_from_slice(if bulk == Some(-1) { b"_\r\n" } else { part });
+        resp2 = rest;
+    }
+    resp3.into()
+}

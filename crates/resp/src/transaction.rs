@@ -1,0 +1,77 @@
+//! The commands between `MULTI` and `EXEC`.
+
+use bytes::Bytes;
+
+use crate::command::Command;
+use crate::once::Once;
+use crate::parser::{REQUEST_TOO_LARGE, Size};
+use crate::reply::{CROSS_SLOT, OK, Protocol, Reply};
+use crate::request::{Call, Work};
+
+#[derive(Default)]
+pub(crate) struct Transaction {
+    once: Option<Box<Once>>,
+    calls: Vec<Call>,
+    pub size: Size,
+    slot: Option<u16>,
+    crosses_slots: bool,
+    /// A command was refused, so `EXEC` will be too, with this error.
+    aborted: Option<&'static str>,
+}
+
+impl Transaction {
+    /// Call with each command's words before it is queued.
+    pub fn cover(&mut self, name: &str, arguments: &[Bytes]) {
+        if let Some(once) = &mut self.once {
+            once.cover(name, arguments);
+        }
+    }
+
+    pub fn queue(&mut self, call: Call, slot: Option<u16>, size: Size) -> Result<(), Reply> {
+        if self.aborted.is_some() {
+            return Ok(());
+        }
+        self.size = self.size.plus(size);
+        if self.size.is_too_large() {
+            return Err(Reply::error(REQUEST_TOO_LARGE));
+        }
+        if let Some(slot) = slot {
+            self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
+        }
+        self.calls.push(call);
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// Has all of it run once. Returns what to queue in the place of `ONCE`.
+    pub fn guard(&mut self, once: Once) -> Call {
+        self.once = Some(Box::new(once));
+        Command::Answered(OK.to_bytes(Protocol::Resp2)).into()
+    }
+
+    pub fn abort(&mut self, error: &'static str) {
+        let (crosses_slots, aborted) = (self.crosses_slots, self.aborted.or(Some(error)));
+        *self = Self { aborted, crosses_slots, ..Self::default() };
+    }
+
+    /// The work and its slot, or the reply if no shard is needed.
+    pub fn finish(self) -> Result<(u16, Work), Reply> {
+        if self.crosses_slots {
+            return Err(CROSS_SLOT);
+        }
+        if let Some(error) = self.aborted {
+            return Err(Reply::error(error));
+        }
+        if let Some(slot) = self.slot {
+            return Ok((slot, Work::Transaction(self.once, self.calls)));
+        }
+        let replies = self.calls.into_iter().map(|call| match call.command {
+            Command::Answered(reply) => Reply::Encoded(reply),
+            command => unreachable!("{command:?} has a key"),
+        });
+        Err(Reply::Array(replies.collect()))
+    }
+}
