@@ -4,7 +4,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 /// Replaces a file atomically and durably with one that only its owner can read.
@@ -24,6 +24,18 @@ fn through_draft(path: &Path, contents: &[u8], finish: fn(&File) -> io::Result<(
     file.write_all(contents)?;
     finish(&file)?;
     fs::rename(draft, path)
+}
+
+/// Gives a file that has other hard links bytes of its own, so that writing to a copy leaves the original alone.
+pub fn unshare(path: &Path) -> io::Result<()> {
+    if !fs::symlink_metadata(path).is_ok_and(|file| file.is_file() && file.nlink() > 1) {
+        return Ok(());
+    }
+    let draft = path.with_added_extension("unshared");
+    fs::copy(path, &draft)?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, path)?;
+    sync_folder_of(path)
 }
 
 /// Opens a file for writing as it is, or creates it for its owner only.
