@@ -3,10 +3,11 @@
 //! A gateway outlives pods, so a client sees a member's death or removal only as a delay. Each write takes effect
 //! once, however often the gateway has to send it, and a connection's requests on one slot keep their order.
 //!
-//! [`forward`] is the core that keeps those two promises, and the simulator runs it. [`server`] is the shell: it owns
-//! the sockets, answers logins and discovery, and follows the slot map at one member. [`wire`] is what a gateway and
+//! [`connection`] and [`forward`] are the cores that keep those two promises. [`server`] is the shell: it owns
+//! the sockets, and follows the slot map at one member. [`wire`] is what a gateway and
 //! a member say to each other. Any gateway can serve any slot, so a stale map costs a hop and never a wrong answer.
 
+pub mod connection;
 pub mod forward;
 pub mod server;
 pub mod wire;

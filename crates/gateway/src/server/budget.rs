@@ -12,10 +12,9 @@ use ebb_protocol::Time;
 use rustc_hash::FxHashMap;
 
 use super::ServiceId;
-use super::replies::BACKLOG_BYTES;
+use crate::connection::replies::BACKLOG_BYTES;
+use crate::connection::{ALLOWANCE, Charge};
 
-/// What a client may hold, and read at once, whatever the others do.
-pub const ALLOWANCE: usize = 4 << 10;
 /// Any login fits in this. While the budget is exceeded, a caller that holds more before it has logged in is closed.
 pub const STRANGERS_ALLOWANCE: usize = 1 << 10;
 /// While the budget is exceeded, a client that holds more and moves no bytes for this long loses what it holds.
@@ -71,16 +70,6 @@ impl Limits {
     pub fn logged_in(self) -> usize {
         self.connections - self.connections / 8
     }
-}
-
-/// The bytes that one client ties up.
-#[derive(Clone, Copy, Default)]
-pub struct Charge {
-    pub total: usize,
-    /// The part that is with the members, and is freed whatever the client does.
-    pub under_way: usize,
-    /// How many of its requests are open.
-    pub requests: usize,
 }
 
 pub struct Budget {
@@ -188,7 +177,7 @@ pub fn steps_for_each(clients: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::server::replies::Replies;
+    use crate::connection::replies::Replies;
 
     #[test]
     fn a_crowd_opens_few_requests_and_each_of_it_opens_some() {

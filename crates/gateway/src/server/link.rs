@@ -15,8 +15,8 @@ use rustix::net::{RecvFlags, SendFlags, recv, send};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServiceId;
-use super::budget::Charge;
 use super::contacts::Connection;
+use crate::connection::Charge;
 use crate::wire::{Answer, Forward};
 
 /// A larger buffer is freed once it is empty.

@@ -1,6 +1,6 @@
 //! The gateway's shell: sockets and a clock around a [`Forwarder`](crate::forward::Forwarder) for each cluster.
 //!
-//! One thread serves every client and every link (`event_loop.rs`), so whatever arrives together leaves in one packet
+//! One thread serves every client and every link (`event_loop/`), so whatever arrives together leaves in one packet
 //! to each member. Slow work stays on the caller's runtime (`contacts.rs`): dialling, and following the map.
 //!
 //! The same code is a host's gateway, the endpoint, and what answers Redis clients on a member's own port. See [`Role`].
@@ -11,14 +11,8 @@ mod client;
 mod contacts;
 mod event_loop;
 mod feed;
-mod gathering;
-mod greeting;
-mod hold;
-mod input;
-mod library;
 mod link;
 mod pacer;
-mod replies;
 mod scans;
 mod service;
 mod slot_map;

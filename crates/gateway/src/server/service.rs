@@ -16,9 +16,9 @@ use rustc_hash::FxHashMap;
 
 use super::Entrance;
 use super::contacts::Contacts;
-use super::greeting::KeptReplies;
 use super::slot_map::{SlotMap, Viewer};
 use super::view::News;
+use crate::connection::KeptReplies;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 
 pub struct Service {

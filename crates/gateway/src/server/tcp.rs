@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 
-/// How long ago its latest bytes arrived, whether or not they have been read.
-pub fn silence(socket: &TcpStream) -> io::Result<Duration> {
-    Ok(Duration::from_millis(info(socket)?.tcpi_last_data_recv.into()))
-}
+use crate::connection::Socket;
 
-/// The size of a full segment on its path.
-pub fn segment_bytes(socket: &TcpStream) -> io::Result<usize> {
-    Ok(info(socket)?.tcpi_snd_mss as usize)
+impl Socket for TcpStream {
+    fn silence(&self) -> io::Result<Duration> {
+        Ok(Duration::from_millis(info(self)?.tcpi_last_data_recv.into()))
+    }
+
+    fn segment_bytes(&self) -> io::Result<usize> {
+        Ok(info(self)?.tcpi_snd_mss as usize)
+    }
 }
 
 #[allow(unsafe_code)]

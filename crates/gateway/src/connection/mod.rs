@@ -1,0 +1,230 @@
+//! One client's connection, free of I/O: it is handed a [`Socket`], a [`Backend`] and the time.
+//!
+//! After anything has happened to a connection, its caller calls [`Connection::review_waits`], and then does what is
+//! due: [`read`](Connection::read), [`start_requests`](Connection::start_requests) or [`write`](Connection::write).
+//!
+//! Replies leave in the order of their requests. A stock client sends a request again if it times out or loses its
+//! connection, so most of what is here sees to it that neither happens to a request that has run.
+
+mod gathering;
+mod greeting;
+mod hold;
+mod input;
+mod library;
+pub mod replies;
+mod requests;
+mod surroundings;
+mod transfer;
+mod waits;
+
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_resp::Session;
+
+use self::gathering::Gathering;
+use self::greeting::Greeting;
+pub use self::greeting::KeptReplies;
+use self::hold::Hold;
+use self::input::Input;
+use self::library::Library;
+use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
+pub use self::surroundings::{Backend, Socket};
+use crate::forward::{PATIENCE, Patience};
+
+/// What a client may hold, and read at once, whatever the others do.
+pub const ALLOWANCE: usize = 4 << 10;
+/// A gateway that takes longer than this to get to a client has stood still.
+pub const PAUSE: Duration = Duration::from_millis(100);
+/// A client that ends its stream later than this after its request has given up, and is not just done sending.
+const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
+
+/// The bytes that one client ties up.
+#[derive(Clone, Copy, Default)]
+pub struct Charge {
+    pub total: usize,
+    /// The part that is with the members, and is freed whatever the client does.
+    pub under_way: usize,
+    /// How many of its requests are open.
+    pub requests: usize,
+}
+
+pub struct Connection<S> {
+    pub socket: S,
+    pub opened: Time,
+    pub replies: Replies,
+    pub is_admitted: bool,
+    pub is_readable: bool,
+    pub is_writable: bool,
+    /// The end of the stream has arrived, so a short read doesn't mean that there is nothing left.
+    has_hung_up: bool,
+    /// The connection was reset, or its stream ended after a wait.
+    has_left: bool,
+    hold: Hold,
+    gathering: Option<Box<Gathering>>,
+    greeting: Greeting,
+    last_read: Time,
+    /// Of the bytes that were read then.
+    last_arrival: Time,
+    /// Of a reply. A notice doesn't count, so no wait grows longer for a client that ignores it.
+    last_written: Time,
+    last_notice: Time,
+    /// Of a notice, at the front of its output.
+    notice_bytes: usize,
+    session: Session,
+    /// It was known to have sent more than the last burst.
+    is_in_a_pipeline: bool,
+    has_sent_a_write: bool,
+    input: Input,
+    /// `input` holds no whole request.
+    needs_bytes: bool,
+    /// Nothing more will be read.
+    is_ending: bool,
+    /// Bytes of requests since it last read all its replies.
+    taken: usize,
+    has_been_answered: bool,
+    /// It sent a request on keys without waiting for its login's reply. `redis-benchmark` does that, and it counts a
+    /// `MOVED` as a finished request.
+    ignores_redirects: bool,
+    library: Library,
+    /// As the forwarder knows it.
+    patience: Patience,
+}
+
+impl<S> Connection<S> {
+    pub fn new(socket: S, number: u64, now: Time) -> Self {
+        Self {
+            socket,
+            opened: now,
+            gathering: None,
+            greeting: Greeting::default(),
+            last_read: now,
+            last_arrival: now,
+            last_written: now,
+            last_notice: now,
+            notice_bytes: 0,
+            replies: Replies::default(),
+            is_admitted: false,
+            is_readable: true,
+            is_writable: true,
+            has_hung_up: false,
+            has_left: false,
+            hold: Hold::default(),
+            is_in_a_pipeline: false,
+            has_sent_a_write: false,
+            library: Library::NAMELESS,
+            session: Session::new(number),
+            input: Input::default(),
+            needs_bytes: true,
+            is_ending: false,
+            taken: 0,
+            has_been_answered: false,
+            ignores_redirects: false,
+            patience: Patience::of(PATIENCE),
+        }
+    }
+
+    pub fn current_charge(&self) -> Charge {
+        let under_way = self.replies.awaited_bytes();
+        let held = self.input.len() + self.session.held_bytes() + self.replies.held_bytes();
+        Charge { total: under_way + held, under_way, requests: self.replies.open() }
+    }
+
+    pub fn awaits_admission(&self) -> bool {
+        self.session.is_authenticated() && !self.is_admitted
+    }
+
+    /// When it last sent or read anything.
+    pub fn last_heard(&self) -> Time {
+        self.last_read.max(self.last_written)
+    }
+
+    pub fn note_hang_up(&mut self, is_reset: bool, now: Time) {
+        let has_waited = !self.replies.awaits_none() && now > self.last_heard() + HALF_CLOSE_WITHIN;
+        self.has_left |= is_reset || has_waited && !self.has_hung_up;
+        self.has_hung_up = true;
+    }
+
+    /// It may have sent its requests again elsewhere, and others after them, so no more of them may run.
+    pub fn has_given_up(&self, now: Time) -> bool {
+        let was_held = self.hold.since.is_some_and(|since| now > since + HALF_CLOSE_WITHIN);
+        self.has_left || self.has_hung_up && (self.library.times_out || was_held)
+    }
+
+    /// Whether closing it could make its library send a write again. redis-py resends even those that were answered.
+    pub fn may_resend_a_write(&self) -> bool {
+        self.has_sent_a_write && self.session.library().is_some()
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.hold.refusal.is_some()
+    }
+
+    /// Refuses all that it has sent and that has not started, and the rest of its pipeline.
+    pub fn refuse(&mut self, error: &'static str) {
+        (self.hold.refusal, self.needs_bytes, self.gathering) = (Some(error), false, None);
+    }
+
+    /// The rest would run behind a gap, after a wait of its own for each window.
+    pub fn note_given_up(&mut self) {
+        if self.library.is_pooled && self.is_in_a_pipeline && !self.is_refusing() {
+            self.refuse(GIVEN_UP);
+        }
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.gathering.as_ref().is_some_and(|gathering| gathering.has_a_request())
+    }
+
+    /// How far past the budget it may be read.
+    pub fn claim_to_reserve(&self, now: Time) -> usize {
+        if self.hold.urgent_at(self.library).is_some_and(|at| at <= now) {
+            usize::MAX
+        } else if self.is_gathering() || self.library.times_out && !self.is_writable {
+            // It frees nothing until its send has ended. So whoever has got furthest goes on, and the others wait.
+            3 * self.current_charge().total.max(BACKLOG_BYTES / 8)
+        } else {
+            0
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.is_refusing() || self.replies.is_window_open() && !self.replies.is_backed_up(self.taken)
+    }
+
+    pub fn has_requests_to_start(&self) -> bool {
+        !self.needs_bytes && self.has_room() && !self.is_gathering()
+    }
+
+    /// Some clients read nothing until they have sent everything, and some time their sends. Both are read ahead.
+    pub fn has_bytes_to_read(&self) -> bool {
+        let is_read_ahead = self.is_admitted && (!self.is_writable || self.library.is_read_ahead);
+        let has_backlog_room =
+            is_read_ahead && !self.is_refusing() && (self.input.len() < BACKLOG_BYTES || self.is_gathering());
+        self.is_readable && !self.is_ending && (has_backlog_room || self.needs_bytes && self.has_room())
+    }
+
+    pub fn is_in_a_request(&self) -> bool {
+        self.needs_bytes && !self.is_refusing() && self.has_room() && !self.has_no_backlog()
+    }
+
+    fn has_no_backlog(&self) -> bool {
+        self.session.is_at_rest() && self.input.is_empty()
+    }
+
+    /// Nothing of it is in the gateway.
+    pub fn is_idle(&self) -> bool {
+        self.has_no_backlog() && self.replies.awaits_none() && self.replies.output.is_empty()
+    }
+
+    /// It holds its memory because it reads nothing, or sends only part of a request.
+    pub fn is_stalling(&self) -> bool {
+        let is_sending = self.library.times_out && self.is_readable && !self.is_refusing();
+        !self.is_writable && !is_sending
+            || (self.is_in_a_request() || self.is_gathering()) && !self.is_readable
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_ending && self.needs_bytes && self.replies.awaits_none() && self.replies.output.is_empty()
+    }
+}

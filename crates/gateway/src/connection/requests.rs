@@ -1,0 +1,121 @@
+//! A connection's requests on their way from its input to the forwarder.
+
+use ebb_protocol::Time;
+use ebb_protocol::operation::Operation;
+use ebb_resp::{Request, Step};
+
+use super::hold::Hold;
+use super::input::Input;
+use super::library::Library;
+use super::replies::{BACKLOG_BYTES, NO_ROOM};
+use super::transfer::release;
+use super::{ALLOWANCE, Backend, Connection, Socket};
+use crate::forward::Submission;
+
+/// A reply from the gateway itself that is larger takes more room than a refusal is worth.
+const SHORT_REPLY_BYTES: usize = 256;
+
+impl<S: Socket> Connection<S> {
+    /// Stops at a login, which has to be admitted first.
+    pub fn start_requests(
+        &mut self,
+        backend: &mut impl Backend,
+        burst: &mut Vec<Submission<Request>>,
+        most_steps: usize,
+        now: Time,
+    ) {
+        self.review_gathering(now);
+        let was_at_rest = !self.is_in_a_pipeline && self.replies.awaits_none();
+        if was_at_rest {
+            self.replies.begin_pipeline();
+        }
+        let since = self.waits_since(now);
+        let mut steps = 0;
+        while steps < most_steps && self.has_requests_to_start() && !self.awaits_admission() {
+            let (before, viewer) = (self.input.len(), backend.viewer(&self.session));
+            let step = self.session.next(self.input.front(), &backend.front(viewer));
+            self.taken += before - self.input.len();
+            self.needs_bytes =
+                step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
+            steps += usize::from(step.is_some());
+            let step = step.and_then(|step| {
+                let replies = (&mut self.replies, backend.kept_replies());
+                self.greeting.pass(step, &self.session, self.has_been_answered, replies, now)
+            });
+            let is_small = |reply: &[u8]| {
+                reply.len() <= SHORT_REPLY_BYTES && self.replies.held_bytes() < 2 * BACKLOG_BYTES
+            };
+            match step {
+                None => self.drop_refused_part(backend),
+                Some(Step::Reply(reply)) if !self.is_refusing() || is_small(&reply) => {
+                    self.replies.push(reply);
+                }
+                Some(Step::Close(reply)) => {
+                    self.replies.push(reply);
+                    (self.is_ending, self.needs_bytes, self.input) = (true, true, Input::default());
+                }
+                Some(_) if self.is_refusing() => self.push_refusal(backend),
+                Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
+                Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now), viewer),
+                Some(Step::Run(operation)) => {
+                    self.ignores_redirects |= !self.has_been_answered;
+                    let may_write = operation.may_write();
+                    self.has_sent_a_write |= may_write;
+                    self.hold.has_written |= may_write;
+                    let tag = self.replies.reserve(operation.bytes(), operation.may_return_values(), now);
+                    burst.push(Submission {
+                        tag,
+                        operation,
+                        since,
+                        is_elsewhere: false,
+                        is_redirectable: false,
+                    });
+                }
+            }
+        }
+        if self.input.is_empty() {
+            release(self.input.front());
+        }
+        self.library = Library::of(&self.session, &self.greeting, self.ignores_redirects);
+        let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
+        self.is_in_a_pipeline = more_follows;
+        if !(more_follows || self.is_refusing() && self.library.is_pooled) {
+            self.hold = Hold::default();
+        }
+        if burst.is_empty() && self.replies.awaits_none() {
+            return;
+        }
+        // A stock client follows the redirect of a lone command. That of a pipeline or a transaction it may not.
+        let is_lone = was_at_rest && steps == 1 && !more_follows;
+        if self.library.is_redirected {
+            for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
+                *is_elsewhere = is_lone && backend.is_elsewhere(operation.slot());
+                *is_redirectable = !operation.is_scan();
+            }
+        }
+        let patience = self.library.patience;
+        if std::mem::replace(&mut self.patience, patience) != patience {
+            backend.set_patience(patience);
+        }
+        backend.submit(burst, now);
+    }
+
+    /// When the timeout began to run for the requests that start now.
+    fn waits_since(&self, now: Time) -> Time {
+        match self.hold.since.filter(|_| self.library.times_out) {
+            held if !self.library.patience.is_renewed => held.unwrap_or(self.last_read),
+            held => held.map_or(now, |since| since.max(self.last_written)),
+        }
+    }
+
+    fn drop_refused_part(&mut self, backend: &mut impl Backend) {
+        if self.is_refusing() && self.session.drop_unfinished(ALLOWANCE, NO_ROOM) {
+            self.push_refusal(backend);
+        }
+    }
+
+    fn push_refusal(&mut self, backend: &mut impl Backend) {
+        backend.metrics().cluster_down += 1;
+        self.replies.push_refusal(self.hold.refusal.unwrap_or(NO_ROOM), self.library.is_pooled);
+    }
+}

@@ -1,0 +1,88 @@
+//! Moving bytes between a connection and its socket.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use ebb_protocol::Time;
+
+use super::gathering::Gathering;
+use super::{Connection, PAUSE, Socket};
+
+/// A larger buffer is freed once it is empty, so that idle connections stay small.
+const KEPT_BYTES: usize = 2 << 10;
+
+impl<S: Socket> Connection<S> {
+    /// `may_be_old` says that the gateway may have stood still while the bytes arrived.
+    pub fn read(&mut self, scratch: &mut [u8], may_be_old: bool, now: Time) -> io::Result<()> {
+        // The rest of a patient client's pipeline is left unread on purpose.
+        let matters = self.library.times_out || !self.is_in_a_pipeline;
+        let age = if may_be_old && matters { self.socket.silence()? } else { Duration::ZERO };
+        match self.socket.read(scratch) {
+            Ok(0) => self.is_ending = true,
+            Ok(count) => {
+                if self.library.sends_in_parts {
+                    self.hold.note_read(count, now);
+                }
+                if self.library.is_gathered && self.is_idle() && !self.is_refusing() {
+                    self.gathering = Some(Box::new(Gathering::new(now)));
+                }
+                self.gathering.iter_mut().for_each(|gathering| gathering.feed(&scratch[..count], now));
+                self.input.push(&scratch[..count]);
+                (self.needs_bytes, self.last_read, self.last_arrival) = (false, now, now.saturating_sub(age));
+                self.is_readable = count == scratch.len() || self.has_hung_up;
+                if age > PAUSE {
+                    self.hold.note(self.last_arrival);
+                    self.end_long_hold(now);
+                }
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
+            Err(error) => return Err(error),
+        }
+        if !self.is_readable {
+            self.hold.note_dry(self.library);
+        }
+        Ok(())
+    }
+
+    pub fn write(&mut self, now: Time) -> io::Result<()> {
+        while self.is_writable && !self.replies.output.is_empty() {
+            let output = &mut self.replies.output;
+            match self.socket.write(output) {
+                Ok(count) => {
+                    if count > self.notice_bytes {
+                        (self.has_been_answered, self.last_written) = (true, now);
+                    }
+                    self.notice_bytes = self.notice_bytes.saturating_sub(count);
+                    if count == output.len() && count <= KEPT_BYTES {
+                        output.clear();
+                    } else {
+                        output.advance(count);
+                    }
+                    self.replies.refill_output();
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        if self.replies.output.is_empty() {
+            self.taken = 0;
+            release(&mut self.replies.output);
+        }
+        Ok(())
+    }
+
+    /// Says why it is being closed, unless that could be taken for the reply to a request that has run.
+    pub fn say_farewell(&mut self, error: &str) {
+        if !self.is_admitted || self.replies.awaits_none() && self.replies.output.is_empty() {
+            let _ = self.socket.write(format!("-{error}\r\n").as_bytes());
+        }
+    }
+}
+
+/// A buffer's capacity doesn't count the part that has been consumed.
+pub fn release(buffer: &mut BytesMut) {
+    if buffer.try_reclaim(KEPT_BYTES + 1) {
+        *buffer = BytesMut::new();
+    }
+}

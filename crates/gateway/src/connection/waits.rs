@@ -1,0 +1,96 @@
+//! A connection's timers: what it waits for, and what happens when a wait has lasted too long.
+
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use super::gathering::{LONGEST_QUIET, MOST_GATHERED_BYTES};
+use super::hold::{Hold, TO_CATCH_UP};
+use super::replies::{NO_ROOM, TOO_SLOW};
+use super::{Connection, PAUSE, Socket};
+
+/// An event loop that stands still until a timeout is due ignores a reply that came meanwhile, and sends the request
+/// again. With a notice this often, it has to stand still for nearly the whole timeout.
+const NOTICE_EVERY: Duration = Duration::from_secs(1);
+
+impl<S: Socket> Connection<S> {
+    /// Ends the waits that are over. Returns when to look again.
+    pub fn review_waits(&mut self, has_budget: bool, now: Time) -> Option<Time> {
+        let ends = [
+            self.greeting.review(&mut self.replies, now),
+            self.review_gathering(now),
+            self.review_hold(has_budget, now),
+            self.review_refusal(now),
+            self.review_notice(now),
+        ];
+        ends.into_iter().flatten().min()
+    }
+
+    pub(super) fn review_gathering(&mut self, now: Time) -> Option<Time> {
+        let gathering = self.gathering.as_ref()?;
+        let end = if self.is_readable { None } else { gathering.end(|| self.socket.segment_bytes().ok()) };
+        let began = gathering.pipeline_began();
+        let limit = began.map(|began| began + self.library.patience.usual - TO_CATCH_UP);
+        if limit.is_some_and(|limit| limit <= now) {
+            self.refuse(TOO_SLOW);
+        } else if self.is_ending || end.is_some_and(|end| end <= now) {
+            // Its timeout has run meanwhile, and through any pause of the gateway's.
+            let since = began.unwrap_or(self.last_read);
+            if now > since + PAUSE {
+                self.hold.note(since);
+            }
+            self.gathering = None;
+        } else if self.input.len() > MOST_GATHERED_BYTES {
+            self.refuse(NO_ROOM);
+        }
+        end.into_iter().chain(limit).min().filter(|_| self.gathering.is_some())
+    }
+
+    /// Notes whether it is left unread.
+    fn review_hold(&mut self, has_budget: bool, now: Time) -> Option<Time> {
+        let is_held = !has_budget || self.library.times_out && !self.has_bytes_to_read();
+        if !is_held || !self.is_readable || self.is_ending || self.is_refusing() {
+            return None;
+        }
+        self.hold.note_no_room(now);
+        self.end_long_hold(now);
+        [self.hold.urgent_at(self.library), self.hold.ends_at(self.library)]
+            .into_iter()
+            .flatten()
+            .find(|at| *at > now)
+    }
+
+    pub(super) fn end_long_hold(&mut self, now: Time) {
+        if self.hold.ends_at(self.library).is_some_and(|end| end <= now) {
+            self.refuse(NO_ROOM);
+        }
+    }
+
+    /// Refusing is faster than sending, so an empty socket doesn't show that a pipeline has ended. A silence does, and
+    /// as the last reply is withheld until then, no later pipeline is taken for part of this one.
+    fn review_refusal(&mut self, now: Time) -> Option<Time> {
+        let has_caught_up = self.needs_bytes && (!self.is_readable || self.is_ending);
+        if !(self.is_refusing() && self.library.is_pooled && has_caught_up) {
+            return None;
+        }
+        let end = self.last_arrival + LONGEST_QUIET;
+        if end <= now {
+            self.replies.release_refusal();
+            if self.has_no_backlog() {
+                self.hold = Hold::default();
+            }
+        }
+        (end > now).then_some(end)
+    }
+
+    fn review_notice(&mut self, now: Time) -> Option<Time> {
+        if !(self.library.heeds_notices && self.replies.keeps_waiting()) {
+            return None;
+        }
+        let due = self.last_heard().max(self.last_notice) + NOTICE_EVERY;
+        if due <= now {
+            (self.last_notice, self.notice_bytes) = (now, self.replies.push_notice());
+        }
+        (due > now).then_some(due)
+    }
+}

@@ -1,0 +1,176 @@
+//! Taking, serving and closing clients' sockets.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ebb_protocol::metrics::GatewayMetrics;
+use mio::Interest;
+use mio::net::TcpStream;
+use rustix::net::sockopt;
+
+use super::sockets::Sockets;
+use super::{CLIENT, EventLoop, token};
+use crate::connection::Charge;
+use crate::forward::ClientId;
+use crate::server::ServiceId;
+use crate::server::admission::{IDLE, Login};
+use crate::server::client::Client;
+use crate::server::service::Service;
+
+const CLIENT_READ_BYTES: usize = 64 << 10;
+const ACCEPTS_PER_TURN: usize = 32;
+/// A client that is given an empty map fails, or backs off for longer than the map takes to come.
+const FIRST_MAP_WITHIN: Duration = Duration::from_secs(4);
+/// A machine that loses power never closes its connections.
+const PROBE_AFTER: Duration = Duration::from_secs(300);
+const TOO_MANY: &str = "ERR max number of clients reached";
+
+impl EventLoop {
+    pub(super) fn accept(&mut self, service: ServiceId) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let Some(outcome) = self.services.get(&service).map(Service::accept) else { return };
+            match outcome {
+                Ok((socket, peer)) => self.add_client(service, socket, peer),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                // The next connection has this tried again.
+                Err(error) => return self.log("cannot accept a client", error),
+            }
+        }
+        self.accepting.push(service);
+    }
+
+    pub(super) fn add_client(&mut self, service: ServiceId, mut socket: TcpStream, peer: SocketAddr) {
+        let (key, both) = (self.sockets.clients.vacant_key(), Interest::READABLE | Interest::WRITABLE);
+        let _ = socket.set_nodelay(true);
+        let _ =
+            sockopt::set_socket_keepalive(&socket, true).and(sockopt::set_tcp_keepidle(&socket, PROBE_AFTER));
+        if let Err(error) = self.poll.registry().register(&mut socket, token(CLIENT, key), both) {
+            return self.log("cannot watch a client", error);
+        }
+        self.last_client += 1;
+        self.sockets.clients.insert(Client::new(
+            socket,
+            peer.ip(),
+            service,
+            self.last_client,
+            self.sockets.now,
+        ));
+        self.metrics_of(key).connections += 1;
+        if let Some(other) = self.admission.arrive(key, peer.ip(), |other| self.sockets.clients[other].number)
+        {
+            self.metrics_of(other).refused += 1;
+            self.close_client(other, Some(TOO_MANY));
+        }
+    }
+
+    pub(super) fn metrics_of(&mut self, client: usize) -> &mut GatewayMetrics {
+        let service = self.sockets.clients[client].service;
+        &mut self.services.get_mut(&service).expect("a service outlives its clients").metrics
+    }
+
+    pub(super) fn release_held(&mut self) {
+        self.sockets.due_clients.append(&mut self.held);
+    }
+
+    pub(super) fn serve_client(&mut self, key: usize) {
+        let Sockets { clients, budget, pacer, now, .. } = &mut self.sockets;
+        let Some(client) = clients.get_mut(key).filter(|client| client.is_due) else { return };
+        let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
+        if !service.map.is_ready() && *now < client.connection.opened + FIRST_MAP_WITHIN {
+            return self.held.push(key);
+        }
+        client.is_due = false;
+        client.connection.replies.share = budget.window_share();
+        if client.connection.has_bytes_to_read() {
+            pacer.note_burst();
+            // What is refused takes no room.
+            let claim = client.connection.claim_to_reserve(*now);
+            let room = if client.connection.is_refusing() {
+                usize::MAX
+            } else {
+                budget.readable(key, client.charge, claim)
+            };
+            let room = room.min(CLIENT_READ_BYTES);
+            if room == 0 && !std::mem::replace(&mut client.is_waiting, true) {
+                budget.wait(key);
+            }
+            if room > 0
+                && client.connection.read(&mut self.scratch[..room], *now < self.wary_until, *now).is_err()
+            {
+                return self.close_client(key, None);
+            }
+        }
+        if client.connection.has_given_up(*now) {
+            return self.close_client(key, None);
+        }
+        client.start_requests(key as ClientId, service, &mut self.burst, self.steps, *now);
+        if !client.connection.is_in_a_request() {
+            budget.end_turn(key);
+        }
+        if client.connection.awaits_admission() {
+            return self.admit(key);
+        }
+        self.sockets.review(key);
+    }
+
+    fn admit(&mut self, key: usize) {
+        let Sockets { clients, now, .. } = &self.sockets;
+        let idle_since = |other: usize| {
+            let (other, heard) = (&clients[other], clients[other].connection.last_heard());
+            let is_spared = other.connection.may_resend_a_write()
+                && !(other.connection.is_idle() && *now >= heard + IDLE);
+            (other.connection.replies.awaits_none() && !is_spared).then_some(heard)
+        };
+        match self.admission.log_in(key, clients[key].source, *now, idle_since) {
+            Login::Admitted => {}
+            Login::Displaces(other) => {
+                self.metrics_of(other).displaced += 1;
+                self.close_client(other, Some(TOO_MANY));
+            }
+            Login::Refused => {
+                self.metrics_of(key).refused += 1;
+                return self.close_client(key, Some(TOO_MANY));
+            }
+        }
+        let client = &mut self.sockets.clients[key];
+        (client.connection.is_admitted, client.is_due) = (true, true);
+        self.serve_client(key);
+    }
+
+    pub(super) fn write_client(&mut self, key: usize) {
+        let Some(client) = self.sockets.clients.get_mut(key) else { return };
+        client.is_unsent = false;
+        if client.connection.write(self.sockets.now).is_err() || client.connection.is_finished() {
+            return self.close_client(key, None);
+        }
+        let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
+        service.note_unread(key as ClientId, client.connection.replies.unread(), self.sockets.now);
+        self.sockets.review(key);
+    }
+
+    pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
+        self.metrics_of(key).connections -= 1;
+        let mut client = self.sockets.clients.remove(key);
+        self.admission.leave(key);
+        self.sockets.budget.recharge(client.service, client.charge, Charge::default());
+        self.sockets.budget.end_turn(key);
+        if let Some(service) = self.services.get_mut(&client.service) {
+            service.forget(key as ClientId, self.sockets.now);
+        }
+        if let Some(error) = farewell {
+            client.connection.say_farewell(error);
+            self.log(error, format_args!("closed a connection from {}", client.source));
+        }
+    }
+
+    pub(super) fn close_clients(
+        &mut self,
+        is_chosen: impl Fn(&Client) -> bool,
+        farewell: Option<&'static str>,
+    ) {
+        let chosen = self.sockets.clients.iter().filter(|(_, client)| is_chosen(client)).map(|(key, _)| key);
+        Vec::from_iter(chosen).into_iter().for_each(|key| self.close_client(key, farewell));
+    }
+}

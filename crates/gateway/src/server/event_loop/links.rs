@@ -1,0 +1,126 @@
+//! The links to members, and what the forwarders send over them.
+
+use bytes::Bytes;
+use ebb_protocol::MemberId;
+use ebb_protocol::metrics::GatewayMetrics;
+use ebb_resp::Request;
+use rustc_hash::FxHashMap;
+
+use super::sockets::Sockets;
+use super::{EventLoop, LINK, token};
+use crate::connection::ALLOWANCE;
+use crate::connection::replies::REPLY_DROPPED;
+use crate::forward::{ClientId, Reply, Shell, Tag};
+use crate::server::ServiceId;
+use crate::server::contacts::{Connection, Contacts};
+use crate::server::link::Link;
+use crate::server::service::{self, Service};
+use crate::server::slot_map::SlotMap;
+use crate::wire::Forward;
+
+impl EventLoop {
+    pub(super) fn add_link(&mut self, id: ServiceId, member: MemberId, connection: Connection) {
+        let (now, Some(service)) = (self.sockets.now, self.services.get_mut(&id)) else { return };
+        let link = Link::new(connection, id, member, now);
+        if link.register(self.poll.registry(), token(LINK, self.sockets.links.vacant_key())).is_err() {
+            return service.feed(now).link_closed(member);
+        }
+        service.links.insert(member, self.sockets.links.insert(link));
+        service.feed(now).link_opened(member);
+        self.redial_stray_links(id);
+    }
+
+    /// Two processes can answer as one member after a take-over, and only the one in the map serves. A link to
+    /// another address stays until that one answers, since the map may be stale.
+    pub(super) fn redial_stray_links(&mut self, id: ServiceId) {
+        let Some(service) = self.services.get_mut(&id) else { return };
+        for (&member, &key) in &service.links {
+            if let Some(address) = service.map.better_address(member, self.sockets.links[key].address)
+                && service.redialling.insert(member)
+            {
+                service.contacts.reopen_link(member, address);
+            }
+        }
+    }
+
+    pub(super) fn read_link(&mut self, key: usize) {
+        let Some(link) = self.sockets.links.get_mut(key).filter(|link| link.is_readable) else { return };
+        let service = self.services.get_mut(&link.service).expect("a service outlives its links");
+        let (member, forwarder) = (link.member, service.feed(self.sockets.now));
+        forwarder.set_unread_limit(self.sockets.budget.unread_limit());
+        match link.read(&mut self.scratch, |answer| forwarder.receive(member, answer)) {
+            Ok(()) => self.sockets.due_links.extend(link.is_readable.then_some(key)),
+            Err(_) => self.close_link(key),
+        }
+    }
+
+    pub(super) fn write_link(&mut self, key: usize) {
+        let Some(link) = self.sockets.links.get_mut(key) else { return };
+        if link.write(self.poll.registry(), token(LINK, key)).is_err() {
+            return self.close_link(key);
+        }
+        let charge = link.current_charge();
+        self.sockets.budget.recharge(link.service, std::mem::replace(&mut link.charge, charge), charge);
+    }
+
+    pub(super) fn close_link(&mut self, key: usize) {
+        let link = self.sockets.remove_link(key);
+        let service = self.services.get_mut(&link.service).expect("a service outlives its links");
+        service.links.remove(&link.member);
+        service.feed(self.sockets.now).link_closed(link.member);
+    }
+
+    pub(super) fn flush_forwarders(&mut self) {
+        self.sockets.now = self.started.elapsed();
+        let now = self.sockets.now;
+        for service in self.services.values_mut().filter(|service| service.due.is_some_and(|due| due <= now))
+        {
+            let Service { contacts, map, forwarder, links, metrics, due, .. } = service;
+            forwarder.set_time(now);
+            *due = forwarder.flush(&mut Outlet { contacts, map, links, metrics, sockets: &mut self.sockets });
+        }
+    }
+}
+
+/// Carries out what one service's forwarder decides.
+struct Outlet<'a> {
+    contacts: &'a std::sync::Arc<Contacts>,
+    map: &'a SlotMap,
+    links: &'a mut FxHashMap<MemberId, usize>,
+    metrics: &'a mut GatewayMetrics,
+    sockets: &'a mut Sockets,
+}
+
+impl Shell<Request> for Outlet<'_> {
+    fn primary(&self, slot: u16) -> Option<MemberId> {
+        self.map.primary(slot)
+    }
+
+    fn dial(&mut self, member: MemberId) {
+        self.contacts.open_link(member, self.map.address(member));
+    }
+
+    fn hang_up(&mut self, member: MemberId) {
+        self.links.remove(&member).map(|key| self.sockets.remove_link(key));
+    }
+
+    fn send(&mut self, member: MemberId, forward: &Forward<&Request>) {
+        let key = self.links[&member];
+        self.metrics.sent_away += u64::from(!self.map.is_local(member));
+        if self.sockets.links[key].push(forward, self.sockets.now) {
+            self.sockets.unsent_links.push(key);
+        }
+    }
+
+    fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply) {
+        if matches!(reply, Reply::Dropped(_) | Reply::Uncertain) {
+            self.sockets.clients[client as usize].connection.note_given_up();
+        }
+        let mut reply = service::encode(reply, self.map, self.metrics);
+        if reply.len() > ALLOWANCE && self.sockets.budget.is_overrun() {
+            reply = Bytes::from_static(REPLY_DROPPED);
+            self.metrics.uncertain += 1;
+        }
+        self.sockets.reply(client, tag, reply);
+    }
+}

@@ -1,0 +1,305 @@
+//! The thread that serves a gateway's sockets.
+//!
+//! Each turn reads once from every socket that has something, lets the forwarders decide, and then writes once to
+//! every socket that is owed something. A client that has more waits for the next turn, so none can hold up the rest.
+
+mod clients;
+mod links;
+mod memory;
+mod sockets;
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use ebb_protocol::Time;
+use ebb_protocol::metrics::GatewayMetrics;
+use ebb_resp::Request;
+use mio::net::TcpStream;
+use mio::{Interest, Poll, Token, Waker};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use tracing::warn;
+
+use self::sockets::Sockets;
+use super::admission::Admission;
+use super::budget::{Budget, steps_for_each};
+use super::pacer::Pacer;
+use super::service::Service;
+use super::{Event, Limits, ServiceId};
+use crate::connection::PAUSE;
+use crate::forward::Submission;
+
+const LINK_READ_BYTES: usize = 256 << 10;
+const LOGIN_WITHIN: Duration = Duration::from_secs(60);
+const LINK_KEPT_IDLE: Duration = Duration::from_secs(60);
+const SWEEP: Duration = Duration::from_secs(5);
+/// While clients wait for a map, for memory or for a link.
+const URGENT_SWEEP: Duration = Duration::from_millis(250);
+/// Each kind of trouble that clients can cause is logged at most this often.
+const LOG_EVERY: Duration = Duration::from_secs(60);
+
+const NO_LOGIN: &str = "NOAUTH the connection was closed, as it did not log in within a minute";
+
+/// A token is a key, with one of these in its low bits.
+const CLIENT: usize = 0;
+const LINK: usize = 1;
+const LISTENER: usize = 2;
+const WAKER: usize = 3;
+
+fn token(kind: usize, key: usize) -> Token {
+    Token(key << 2 | kind)
+}
+
+pub struct EventLoop {
+    poll: Poll,
+    arrivals: mpsc::Receiver<(ServiceId, Event)>,
+    started: Instant,
+    limits: Limits,
+    admission: Admission,
+    services: FxHashMap<ServiceId, Service>,
+    sockets: Sockets,
+    /// Services whose listeners may have more connections.
+    accepting: Vec<ServiceId>,
+    /// Clients that wait for their service's first map.
+    held: Vec<usize>,
+    last_client: u64,
+    last_sweep: Time,
+    /// Until then, what it reads may have arrived while it stood still.
+    wary_until: Time,
+    /// How many requests each client may start in this turn.
+    steps: usize,
+    logged: FxHashMap<&'static str, Time>,
+    scratch: Vec<u8>,
+    burst: Vec<Submission<Request>>,
+}
+
+impl EventLoop {
+    pub fn new(limits: Limits, arrivals: mpsc::Receiver<(ServiceId, Event)>) -> io::Result<(Self, Waker)> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), token(WAKER, 0))?;
+        let sockets = Sockets {
+            now: Time::ZERO,
+            alarms: BTreeSet::new(),
+            budget: Budget::new(limits.buffer_bytes),
+            pacer: Pacer::default(),
+            clients: Slab::new(),
+            links: Slab::new(),
+            due_clients: Vec::new(),
+            unsent_clients: Vec::new(),
+            due_links: Vec::new(),
+            unsent_links: Vec::new(),
+        };
+        let event_loop = Self {
+            poll,
+            arrivals,
+            started: Instant::now(),
+            limits,
+            admission: Admission::new(limits),
+            services: FxHashMap::default(),
+            sockets,
+            accepting: Vec::new(),
+            held: Vec::new(),
+            last_client: 0,
+            last_sweep: Time::ZERO,
+            wary_until: Time::ZERO,
+            steps: steps_for_each(0),
+            logged: FxHashMap::default(),
+            scratch: vec![0; LINK_READ_BYTES],
+            burst: Vec::new(),
+        };
+        Ok((event_loop, waker))
+    }
+
+    pub fn run(mut self) {
+        let (mut events, mut keys) = (mio::Events::with_capacity(1024), Vec::new());
+        // Not `now`, which moves on within a turn: what arrives during any part of one waits for the next.
+        let mut last_turn = Time::ZERO;
+        loop {
+            let timeout = self.next_turn().map(|at| at.saturating_sub(self.sockets.now));
+            let turn = self.sockets.pacer.turn(self.sockets.now);
+            if !turn.is_zero() && timeout != Some(Duration::ZERO) {
+                std::thread::sleep((self.sockets.now + turn).saturating_sub(self.started.elapsed()));
+            }
+            if let Err(error) = self.poll.poll(&mut events, timeout) {
+                assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
+            }
+            self.sockets.now = self.started.elapsed();
+            if self.sockets.now > std::mem::replace(&mut last_turn, self.sockets.now) + PAUSE {
+                self.wary_until = self.sockets.now + URGENT_SWEEP;
+            }
+            events.iter().for_each(|event| self.note_readiness(event));
+            std::mem::take(&mut self.accepting).into_iter().for_each(|service| self.accept(service));
+            self.sockets.ring_alarms();
+            self.drain(&mut keys, |sockets| &mut sockets.due_links, Self::read_link);
+            self.steps = steps_for_each(self.sockets.due_clients.len());
+            self.drain(&mut keys, |sockets| &mut sockets.due_clients, Self::serve_client);
+            if self.next_sweep().is_some_and(|at| at <= self.sockets.now) {
+                self.sweep();
+            }
+            self.flush_forwarders();
+            self.drain(&mut keys, |sockets| &mut sockets.unsent_links, Self::write_link);
+            self.drain(&mut keys, |sockets| &mut sockets.unsent_clients, Self::write_client);
+            self.give_turns();
+        }
+    }
+
+    /// Keys that are listed meanwhile are for the next turn.
+    fn drain(
+        &mut self,
+        keys: &mut Vec<usize>,
+        list: fn(&mut Sockets) -> &mut Vec<usize>,
+        act: impl Fn(&mut Self, usize),
+    ) {
+        std::mem::swap(keys, list(&mut self.sockets));
+        keys.drain(..).for_each(|key| act(self, key));
+    }
+
+    fn next_turn(&self) -> Option<Time> {
+        let Sockets { due_clients, due_links, alarms, now, .. } = &self.sockets;
+        if !(due_clients.is_empty() && due_links.is_empty() && self.accepting.is_empty()) {
+            return Some(*now);
+        }
+        self.services
+            .values()
+            .filter_map(|service| service.due)
+            .chain(self.next_sweep())
+            .chain(alarms.first().map(|(at, _)| *at))
+            .min()
+    }
+
+    fn next_sweep(&self) -> Option<Time> {
+        let Sockets { budget, links, .. } = &self.sockets;
+        let is_urgent = !self.held.is_empty() || budget.is_exceeded() || self.is_short_of_links();
+        let is_needed = is_urgent || self.admission.has_strangers() || !links.is_empty();
+        is_needed.then_some(self.last_sweep + if is_urgent { URGENT_SWEEP } else { SWEEP })
+    }
+
+    /// The rest of the links may be dials under way.
+    fn is_short_of_links(&self) -> bool {
+        self.sockets.links.len() + self.limits.dials >= self.limits.links
+    }
+
+    fn note_readiness(&mut self, event: &mio::event::Event) {
+        let (kind, key) = (event.token().0 & 3, event.token().0 >> 2);
+        let has_hung_up = event.is_read_closed() || event.is_error();
+        let is_readable = event.is_readable() || has_hung_up;
+        let sockets = &mut self.sockets;
+        match kind {
+            CLIENT => {
+                let Some(client) = sockets.clients.get_mut(key) else { return };
+                if has_hung_up {
+                    client.connection.note_hang_up(event.is_error(), sockets.now);
+                }
+                if client.connection.has_given_up(sockets.now) {
+                    return self.close_client(key, None);
+                }
+                client.connection.is_readable |= is_readable;
+                client.connection.is_writable |= event.is_writable() || event.is_error();
+                sockets.review(key);
+            }
+            LINK => {
+                let Some(link) = sockets.links.get_mut(key) else { return };
+                link.has_hung_up |= has_hung_up;
+                if is_readable && !std::mem::replace(&mut link.is_readable, true) {
+                    sockets.due_links.push(key);
+                }
+                sockets.unsent_links.extend(event.is_writable().then_some(key));
+            }
+            LISTENER if self.accepting.contains(&(key as ServiceId)) => {}
+            LISTENER => self.accepting.push(key as ServiceId),
+            _ => {
+                while let Ok((service, event)) = self.arrivals.try_recv() {
+                    self.handle(service, event);
+                }
+            }
+        }
+    }
+
+    fn handle(&mut self, id: ServiceId, event: Event) {
+        let now = self.sockets.now;
+        if let Event::Open(contacts, entrance) = event {
+            let mut service = Service::new(contacts, entrance);
+            service.metrics.most_connections = self.limits.logged_in() as u64;
+            for listener in &mut service.listeners {
+                let token = token(LISTENER, id as usize);
+                self.poll.registry().register(listener, token, Interest::READABLE).expect("epoll has room");
+            }
+            return drop(self.services.insert(id, service));
+        }
+        let Some(service) = self.services.get_mut(&id) else { return };
+        match event {
+            Event::Open(..) => unreachable!("it was handled above"),
+            Event::Close => {
+                Vec::from_iter(service.links.values().copied())
+                    .into_iter()
+                    .for_each(|key| self.close_link(key));
+                self.close_clients(|client| client.service == id, None);
+                self.services.remove(&id);
+                self.sockets.budget.forget(id);
+            }
+            Event::Client(socket, peer, _turn) => self.add_client(id, TcpStream::from_std(socket), peer),
+            Event::News(news) => {
+                service.hear(news, now);
+                self.redial_stray_links(id);
+                self.release_held();
+            }
+            Event::Dialled(member, None) => service.feed(now).link_closed(member),
+            Event::Dialled(member, Some(connection)) => self.add_link(id, member, connection),
+            Event::Redialled(member, connection) => {
+                service.redialling.remove(&member);
+                if let (Some(connection), Some(&key)) = (connection, service.links.get(&member))
+                    && service.map.better_address(member, self.sockets.links[key].address)
+                        == Some(connection.address)
+                {
+                    self.close_link(key);
+                    self.add_link(id, member, connection);
+                }
+                self.redial_stray_links(id);
+            }
+            Event::Endpoint(address) => service.map.set_endpoint(address),
+            Event::Keys(member, keys) => service.note_keys(member, keys),
+            Event::Counted => {
+                service
+                    .finish_count()
+                    .into_iter()
+                    .for_each(|(client, tag, reply)| self.sockets.reply(client, tag, reply));
+            }
+            Event::Measure(asker) => {
+                let buffered_bytes = self.sockets.budget.used() as u64;
+                let _ = asker.send(GatewayMetrics { buffered_bytes, ..service.metrics });
+            }
+        }
+    }
+
+    fn sweep(&mut self) {
+        let now = self.sockets.now;
+        self.last_sweep = now;
+        self.release_held();
+        self.close_clients(
+            |client| !client.connection.is_admitted && now > client.connection.opened + LOGIN_WITHIN,
+            Some(NO_LOGIN),
+        );
+        // Room may have come free in the reserve.
+        if self.sockets.budget.is_exceeded() {
+            let keys = Vec::from_iter(self.sockets.clients.iter().map(|(key, _)| key));
+            keys.into_iter().for_each(|key| self.sockets.review(key));
+        }
+        self.keep_to_budget();
+        let kept_idle = if self.is_short_of_links() { URGENT_SWEEP } else { LINK_KEPT_IDLE };
+        let idle = self.sockets.links.iter().filter(|(_, link)| {
+            now > link.last_used + kept_idle
+                && self.services[&link.service].forwarder.is_link_idle(link.member)
+        });
+        Vec::from_iter(idle.map(|(key, _)| key)).into_iter().for_each(|key| self.close_link(key));
+    }
+
+    fn log(&mut self, trouble: &'static str, detail: impl std::fmt::Display) {
+        let now = self.sockets.now;
+        if self.logged.get(trouble).is_none_or(|&last| now >= last + LOG_EVERY) {
+            self.logged.insert(trouble, now);
+            warn!("{trouble}: {detail}");
+        }
+    }
+}
