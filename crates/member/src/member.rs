@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ebb_coordinator::ControlPlane;
 use ebb_gateway::wire::Verdict;
-use ebb_net::Endpoint;
+use ebb_net::{Endpoint, Stopwatch};
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::{BootId, Time};
 use ebb_replication::Output;
@@ -43,7 +43,7 @@ pub struct Member {
     pub meter: DiskMeter,
     pub map_feed: MapFeed,
     wake: Arc<Notify>,
-    started: Instant,
+    started: Stopwatch,
 }
 
 impl Member {
@@ -69,7 +69,7 @@ impl Member {
             space: Space::new(&launch),
             meter: DiskMeter::default(),
             wake,
-            started: Instant::now(),
+            started: Stopwatch::start(),
             launch,
         }
     }
@@ -95,7 +95,7 @@ impl Member {
                 () = &mut timer, if due.is_some() => {}
                 () = self.wake.notified() => {}
             };
-            let now = self.now();
+            let (now, instant) = (self.now(), Instant::now());
             let has_time = || self.now() < now + TURN;
             {
                 let mut node = self.node.borrow_mut();
@@ -106,9 +106,9 @@ impl Member {
                 if std::mem::replace(&mut due, node.flush_due()) != due
                     && let Some(due) = due
                 {
-                    timer.as_mut().reset(self.started + due);
+                    timer.as_mut().reset(instant + due.saturating_sub(now));
                 }
-                let finished_sync = batching.note_batch((self.started + now).into_std(), &mut node);
+                let finished_sync = batching.note_batch(instant.into_std(), &mut node);
                 finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             }
             self.gateways.note_flush();

@@ -15,6 +15,7 @@ mod link;
 mod occupants;
 pub mod relay;
 pub mod search;
+mod stopwatch;
 mod unauthenticated;
 
 pub use cuts::Gate;
@@ -24,6 +25,7 @@ pub use handshake::{Channel, Handshake, MAGIC};
 pub use keepalive::keep_alive;
 pub use link::{LinkSocket, LocalListener};
 pub use occupants::{Occupants, open_file_limit};
+pub use stopwatch::Stopwatch;
 pub use unauthenticated::{Place, Unauthenticated};
 
 #[derive(Debug, thiserror::Error)]

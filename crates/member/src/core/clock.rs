@@ -13,7 +13,7 @@ pub(super) struct Clock(Rc<Cell<Reading>>);
 #[derive(Clone, Copy, Default)]
 struct Reading {
     process: Time,
-    /// How long the process's clock is known to have stood still, as that of a suspended machine does.
+    /// How long the process's clock is known to have stood still, as that of a paused virtual machine may.
     lost: Time,
     serial: u64,
 }

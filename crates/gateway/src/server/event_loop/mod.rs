@@ -11,8 +11,9 @@ mod sockets;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use ebb_net::Stopwatch;
 use ebb_protocol::Time;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_resp::Request;
@@ -55,7 +56,7 @@ fn token(kind: usize, key: usize) -> Token {
 pub struct EventLoop {
     poll: Poll,
     arrivals: mpsc::Receiver<(ServiceId, Event)>,
-    started: Instant,
+    started: Stopwatch,
     limits: Limits,
     admission: Admission,
     services: FxHashMap<ServiceId, Service>,
@@ -94,7 +95,7 @@ impl EventLoop {
         let event_loop = Self {
             poll,
             arrivals,
-            started: Instant::now(),
+            started: Stopwatch::start(),
             limits,
             admission: Admission::new(limits),
             services: FxHashMap::default(),
