@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The disks of two of three coordinators hang, so no failover can be committed, and the shards with replicas there take no writes.
 
 `status` must say that the coordinators are slow to save it (docs/runbook.md), and not that no write waits for such a member.

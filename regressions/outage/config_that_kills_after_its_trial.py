@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A new `cacheSize` works in zone a. In the other zones it has each member killed 10 s after its start, as the kernel would once
 the cache has filled. The script kills those processes itself.
 

@@ -114,6 +114,8 @@ pub struct Delta {
     /// The changes build the objects from nothing.
     pub reset: bool,
     pub changes: Vec<Change>,
+    /// By the orchestrator's clock.
+    pub now: jiff::Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

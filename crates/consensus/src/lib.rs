@@ -366,6 +366,10 @@ impl<M: Machine> Quorum<M> {
         self.rejoin.as_ref().is_some_and(Rejoin::suspects_old_disk)
     }
 
+    pub fn abstention(&self) -> Option<ebb_protocol::admin::Abstention> {
+        self.rejoin.as_ref()?.abstention()
+    }
+
     /// It waits for others to confirm that its disk isn't old.
     pub fn is_rejoining(&self) -> bool {
         self.rejoin.is_some()

@@ -26,6 +26,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_protocol::admin::Abstention;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 
@@ -171,8 +172,7 @@ impl Rejoin {
     fn warn_if_stuck(&mut self, now: Time, last_resort: &str) {
         if self.floor.is_none() && now - self.since >= self.warn_after {
             self.warn_after *= 4;
-            let silent = self.whom_to_ask().into_iter().filter(|member| !self.replies.contains_key(member));
-            let silent: Vec<u32> = silent.map(|member| member.0).collect();
+            let silent: Vec<u32> = self.silent().iter().map(|member| member.0).collect();
             tracing::warn!(
                 ?silent,
                 suspects_old_disk = self.suspects_old_disk(),
@@ -180,6 +180,23 @@ impl Rejoin {
                  gone for good, see `{last_resort}`"
             );
         }
+    }
+
+    fn silent(&self) -> BTreeSet<MemberId> {
+        self.whom_to_ask().into_iter().filter(|member| !self.replies.contains_key(member)).collect()
+    }
+
+    /// `None` if the answers so far are enough.
+    pub fn abstention(&self) -> Option<Abstention> {
+        if self.floor.is_some() || self.is_proved(1, |_| true) {
+            return None;
+        }
+        let silent = self.silent();
+        let may_be_proved = match self.is_sole_voter() {
+            true => !silent.is_empty() || self.members.is_none(),
+            false => self.membership.voters.is_empty() || self.have_enough_logs(1, |_| true, &silent),
+        };
+        Some(if may_be_proved { Abstention::Awaits(silent) } else { Abstention::Unprovable })
     }
 
     /// It has waited for a while, though the logs that answered would be enough if none were an old copy.
@@ -242,7 +259,7 @@ impl Rejoin {
         if self.is_sole_voter() {
             self.is_still_sole_voter(old_disks, counts)
         } else {
-            self.have_enough_logs(old_disks, counts)
+            self.have_enough_logs(old_disks, counts, &BTreeSet::new())
         }
     }
 
@@ -277,9 +294,16 @@ impl Rejoin {
             && self.named_voters.iter().all(|voter| *voter == member_of(self.node))
     }
 
-    fn have_enough_logs(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {
+    /// The logs of `presumed` are taken to be whole.
+    fn have_enough_logs(
+        &self,
+        old_disks: usize,
+        counts: impl Fn(&LogSummary) -> bool,
+        presumed: &BTreeSet<MemberId>,
+    ) -> bool {
         let integrity_of = |voter: &NodeId| match self.replies.get(&member_of(*voter)) {
             _ if *voter == self.node => Some(self.integrity),
+            _ if presumed.contains(&member_of(*voter)) => Some(Integrity::Whole),
             Some(summary) if summary.node == *voter && !summary.is_empty() && counts(summary) => {
                 let is_old = summary.misses_own_commit(self.membership_as_of);
                 Some(if is_old { Integrity::Lost } else { summary.integrity })

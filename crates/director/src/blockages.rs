@@ -79,11 +79,14 @@ impl Situation<'_> {
         } else if self.home.len() < COPIES || absent.iter().any(is_lost) {
             (Hindrance::NoRoom, "a replica is missing, and no live member in a third zone has room for it")
         } else if !absent.is_empty() {
-            (Hindrance::MemberDown, "a member is down; its replicas are rebuilt elsewhere if it stays away")
+            (
+                Hindrance::MemberDown,
+                "a member is not answering; its replicas are rebuilt elsewhere if it stays away",
+            )
         } else if self.absent_sources().next().is_some() {
             (
                 Hindrance::MemberDown,
-                "a copy's source is down; it starts again from another if that one stays away",
+                "a copy's source is not answering; it starts again from another if that one stays away",
             )
         } else {
             return None;
@@ -96,7 +99,9 @@ impl Observer<'_> {
     pub fn blocked(&self) -> Vec<Blockage> {
         if self.view.roster.registration_deadline().is_some() {
             let text = "the coordinators have a new leader, and members are still registering";
-            return vec![blockage(Hindrance::Registering, text)];
+            return Vec::from_iter(
+                [blockage(Hindrance::Registering, text)].into_iter().chain(self.blocked_commits()),
+            );
         }
         let mut blocked = self.rooms.blocked_writes(self.view);
         blocked.extend(self.blocked_commits());
@@ -112,15 +117,12 @@ impl Observer<'_> {
         let view = self.view;
         self.proposer.waiting_since().filter(|since| view.now >= *since + HUNG_DISK)?;
         let all = view.map.records().map(|record| record.id);
-        let shards = Vec::from_iter(all.filter(|shard| !view.situation(*shard).is_at_rest()));
+        let is_stuck = |it: Situation| !it.is_at_rest() || !it.condition(&BTreeSet::new()).is_writable;
+        let shards = Vec::from_iter(all.filter(|shard| is_stuck(view.situation(*shard))));
         let members = view.map.voters.iter().copied().filter(|voter| view.health.waits_for_its_disk(*voter));
         let text =
             "no failover or repair can begin, as the coordinators are slow to save it; check their disks";
-        (!shards.is_empty()).then(|| Blockage {
-            shards,
-            members: members.collect(),
-            ..blockage(Hindrance::Unresponsive, text)
-        })
+        Some(Blockage { shards, members: members.collect(), ..blockage(Hindrance::Unresponsive, text) })
     }
 
     fn blocked_shards(&self) -> Vec<Blockage> {

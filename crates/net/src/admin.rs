@@ -84,6 +84,7 @@ pub struct Survivor {
     pub suspects_old_disk: bool,
     /// It knows that its log has lost something, so it counts toward no election.
     pub has_lost_writes: bool,
+    pub abstention: Option<ebb_protocol::admin::Abstention>,
 }
 
 impl Endpoint {

@@ -45,7 +45,7 @@ pub struct OrchestratorLink {
 
 impl Orchestrator for OrchestratorLink {
     fn now(&self) -> Timestamp {
-        Timestamp::now()
+        self.session.client.now()
     }
 
     fn lease(&self) -> u64 {

@@ -175,7 +175,7 @@ impl View {
                 .as_changes()
                 .filter_map(|change| filtered(&self.objects, filter, &change, None))
                 .collect();
-            return Delta { cursor: self.cursor(), reset: true, changes };
+            return Delta { cursor: self.cursor(), reset: true, changes, now: jiff::Timestamp::now() };
         };
         // Of several versions of a cluster, only the last is worth sending.
         let mut sent = BTreeSet::new();
@@ -187,7 +187,7 @@ impl View {
             .filter_map(|logged| filtered(&self.objects, filter, &logged.change, logged.removed.as_ref()))
             .collect();
         changes.reverse();
-        Delta { cursor: self.cursor(), reset: false, changes }
+        Delta { cursor: self.cursor(), reset: false, changes, now: jiff::Timestamp::now() }
     }
 }
 

@@ -15,7 +15,7 @@ use ebb_net::{
 };
 use ebb_protocol::{
     BootId, ClusterId, MemberId,
-    admin::{AdminReply, AdminRequest, Observation},
+    admin::{Abstention, AdminReply, AdminRequest, Observation},
     launch::Directory,
 };
 
@@ -29,7 +29,7 @@ use crate::{
     Evidence,
     feed::Feed,
     lookup,
-    probe::{self, Found, Leaderless},
+    probe::{self, Account},
     progress::Progress,
     recovery::{Plan, survey_with_logs},
 };
@@ -49,6 +49,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// While no answer has come, each coordinator is asked this often whether it has a leader.
 const PROBE_INTERVAL: Duration = Duration::from_millis(300);
+/// What one has said stands for this long, so that one slow answer changes no verdict.
+const ACCOUNT_STANDS: Duration = Duration::from_secs(3);
 
 type SharedLine = Arc<tokio::sync::Mutex<Line>>;
 
@@ -70,11 +72,13 @@ pub struct Observer {
     /// The bytes that each had copied, also by an answer that lacked other figures.
     pub progress: Progress,
     /// What each member said when it was last probed, since the cluster's last answer.
-    probed: Mutex<BTreeMap<ClusterId, BTreeMap<MemberId, Found>>>,
+    probed: Mutex<BTreeMap<ClusterId, Accounts>>,
     /// The clusters for which that probe also found that `ebb recover` would lose nothing.
     lossless: Mutex<BTreeSet<ClusterId>>,
 }
 
+/// Each with when it was given.
+type Accounts = BTreeMap<MemberId, (Instant, Account)>;
 type LastWord = (Arc<Observation>, Hearing);
 
 #[derive(Clone, Copy)]
@@ -198,7 +202,7 @@ impl Observer {
             never = self.keep_probing(&cluster, &contact) => match never {},
         };
         let probed = seen.as_ref().and_then(|_| self.probed().remove(&contact.id));
-        let was_down = probed.iter().flat_map(BTreeMap::values).any(|it| it.leaderless.is_some());
+        let was_down = probed.iter().flat_map(BTreeMap::values).any(|(_, it)| it.is_leaderless);
         line.last = Some((if seen.is_some() { asked } else { Instant::now() }, seen.clone()));
         seen.iter().for_each(|seen| self.progress.note(contact.id, seen.copied_bytes));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
@@ -241,7 +245,12 @@ impl Observer {
         let endpoint = contact.endpoint();
         let probe = async |(member, address)| {
             let answer = timeout(PROBE_INTERVAL, probe::ask(&endpoint, member, address)).await;
-            self.probed().entry(contact.id).or_default().insert(member, answer.unwrap_or_default());
+            let mut probed = self.probed();
+            let accounts = probed.entry(contact.id).or_default();
+            match answer.ok().flatten() {
+                Some(account) => drop(accounts.insert(member, (Instant::now(), account))),
+                None => accounts.retain(|id, (at, _)| *id != member || at.elapsed() < ACCOUNT_STANDS),
+            }
         };
         loop {
             sleep(PROBE_INTERVAL).await;
@@ -251,11 +260,13 @@ impl Observer {
         }
     }
 
-    /// Only while the coordinators wait for a person, since it asks every member.
+    /// Only while a coordinator can't prove its log, since it asks every member.
     async fn plan_recovery(&self, cluster: &str, contact: &Contact) {
         let Some(snapshot) = self.feed.read().objects.snapshot(cluster) else { return };
         let id = snapshot.cluster.id;
-        let loses_nothing = self.suspects_old_disk(id) && {
+        let has_an_unproved_log =
+            |(_, why): &(_, _)| matches!(why, Some(Abstention::Awaits(_) | Abstention::Unprovable));
+        let loses_nothing = self.leaderless(id).iter().any(has_an_unproved_log) && {
             let mut client = contact.client();
             client.set_timeout(PROBE_INTERVAL / 2);
             let answers = survey_with_logs(&contact.endpoint(), &client, &snapshot, PROBE_INTERVAL).await;
@@ -277,32 +288,21 @@ impl Observer {
         Ok(self.contact(cluster)?.endpoint())
     }
 
-    pub fn leaderless(&self, cluster: ClusterId) -> Vec<MemberId> {
-        self.leaderless_where(cluster, |_| true)
-    }
-
-    pub fn lost_logs(&self, cluster: ClusterId) -> Vec<MemberId> {
-        self.leaderless_where(cluster, |found| found.has_lost_its_log)
-    }
-
-    pub fn suspects_old_disk(&self, cluster: ClusterId) -> bool {
-        !self.leaderless_where(cluster, |found| found.suspects_old_disk).is_empty()
+    /// The members that know no leader, each with why it can't vote for one, if it can't.
+    pub fn leaderless(&self, cluster: ClusterId) -> Vec<(MemberId, Option<Abstention>)> {
+        let probed = self.probed();
+        let accounts = probed.get(&cluster).into_iter().flatten().filter(|(_, (_, it))| it.is_leaderless);
+        accounts.map(|(member, (_, it))| (*member, it.abstention.clone())).collect()
     }
 
     /// Everyone whom a member took for a coordinator, since the last answer of a leader.
     pub fn named_coordinators(&self, cluster: ClusterId) -> BTreeSet<MemberId> {
         let probed = self.probed();
-        let found = probed.get(&cluster).into_iter().flat_map(BTreeMap::values);
-        found.flat_map(|found| &found.coordinators).copied().collect()
+        let accounts = probed.get(&cluster).into_iter().flat_map(BTreeMap::values);
+        accounts.flat_map(|(_, it)| &it.coordinators).copied().collect()
     }
 
-    fn leaderless_where(&self, cluster: ClusterId, test: fn(&Leaderless) -> bool) -> Vec<MemberId> {
-        let probed = self.probed();
-        let found = probed.get(&cluster).into_iter().flatten();
-        found.filter(|(_, it)| it.leaderless.as_ref().is_some_and(test)).map(|(member, _)| *member).collect()
-    }
-
-    fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, BTreeMap<MemberId, Found>>> {
+    fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, Accounts>> {
         self.probed.lock().expect("a panic ends the process")
     }
 

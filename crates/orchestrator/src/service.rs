@@ -329,7 +329,12 @@ impl Service {
             (!wait || delta.reset || !delta.changes.is_empty()).then_some(delta)
         });
         let news = timeout(LONG_POLL, news).await;
-        Ok(news.unwrap_or(Delta { cursor: after, reset: false, changes: Vec::new() }))
+        Ok(news.unwrap_or(Delta {
+            cursor: after,
+            reset: false,
+            changes: Vec::new(),
+            now: jiff::Timestamp::now(),
+        }))
     }
 
     pub async fn status(&self, name: &str) -> Result<Status> {
@@ -374,12 +379,14 @@ impl Service {
         if observed.is_none() || age.is_some() {
             self.observer.follow(name);
         }
-        let lost_logs = self.observer.lost_logs(snapshot.cluster.id);
+        let leaderless = self.observer.leaderless(snapshot.cluster.id);
         let state = &mut snapshot.cluster.state;
         // A new store learns who the coordinators are from their leader, and without their logs they elect none.
         if state.coordinators.is_empty() && !state.presumed && observed.is_none() {
             let named = self.observer.named_coordinators(snapshot.cluster.id);
-            if 2 * lost_logs.iter().filter(|member| named.contains(member)).count() > named.len() {
+            let abstaining =
+                leaderless.iter().filter(|(member, why)| why.is_some() && named.contains(member));
+            if 2 * abstaining.count() > named.len() {
                 state.coordinators = Vec::from_iter(named);
             }
         }
@@ -398,10 +405,8 @@ impl Service {
             last_seen: last_seen.as_deref(),
             last_copied: self.observer.progress.copied(snapshot.cluster.id),
             operator_away: self.operator.away_for(),
-            suspects_old_disk: self.observer.suspects_old_disk(snapshot.cluster.id),
             recovery_loses_nothing: self.observer.recovery_loses_nothing(snapshot.cluster.id),
-            lost_logs: &lost_logs,
-            leaderless: &self.observer.leaderless(snapshot.cluster.id),
+            leaderless: &leaderless,
             is_unconfirmed: evidence == Evidence::Heartbeats,
             age,
             overlooks_retiring_hosts: false,

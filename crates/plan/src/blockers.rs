@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::words::{count, list};
-use ebb_api::{Harm, OPERATOR_POD, Stage};
+use ebb_api::{Harm, OPERATOR_POD};
 use ebb_protocol::admin::{Blockage, Hindrance, MemberView};
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::drain;
 use crate::names::name_members;
-use crate::status::Hindsight;
 use crate::waits::Wait;
 use crate::world::{Member, World, ids};
 
@@ -163,108 +162,6 @@ pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {
     let any_host = world.snapshot.hosts.values().any(|host| host.ready);
     let help = if any_host { format!("ebb delete pods {OPERATOR_POD}") } else { "ebb up".into() };
     (away >= RESTART && !world.cluster.requests.deleted).then(|| Wait::on(text).helped_by(help))
-}
-
-/// Why the coordinators gave no answer.
-pub fn silence(world: &World, is_down: bool, hindsight: Hindsight) -> Wait {
-    let voters = world.voters();
-    let mut needed = world.members().filter(|member| voters.is_empty() || voters.contains(&member.id));
-    let unaccounted = (world.cluster.spec.members as usize).saturating_sub(world.members.len());
-    if world.state.presumed && unaccounted > 0 && needed.all(|it| it.is_running() && it.host_is_ready()) {
-        let text = format!(
-            "the store was lost, perhaps before the creation had finished: no volume says that the database ever \
-             ran, but no host reports the volumes of {}. Bring any missing host back, since it may have data. \
-             Only if you know that it never took a write, destroy the cluster and apply its spec again",
-            count(unaccounted, "member")
-        );
-        return Wait::on(text).helped_by("ebb get hosts");
-    }
-    if is_down { database_down(world, hindsight) } else { unreachable(world) }
-}
-
-fn database_down(world: &World, hindsight: Hindsight) -> Wait {
-    let (name, voters) = (world.cluster.name(), world.voters());
-    let is_stopped = |member: &&Member| !member.is_running() || !member.host_is_ready();
-    let may_return = |member: &&Member| member.host.is_some_and(|host| !host.is_gone());
-    let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
-    let stopped: Vec<&Member> = world.members().filter(needed).filter(is_stopped).collect();
-    let lost = Vec::from_iter(hindsight.lost_logs.iter().copied().filter(|id| voters.contains(id)));
-    let are_most_lost = !world.state.presumed && 2 * lost.len() > voters.len();
-    let needs_a_person = are_most_lost || hindsight.suspects_old_disk && !stopped.iter().any(may_return);
-    let too_few_logs = if are_most_lost {
-        format!(
-            "the database is down: most of its coordinators' logs are lost, old or damaged ({})",
-            world.list(lost)
-        )
-    } else {
-        format!(
-            "the database is down: after a reboot, too few of its coordinators ({}) have their logs to prove that none \
-             is out of date",
-            world.list(voters.iter().copied())
-        )
-    };
-    let holders = world.members().filter(|member| member.stage != Some(Stage::Verified));
-    let late: Vec<&Member> = holders.filter(is_stopped).filter(may_return).collect();
-    if needs_a_person && !late.is_empty() {
-        let names = world.list(ids(late.iter().copied()));
-        let text =
-            format!("{too_few_logs}; first bring back {names}, which may hold the best copies of shards");
-        return Wait {
-            help: revive(world, &late),
-            members: ids(late),
-            ..Wait::on(text).harming(Harm::Writes)
-        };
-    }
-    let mut text = match voters.len() {
-        _ if needs_a_person && hindsight.recovery_loses_nothing => {
-            format!("{too_few_logs}; `ebb recover` loses nothing unless one of those disks is an old copy")
-        }
-        _ if needs_a_person => format!(
-            "{too_few_logs}; `ebb recover` goes on without, and may lose writes: nothing left can show whether it does"
-        ),
-        0 => "the database is down: none of its members answers for the coordinators".into(),
-        seats => format!(
-            "the database is down: it needs {} of its coordinators ({}) to answer",
-            seats / 2 + 1,
-            world.list(voters.iter().copied())
-        ),
-    };
-    let unheard = world.snapshot.unheard_hosts();
-    if needs_a_person && !unheard.is_empty() {
-        text += &format!(
-            "; if the store is an old copy, {} may have newer members, so first bring back those hosts",
-            list(&unheard)
-        );
-    }
-    let only_recreated =
-        !stopped.is_empty() && stopped.iter().all(|it| it.host_is_ready() && it.exit().is_none());
-    let help = if needs_a_person || has_lost_its_quorum(world) {
-        Some(format!("ebb recover {name} --dry-run"))
-    } else {
-        let log = || world.members().find(needed).map(|it| format!("ebb logs {}", world.name(it.id)));
-        revive(world, &stopped).or_else(log).filter(|_| !only_recreated)
-    };
-    Wait { members: ids(stopped), help, ..Wait::on(text).harming(Harm::Writes) }
-}
-
-/// So many coordinators were on hosts that a person has given up on that the rest can't elect a leader.
-pub fn has_lost_its_quorum(world: &World) -> bool {
-    let is_gone =
-        |id: &&MemberId| world.members.get(id).and_then(|it| it.host).is_some_and(|it| it.is_gone());
-    let voters = world.voters();
-    !voters.is_empty() && 2 * voters.iter().filter(is_gone).count() >= voters.len()
-}
-
-fn unreachable(world: &World) -> Wait {
-    let voters = world.voters();
-    let sought: Vec<&Member> =
-        world.members().filter(|member| voters.is_empty() || voters.contains(&member.id)).collect();
-    let text = format!(
-        "the orchestrator can't reach the coordinators ({}), so the database may be serving, or down; check the \
-         network to their hosts, and that they are not frozen or overloaded",
-        world.list(ids(sought.iter().copied()))
-    );
-    Wait { members: ids(sought), ..Wait::on(text).helped_by("ebb get hosts") }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -17,11 +17,11 @@ use ebb_api::{Harm, Rollback, Safety, State, StepStage};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{COPIES, MemberId};
 
-use crate::blockers;
 use crate::membership::Membership;
 use crate::status::Hindsight;
 use crate::waits::{self, Wait};
 use crate::world::World;
+use crate::{blockers, outage};
 
 /// Troubles that keep a cluster from being called converged, though its spec is met and no operation waits for them.
 const FAULTS: &[fn(&World) -> Vec<Wait>] = &[crate::disks::failed, blockers::harmful, blockers::doubts];
@@ -38,8 +38,8 @@ pub struct Judgement {
 
 pub fn judge(world: &World, plan: &Membership, hindsight: Hindsight) -> Judgement {
     let requests = &world.cluster.requests;
-    let is_down = world.observation.is_none() && lacks_a_quorum(world, hindsight.leaderless);
-    let waits = waits(world, plan, hindsight, is_down);
+    let is_down = world.observation.is_none() && outage::lacks_a_quorum(world, hindsight.leaderless);
+    let waits = waits(world, plan, hindsight);
     let is_creating = world.observation.map_or(!world.state.initialised, |seen| seen.shards.total == 0);
     let generation = world.cluster.metadata.generation;
     let rollback = world.state.rollback.clone().filter(|undone| undone.to_generation == generation);
@@ -79,13 +79,13 @@ pub fn judge(world: &World, plan: &Membership, hindsight: Hindsight) -> Judgemen
     Judgement { state, safety, waits, survives_zone_losses, rollback, is_creating }
 }
 
-fn waits(world: &World, plan: &Membership, hindsight: Hindsight, is_down: bool) -> Vec<Wait> {
+fn waits(world: &World, plan: &Membership, hindsight: Hindsight) -> Vec<Wait> {
     let mut waits = waits::unmet(world, plan);
     if world.cluster.requests.deleted {
         return waits;
     }
     if world.observation.is_none() && world.state.initialised {
-        waits.insert(0, blockers::silence(world, is_down, hindsight));
+        waits.insert(0, outage::explain(world, hindsight.leaderless, hindsight.recovery_loses_nothing));
     }
     for fault in FAULTS.iter().flat_map(|find| find(world)) {
         if waits.iter().all(|wait| wait.text != fault.text) {
@@ -142,19 +142,6 @@ fn retiring_hosts(world: &World) -> Vec<Wait> {
 fn old_figures(age: Duration) -> Wait {
     let seconds = age.as_secs_f64();
     Wait::on(format!("the coordinators, which are slow to answer (these figures are {seconds:.1} s old)"))
-}
-
-/// Silence proves nothing, so only those count whose agent or whose own address has said that they follow no leader.
-pub fn lacks_a_quorum(world: &World, leaderless: &[MemberId]) -> bool {
-    let is_out = |id: &MemberId| {
-        let is_stopped = world.members.get(id).is_some_and(|it| it.host_is_ready() && !it.is_running());
-        is_stopped || leaderless.contains(id)
-    };
-    match world.voters() {
-        _ if blockers::has_lost_its_quorum(world) => true,
-        unknown if unknown.is_empty() => world.members.keys().all(is_out),
-        voters => 2 * voters.iter().filter(|voter| !is_out(voter)).count() <= voters.len(),
-    }
 }
 
 /// Whichever zones are lost, each shard must keep a copy and the coordinators a majority, or a person is needed.

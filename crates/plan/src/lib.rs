@@ -15,6 +15,7 @@
 
 mod admission;
 mod blockers;
+mod canary;
 mod capacity;
 pub mod coordinators;
 mod disks;
@@ -26,6 +27,7 @@ mod judgement;
 mod maintenance;
 mod membership;
 mod names;
+mod outage;
 mod pods;
 mod preview;
 mod quorum;

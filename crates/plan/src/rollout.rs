@@ -9,9 +9,9 @@ use ebb_api::RestartPhase::{HandingOff, Lingering, Starting};
 use ebb_api::{Cluster, ClusterSpec, Config, Pod, PodStatus, Restart, Write};
 use ebb_protocol::{COPIES, MemberId};
 
-use crate::gate;
 use crate::step::Draft;
 use crate::world::{Member, SHORT_STALL, World, ids};
+use crate::{canary, gate};
 
 /// Lets clients follow the redirects to the new primaries before the old ones hang up.
 const LINGER: Duration = Duration::from_millis(250);
@@ -44,10 +44,20 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
     if let Some((member, config)) = victim.zip(settled.filter(|settled| *settled != spec.config)) {
         let why = member.pod.and_then(|pod| pod.status.last_exit.as_ref()).map_or("", |exit| &exit.message);
         let reason = format!("{} could not start with the new config: {why}", world.name(member.id));
-        draft.state.restart = None;
-        let (spec, layout) = (ClusterSpec { config, ..spec.clone() }, world.cluster.layout.clone());
-        draft.writes.push(Write::RollBack { spec, layout, reason });
-        return;
+        return roll_back(world, draft, config, reason);
+    }
+    match canary::next(world) {
+        Some(canary::Next::RollBack(config, reason)) => return roll_back(world, draft, config, reason),
+        Some(canary::Next::Note(suspicion)) => draft.state.suspicion = suspicion,
+        Some(canary::Next::Try(suspicion, member, config)) => {
+            draft.state.suspicion = Some(suspicion);
+            draft.event(
+                "Canary",
+                format!("{} keeps being killed, so it tries the earlier config", world.name(member)),
+            );
+            return draft.restart_pod(member, config);
+        }
+        None => {}
     }
     // A pod that was given the right config may have been tampered with, so it too is replaced now and then.
     let old = |pod: &Pod| world.since(pod.metadata.creation_timestamp) > RETRY_FAILED_POD;
@@ -55,6 +65,14 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
     {
         draft.restart_pod(member.id, spec.config);
     }
+}
+
+fn roll_back(world: &World, draft: &mut Draft, config: Config, reason: String) {
+    let state = &mut draft.state;
+    state.previous_config.take_if(|previous| *previous == config);
+    (state.settled_config, state.suspicion, state.restart) = (Some(config), None, None);
+    let (spec, layout) = (ClusterSpec { config, ..world.cluster.spec.clone() }, world.cluster.layout.clone());
+    draft.writes.push(Write::RollBack { spec, layout, reason });
 }
 
 /// What the cluster ran before the change that is under way. Labels from earlier releases have only this.
@@ -118,7 +136,8 @@ pub fn roll(world: &World, draft: &mut Draft) {
             next_batch(world).map(|members| Restart { members, phase: HandingOff, since: world.now });
         return;
     };
-    let members: Vec<&Member> = world.staying().filter(|member| batch.members.contains(&member.id)).collect();
+    let is_due = |member: &&Member| batch.members.contains(&member.id) && !canary::is_held(world, member);
+    let members: Vec<&Member> = world.staying().filter(is_due).collect();
     let (ids, waited) = (ids(members.iter().copied()), world.since(batch.since));
     let over = match batch.phase {
         Starting => members.iter().all(|member| member.reported() == Some(member.assigned)),
@@ -145,6 +164,7 @@ pub fn roll(world: &World, draft: &mut Draft) {
 pub fn is_outdated(world: &World, member: &Member) -> bool {
     let wanted = world.cluster.spec.config;
     member.reported().is_some_and(|reported| reported != wanted || member.assigned != wanted)
+        && !canary::is_held(world, member)
 }
 
 /// Members that were given the new config and are down. Nobody else gets it until they are back.
@@ -191,8 +211,12 @@ fn settle(world: &World, draft: &mut Draft) {
         let reported = || world.members().filter_map(Member::reported);
         let origin = config_at_origin(world.cluster).filter(|origin| reported().any(|it| it == *origin));
         draft.state.settled_config = origin.or(running).or_else(|| reported().next());
-    } else if running.is_some() && world.staying().all(agrees) && soaking(world).is_empty() {
-        draft.state.settled_config = running;
+    } else if running.is_some()
+        && world.staying().all(agrees)
+        && soaking(world).is_empty()
+        && running != world.state.settled_config
+    {
+        (draft.state.previous_config, draft.state.settled_config) = (world.state.settled_config, running);
     }
 }
 

@@ -6,11 +6,12 @@ use std::time::Duration;
 use ebb_api::words::list;
 use ebb_api::{Blocker, CoordinatorHealth, Load, MemberStatus, ShardCounts, Snapshot, Status, ZoneStatus};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{Hindrance, Observation};
+use ebb_protocol::admin::{Abstention, Hindrance, Observation};
 use jiff::Timestamp;
 
-use crate::judgement::{Judgement, judge, lacks_a_quorum};
+use crate::judgement::{Judgement, judge};
 use crate::membership::Membership;
+use crate::outage::lacks_a_quorum;
 use crate::waits::Wait;
 use crate::world::{Member, World};
 use crate::{blockers, disks, drain, quorum};
@@ -25,12 +26,9 @@ pub struct Hindsight<'a> {
     /// How long the operator has not been following changes.
     pub operator_away: Duration,
     /// With no observation: the members that have just said that they know no leader, or whose port is closed.
-    pub leaderless: &'a [MemberId],
-    /// Those of them whose coordinator's log is gone, or known to be old or damaged.
-    pub lost_logs: &'a [MemberId],
-    /// With no observation: a coordinator says that it waits only because a log may be an old copy.
-    pub suspects_old_disk: bool,
-    /// And the plan that `ebb recover` would follow finds every write.
+    /// Each comes with why it can't vote for one, if it can't.
+    pub leaderless: &'a [(MemberId, Option<Abstention>)],
+    /// The plan that `ebb recover` would follow finds every write.
     pub recovery_loses_nothing: bool,
     /// Set if the observation is an old one, shown because the coordinators are slow to answer.
     pub age: Option<Duration>,
@@ -178,6 +176,7 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     warnings.extend(blockers::reported(world).filter(|_| converged).map(|wait| wait.text));
     warnings.extend(disks::warnings(world));
     warnings.extend(crate::gateways::warnings(world));
+    warnings.extend(crate::canary::warning(world));
     let unattended = world.members().filter(|member| member.is_up() && !member.host_is_ready());
     let unattended: BTreeSet<&str> = unattended.map(|member| member.volume.host.as_str()).collect();
     if !unattended.is_empty() {

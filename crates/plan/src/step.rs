@@ -59,7 +59,7 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     }
     let mut draft = Draft { state: world.state.clone(), writes: Vec::new() };
     rollout::undo_failures(&world, &mut draft);
-    if !draft.writes.is_empty() {
+    if !draft.writes.is_empty() || draft.state != *world.state {
         return Step::Write(draft.finish(&world));
     }
     let requests = &world.cluster.requests;

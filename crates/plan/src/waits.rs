@@ -159,7 +159,7 @@ fn shards(seen: &Observation) -> Vec<Wait> {
         (have < total).then(|| Wait::on(format!("{} of {total} shards to {what}", total - have)))
     };
     let waits = [
-        lacking(seen.shards.writable, "take writes"),
+        lacking(seen.shards.writable, "confirm that they take writes"),
         lacking(seen.shards.fully_replicated, "have 3 full live replicas"),
     ];
     waits.into_iter().flatten().collect()
@@ -189,7 +189,13 @@ fn coordinators(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wai
         world.members().any(|other| other.is_up() && plan.keeps(other) && !seats.contains(&other.zone()));
     for member in voters().filter(|member| !member.is_up() || !plan.keeps(member)) {
         let (name, zone) = (world.name(member.id), member.zone());
-        let state = if member.is_up() { "leaving" } else { "down" };
+        let state = if member.is_up() {
+            "leaving"
+        } else if member.is_running() && member.host_is_ready() {
+            "not answering"
+        } else {
+            "down"
+        };
         let wait = if has_no_heir(member) && !spare_zone {
             let why = format!("no other member is up in zone {zone}, and there is no spare zone");
             let in_zone =
@@ -221,6 +227,7 @@ fn config(world: &World) -> Vec<Wait> {
     });
     let waits = [
         held,
+        crate::canary::unmet(world),
         Wait::about(world, outdated, |names| format!("{names} to run the spec's config")),
         Wait::about(world, batch, |names| format!("the restart of {names}")),
         Wait::about(world, rollout::soaking(world), |names| {

@@ -344,3 +344,14 @@ pub fn default_shard_count(members: usize) -> u32 {
     let wanted = (members * 8).min(256).max(members * 4);
     wanted.next_power_of_two().clamp(16, crate::slots::SLOTS) as u32
 }
+
+/// Why a member can't help to elect a leader of the coordinators, by its own account.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Abstention {
+    /// It has no log, or knows that its log is old or damaged.
+    LostLog,
+    /// It can't prove that no log is an old copy until more of these members answer.
+    Awaits(BTreeSet<MemberId>),
+    /// It can't prove that, whoever else answers.
+    Unprovable,
+}

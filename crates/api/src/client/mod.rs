@@ -1,6 +1,7 @@
 //! The async client of the orchestrator. It finds the leading controller, and waits through an election. If no
 //! controller can be reached, that is an error at once. A request that may have taken effect is never sent again.
 
+mod clock;
 mod leader;
 mod link;
 mod transport;
@@ -30,6 +31,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 #[derive(Clone)]
 pub struct Client {
     transport: Transport,
+    clock: clock::Clock,
 }
 
 /// Unwraps the one kind of reply that a request gets.
@@ -64,7 +66,16 @@ impl Client {
         }
         let credentials = Credentials::read(&home.token_file())?;
         let given = vec![Location::File(home.address_file())];
-        Ok(Client { transport: Transport::new(given, credentials, Some(home.controller_list()))? })
+        Ok(Client {
+            transport: Transport::new(given, credentials, Some(home.controller_list()))?,
+            clock: Default::default(),
+        })
+    }
+
+    /// The time by the orchestrator's clock, once a watch has shown it. Every time in an object is by that clock, so
+    /// that no two machines' clocks are ever compared.
+    pub fn now(&self) -> jiff::Timestamp {
+        self.clock.now()
     }
 
     /// A client of the orchestrator at `https://HOST:PORT`, or just `HOST:PORT`, or at several with commas between.
@@ -82,7 +93,10 @@ impl Client {
             )
         };
         let given = urls.split(',').map(locate).collect::<Result<_>>()?;
-        Ok(Client { transport: Transport::new(given, Credentials::read(token_file)?, list)? })
+        Ok(Client {
+            transport: Transport::new(given, Credentials::read(token_file)?, list)?,
+            clock: Default::default(),
+        })
     }
 
     /// `https://HOST:PORT`, of the first controller that the client was given.

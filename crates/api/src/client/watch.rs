@@ -53,6 +53,7 @@ impl Watch {
     async fn step(&mut self, wait: bool) -> Result<Touched> {
         let query = Query::Changes { filter: self.filter.clone(), after: self.cursor, wait };
         let delta: Delta = self.client.query(query).await?;
+        self.client.clock.set(delta.now);
         if delta.reset {
             self.objects = Objects::default();
         }

@@ -33,6 +33,11 @@ pub struct OperatorState {
     pub rollback: Option<Rollback>,
     /// The last config that the members ran with. A failed change goes back to it.
     pub settled_config: Option<Config>,
+    /// The one that was settled before, in case this one turns out to get members killed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous_config: Option<Config>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub suspicion: Option<Suspicion>,
     /// [`Operation::usual_micros`] as the labels had it, until the operator has taken up the adopted request.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub adopted_micros: Option<u64>,
@@ -61,6 +66,8 @@ impl Default for OperatorState {
             operation: None,
             rollback: None,
             settled_config: None,
+            previous_config: None,
+            suspicion: None,
             adopted_micros: None,
             restart: None,
             displaced: BTreeSet::new(),
@@ -82,6 +89,27 @@ impl OperatorState {
         self.adopted_micros = None;
         self.operation.iter_mut().for_each(|operation| operation.usual_micros = None);
     }
+}
+
+/// Members with this config have kept being killed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Suspicion {
+    pub config: Config,
+    pub canary: Option<Canary>,
+    /// Earlier canaries, which were killed with the other config too.
+    pub uncured: BTreeSet<MemberId>,
+}
+
+/// One of those members, which is given the earlier config to see whether that cures it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Canary {
+    pub member: MemberId,
+    /// The most that any of them had suffered when it was chosen.
+    pub kills: super::Kills,
+    /// It has outlived those processes, and gets the suspect config again.
+    pub is_cured: bool,
 }
 
 /// One batch of a rolling restart.

@@ -266,6 +266,35 @@ pub struct PodStatus {
     /// The exits that led up to `last_exit`, each soon after the one before.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub streak: Option<Streak>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kills: Option<Kills>,
+}
+
+/// A pod's latest processes, if signals ended them all, each about as soon as those before.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Kills {
+    pub count: u32,
+    pub longest_life: Duration,
+}
+
+impl Kills {
+    const SHORTEST_REPRIEVE: Duration = Duration::from_secs(2);
+    /// A process that has run for longer says nothing of the next.
+    const LONGEST_LIFE: Duration = Duration::from_secs(3600);
+
+    /// A process that runs for this long has escaped whatever killed these.
+    pub fn reprieve(self) -> Duration {
+        (2 * self.longest_life).max(Self::SHORTEST_REPRIEVE)
+    }
+
+    fn after(earlier: Option<Kills>, life: Duration) -> Option<Kills> {
+        let earlier = earlier.filter(|it| life < it.reprieve());
+        (life < Self::LONGEST_LIFE).then(|| Kills {
+            count: earlier.map_or(1, |it| it.count + 1),
+            longest_life: earlier.map_or(life, |it| it.longest_life.max(life)),
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -289,6 +318,8 @@ impl PodStatus {
         streak.exits += 1;
         streak.unstarted += u32::from(exit.never_ran());
         self.streak = Some(streak);
+        let life = self.started_at.map(|start| exit.at.duration_since(start).unsigned_abs());
+        self.kills = life.filter(|_| !exit.is_failure()).and_then(|life| Kills::after(self.kills, life));
         (self.pid, self.restarts, self.last_exit) = (None, self.restarts + 1, Some(exit));
     }
 
@@ -297,7 +328,7 @@ impl PodStatus {
         self.streak.is_some_and(|streak| streak.exits >= streak.unstarted + Self::CRASH_LOOP)
     }
 
-    /// How long it had been in a crash loop at its last exit, by its host's clock.
+    /// How long it had been in a crash loop at its last exit.
     pub fn crash_loop(&self) -> Option<Duration> {
         let streak = self.streak.filter(|streak| streak.exits >= Self::CRASH_LOOP)?;
         Some(self.last_exit.as_ref()?.at.duration_since(streak.since).unsigned_abs())

@@ -170,7 +170,7 @@ fn data(status: &Status) -> Vec<String> {
     let mut lines = vec![format!("{verdict}: {copies}; {margin}")];
     if shards.writable < shards.total {
         lines.push(format!(
-            "{} of {} shards take no writes now",
+            "{} of {} shards refuse writes, or are late to confirm that they take them",
             shards.total - shards.writable,
             shards.total
         ));

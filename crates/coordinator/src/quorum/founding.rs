@@ -82,6 +82,7 @@ impl Coordinator {
             voters: members_of(self.membership().all_voters()),
             suspects_old_disk: self.quorum.suspects_old_disk(),
             has_lost_writes: self.integrity() == Integrity::Lost,
+            abstention: self.quorum.abstention(),
         })
     }
 }

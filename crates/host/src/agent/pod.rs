@@ -11,7 +11,6 @@ use anyhow::{Result, bail};
 use ebb_api::{Config, OperatorLaunch, Place, Pod, Secret, Volume};
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{LAUNCH_FORMAT, MemberLaunch};
-use jiff::Timestamp;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -178,7 +177,7 @@ impl Runner {
 
     fn note_exit(&mut self, code: Option<i32>, message: String) {
         warn!("pod {} {message}", self.dir.name());
-        self.plan.pod.status.note_exit(ebb_api::Exit { at: Timestamp::now(), code, message });
+        self.plan.pod.status.note_exit(ebb_api::Exit { at: self.agent.client.now(), code, message });
         self.agent.reporter.pod(&self.plan.pod);
     }
 }
@@ -206,7 +205,7 @@ fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>
         // This agent runs in the foreground, and its Ctrl-C is not for its pods.
         command.process_group(0);
     }
-    plan.pod.status.started_at = Some(Timestamp::now());
+    plan.pod.status.started_at = Some(agent.client.now());
     let record = Record { format: FORMAT, pod: plan.pod.clone(), place: Some(agent.place.clone()) };
     if let Err(error) = files::write_json(&dir.record(), &record) {
         // On a full disk a pod still starts again from the files that it has.

@@ -185,6 +185,52 @@ fn a_config_is_rolled_back_if_it_ends_the_members_of_a_later_zone_soon_after_the
     }
 }
 
+/// Kills those of `victims` for which `dies` holds every 10 s, and returns after how many rounds the config was rolled back.
+fn kill_slowly(
+    model: &mut Model,
+    victims: &[u32],
+    dies: impl Fn(&Model, MemberId, u32) -> bool,
+) -> Option<u32> {
+    model.ask(apply("members: 10, config: {logLevel: debug}"));
+    model.converge();
+    (1..20).find(|&round| {
+        model.run_for(10);
+        for victim in victims.iter().copied().map(MemberId) {
+            if dies(model, victim, round) {
+                model.crash_member(victim);
+            }
+        }
+        model.status().rollback.is_some()
+    })
+}
+
+#[test]
+fn a_settled_config_is_rolled_back_if_the_earlier_one_cures_its_kills() {
+    for victims in [&[3][..], &[3, 4, 7, 9]] {
+        let mut model = Model::cluster("members: 10");
+        let rounds = kill_slowly(&mut model, victims, |model, victim, round| {
+            let status = model.status();
+            assert!(round <= 3 || !status.converged || status.rollback.is_some(), "round {round}");
+            on_the_new_config(model).contains(&victim)
+        });
+        assert!(rounds.is_some_and(|rounds| rounds <= 10), "{victims:?}: {rounds:?}");
+        model.converge();
+        assert!(on_the_new_config(&model).is_empty());
+    }
+}
+
+#[test]
+fn kills_that_meet_either_config_or_that_stop_roll_nothing_back() {
+    for (victims, last_round) in [(&[3][..], 20), (&[3, 4, 7, 9], 20), (&[3], 3), (&[3, 4, 7, 9], 3)] {
+        let mut model = Model::cluster("members: 10");
+        assert_eq!(kill_slowly(&mut model, victims, |_, _, round| round <= last_round), None);
+        let is_named = model.status().warnings.iter().any(|it| it.contains("signals keep ending db-3"));
+        assert_eq!(is_named, last_round == 20);
+        model.converge();
+        assert_eq!(on_the_new_config(&model), model.members());
+    }
+}
+
 #[test]
 fn a_member_that_has_passed_its_trial_and_then_keeps_failing_rolls_nothing_back() {
     let mut model = Model::cluster("members: 10");

@@ -37,6 +37,7 @@ fn after_a_move() -> (Snapshot, Answers) {
             member,
             voters,
             suspects_old_disk: true,
+            abstention: None,
             has_lost_writes: false,
         };
         let survey = Survey { disk: DiskId(id.into()), copies, ..Survey::default() };

@@ -226,7 +226,9 @@ impl World {
             self.env.connects(Site::Orchestrator, Site::Member(*id))
                 && knows_no_leader.unwrap_or(member.process.is_none())
         };
-        let leaderless = Vec::from_iter(self.members.keys().copied().filter(says_so));
+        let abstention = |id: MemberId| self.members[&id].awake()?.seat.as_ref()?.core.survivor()?.abstention;
+        let leaderless =
+            Vec::from_iter(self.members.keys().copied().filter(says_so).map(|id| (id, abstention(id))));
         let hindsight = Hindsight { leaderless: &leaderless, ..Hindsight::default() };
         ebb_plan::status_with(snapshot, seen, hindsight, self.orchestrator.now(&self.env).wall)
     }

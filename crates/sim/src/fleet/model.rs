@@ -250,7 +250,8 @@ impl Model {
         };
         status.note_exit(Exit { at: clock(self.elapsed).wall, code, message: message.into() });
         for pid in [None, Some(1)] {
-            let (name, status) = (metadata.name.clone(), PodStatus { pid, ..status.clone() });
+            let started_at = Some(clock(self.elapsed).wall);
+            let (name, status) = (metadata.name.clone(), PodStatus { pid, started_at, ..status.clone() });
             let pods = vec![PodReport { name, uid: metadata.uid, status }];
             self.handle(Request::Report(Report { host: host.clone(), pods, ..Default::default() })).unwrap();
             self.step();
@@ -288,7 +289,10 @@ impl Model {
             let report = PodReport {
                 name: pod.metadata.name.clone(),
                 uid: pod.metadata.uid,
-                status: start(pod, self.cramped.contains(&pod.host)),
+                status: PodStatus {
+                    started_at: Some(clock(self.elapsed).wall),
+                    ..start(pod, self.cramped.contains(&pod.host))
+                },
             };
             reports.get_mut(&pod.host).into_iter().for_each(|to| to.pods.push(report.clone()));
         }
