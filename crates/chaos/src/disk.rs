@@ -6,8 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ebb_files::stamp::Stamp;
 use ebb_host::host_dir::{LABEL, children};
 use ebb_host::{files, process};
+use ebb_protocol::launch::{COORDINATOR, DATA};
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 
@@ -46,7 +48,7 @@ pub(super) fn snapshot(member: &Member) -> Result<String> {
     Ok(format!("copied the volume of {} to {}", member.pod.name(), copy.display()))
 }
 
-pub(super) fn restore(selection: &Selection) -> Result<String> {
+pub(super) fn restore(selection: &Selection, as_files: bool) -> Result<String> {
     for member in selection.members()? {
         let name = member.pod.name();
         ensure!(
@@ -56,7 +58,9 @@ pub(super) fn restore(selection: &Selection) -> Result<String> {
     }
     super::restart_with(selection, "an old disk", |member| {
         wipe(member)?;
-        copy_state(&snapshot_of(member), &member.launch.volume)
+        copy_state(&snapshot_of(member), &member.launch.volume)?;
+        let mut stamped = [DATA, COORDINATOR].into_iter().filter(|_| !as_files);
+        Ok(stamped.try_for_each(|folder| Stamp::imitate_snapshot(&member.launch.volume.join(folder)))?)
     })
 }
 
@@ -96,13 +100,13 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
 pub(super) fn flip_bit(member: &Member, kind: FileKind) -> Result<String> {
     let (name, volume) = (member.pod.name(), &member.launch.volume);
     let is_data = |path: &Path, extension| {
-        path.starts_with(volume.join("data")) && path.extension().is_some_and(|found| found == extension)
+        path.starts_with(volume.join(DATA)) && path.extension().is_some_and(|found| found == extension)
     };
     let mut candidates = files_under(volume);
     candidates.retain(|path| match kind {
         FileKind::Table => is_data(path, "table"),
         FileKind::Log => is_data(path, "log"),
-        FileKind::Coordinator => path.starts_with(volume.join("coordinator")),
+        FileKind::Coordinator => path.starts_with(volume.join(COORDINATOR)),
     });
     let written = |path: &PathBuf| written_length(path).unwrap_or(0);
     let path = candidates.choose_weighted(&mut rand::rng(), written).ok();

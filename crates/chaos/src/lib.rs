@@ -56,8 +56,14 @@ pub enum Fault {
     Heal,
     /// Copy members' volumes aside, as they are at one instant
     Snapshot(Targets),
-    /// Restart members on the copies that `snapshot` made: old disks
-    Restore(Targets),
+    /// Restart members on the copies that `snapshot` made, as if their disks' blocks had been rolled back
+    Restore {
+        #[command(flatten)]
+        targets: Targets,
+        /// Put them back as a backup of files instead, which their stamps give away
+        #[arg(long)]
+        files: bool,
+    },
     /// Restart members on empty disks
     Wipe(Targets),
     /// Flip one bit in each member's files, under its running process
@@ -98,7 +104,7 @@ pub fn inject(installation: &Installation, fault: &Fault) -> Result<String> {
         Fault::Slow { targets, slowdown } => slow::slow_down(&select(targets)?, slowdown),
         Fault::Heal => heal(&Selection::everything(installation)),
         Fault::Snapshot(targets) => each(&select(targets)?, disk::snapshot),
-        Fault::Restore(targets) => disk::restore(&select(targets)?),
+        Fault::Restore { targets, files } => disk::restore(&select(targets)?, *files),
         Fault::Wipe(targets) => restart_with(&select(targets)?, "an empty disk", disk::wipe),
         Fault::FlipBit { targets, kind } => each(&select(targets)?, |member| disk::flip_bit(member, *kind)),
         Fault::DropMarks(targets) => restart_with(&select(targets)?, "no marks", disk::drop_marks),

@@ -1,4 +1,4 @@
-//! A node's log and mark as files, written on a thread of their own so that a slow sync
+//! A node's log, mark and stamp as files, written on a thread of their own so that a slow sync
 //! doesn't silence the node.
 
 use std::fs::{self, File};
@@ -8,10 +8,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
+use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_files::{open_private, sync_folder_of};
 use ebb_protocol::Lineage;
 
-use crate::log::trailer;
+use crate::log::{Mark, trailer};
 use crate::{Recovered, Write, WriteId};
 
 /// The file grows by this many zeros at a time. A sync that only overwrites them needs no commit of
@@ -23,6 +24,9 @@ pub struct Disk {
     mark_path: PathBuf,
     mark: Option<File>,
     log: Option<LogFile>,
+    stamp: Stamp,
+    /// The stamp may be all that shows the log to be old, until the first write has recorded that.
+    is_stamp_evidence: bool,
 }
 
 struct LogFile {
@@ -35,15 +39,22 @@ impl Disk {
     /// The log gets a folder of its own, which is made with the first write. The mark must be where a reboot removes it.
     pub fn open(log_path: PathBuf, mark_path: PathBuf) -> io::Result<(Self, Recovered)> {
         let bytes = unless_missing(fs::read(&log_path))?;
-        let found =
-            Recovered::read(&bytes, &unless_missing(fs::read(&mark_path))?).map_err(io::Error::other)?;
+        let stamp = Stamp::read(log_path.parent().expect("the log has a folder of its own"))?;
+        let mark = Some(unless_missing(fs::read(&mark_path))?).filter(|mark| !mark.is_empty());
+        let mark = mark.unwrap_or_else(|| mark_from(stamp.origin()));
+        let mut found = Recovered::read(&bytes, &mark).map_err(io::Error::other)?;
+        if stamp.origin() == Origin::Copy {
+            // The file may be a hard link to the original, so it is replaced and not written to.
+            (found.is_copy, found.unproved) = (true, None);
+        }
+        let is_stamp_evidence = found.is_copy || found.is_damaged;
         if found.is_damaged {
             let kept = log_path.with_extension("damaged");
             tracing::warn!(?kept, "the Raft log is old or damaged; catching up from the others");
             fs::copy(&log_path, kept)?;
         }
         let log = found.unproved.clone().map(|unproved| LogFile::reopen(&log_path, unproved));
-        Ok((Self { log: log.transpose()?, log_path, mark_path, mark: None }, found))
+        Ok((Self { log: log.transpose()?, log_path, mark_path, mark: None, stamp, is_stamp_evidence }, found))
     }
 
     /// The logs that gave way to a later lineage.
@@ -74,6 +85,7 @@ impl Disk {
             }
             batch.begins.map(|lineage| self.set_aside(lineage)).transpose()?;
             let mut log = if batch.replaces_log {
+                self.clear_stamp()?;
                 LogFile::replace(&self.log_path, batch.bytes)?
             } else {
                 let mut log = self.log.take().expect("a log that isn't open is replaced first");
@@ -82,6 +94,7 @@ impl Disk {
                 log
             };
             self.set_mark(&batch.mark)?;
+            self.set_stamp(&batch.mark)?;
             log.append(trailer())?;
             self.log = Some(log);
             done(batch.id);
@@ -99,6 +112,28 @@ impl Disk {
             linked => unless_missing(linked),
         }?;
         sync_folder_of(&kept)
+    }
+
+    /// A new file won't have the record that the stamp names. A first one must not be found without a stamp.
+    fn clear_stamp(&mut self) -> io::Result<()> {
+        if self.is_stamp_evidence {
+            return Ok(());
+        }
+        let folder = self.log_path.parent().expect("the log is in a folder");
+        fs::create_dir(folder).or_else(|error| if folder.is_dir() { Ok(()) } else { Err(error) })?;
+        self.stamp.advance(Progress::default())?;
+        self.stamp.sync()
+    }
+
+    /// A stamp that lags only exposes less, so it isn't synced, and a disk that is too full for it is no error.
+    fn set_stamp(&mut self, mark: &[u8]) -> io::Result<()> {
+        let checksum = Mark::decode(mark).expect("every write has a mark").checksum;
+        let advanced = self.stamp.advance(Progress { history: checksum, count: 0 });
+        if std::mem::take(&mut self.is_stamp_evidence) {
+            advanced.and_then(|()| self.stamp.sync())
+        } else {
+            Ok(())
+        }
     }
 
     /// No mark only costs time at the next start. A stale one could pass an old disk as current. The file stays open, so
@@ -143,6 +178,16 @@ impl LogFile {
     }
 }
 
+/// A stamp's history is the checksum of a record that was synced. So it exposes an older log, but vouches for none.
+fn mark_from(origin: Origin) -> Vec<u8> {
+    match origin {
+        Origin::Original(Progress { history: checksum @ 1.., .. }) => {
+            Mark { checksum, is_in_doubt: true }.encode()
+        }
+        _ => Vec::new(),
+    }
+}
+
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }
@@ -152,7 +197,7 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
-    use crate::log::{Checkpoint, Mark, Record, checksum_of, encode_block};
+    use crate::log::{Checkpoint, Record, checksum_of, encode_block};
     use crate::{Integrity, Membership};
 
     /// Has these terms' records share one sync, and returns the file without its spare room.
@@ -170,6 +215,24 @@ mod tests {
         Disk::open(folder.join("log"), folder.join("mark")).unwrap().0.serve(&unwritten, drop).unwrap();
         let log = fs::read(folder.join("log")).unwrap();
         log[..=log.iter().rposition(|byte| *byte != 0).unwrap()].to_vec()
+    }
+
+    #[test]
+    fn after_a_reboot_the_stamp_exposes_a_log_that_was_copied_or_put_back() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [folder, copy] = ["a", "b"].map(|name| scratch.path().join(name));
+        let open = |folder: &Path| {
+            let (_, found) = Disk::open(folder.join("log"), folder.join("no mark")).unwrap();
+            (found.integrity, found.is_copy)
+        };
+        sync(&folder, 0..2);
+        assert!(
+            std::process::Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success()
+        );
+        sync(&folder, 2..3);
+        assert_eq!([open(&folder), open(&copy)], [false, true].map(|it| (Integrity::Unconfirmed, it)));
+        fs::copy(copy.join("log"), folder.join("log")).unwrap();
+        assert_eq!(open(&folder), (Integrity::Lost, false));
     }
 
     #[test]

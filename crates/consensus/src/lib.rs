@@ -133,7 +133,9 @@ impl<M: Machine> Quorum<M> {
         let mut random = StdRng::seed_from_u64(seed);
         let fresh = Promises { node: node_id(member, random.random()), ..Promises::default() };
         if let Some(state) = found.state.as_mut().filter(|_| found.is_copy) {
-            tracing::warn!("this log came from another machine, so this node waits for a vote of its own");
+            tracing::warn!(
+                "this log is a copy or came from another machine, so this node waits for a vote of its own"
+            );
             (state.promises.node, state.promises.vote) = (fresh.node, fresh.vote);
             (found.integrity, found.unproved) = (Integrity::Whole, None);
         }

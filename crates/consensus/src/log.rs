@@ -84,7 +84,7 @@ impl Mark {
         if self.is_in_doubt { encode_block(&(self.checksum, true)) } else { encode_block(&self.checksum) }
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (checksum, is_in_doubt) = decode(&[BLOCK.body(bytes)?, &[0]].concat()).ok()?;
         Some(Self { checksum, is_in_doubt })
     }
@@ -149,7 +149,7 @@ pub struct Recovered {
     /// and syncs them before the coordinator starts. If this is `None`, the host leaves the file alone, and
     /// the node's first write replaces it.
     pub unproved: Option<Range<usize>>,
-    /// Set by the host if the disk came from another machine, where the node that wrote the log may still be voting.
+    /// Set by the host if the log is a copy or came from another machine, so that its node may still be voting.
     /// The log then serves a new node, which has no vote until a leader swaps it in. The first write records that.
     pub is_copy: bool,
 }

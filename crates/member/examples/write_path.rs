@@ -156,6 +156,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
         let (member, waker) = (MemberId(id), waker.clone());
         let options = Options {
             dir: home.path().join(format!("data-{id}")),
+            origin: Default::default(),
             marks_dir: home.path().join(format!("marks-{id}")),
             cluster: ClusterId(1),
             member,

@@ -21,6 +21,7 @@ mod port;
 pub mod space;
 mod start;
 mod turns;
+mod volume;
 mod warmers;
 
 pub use start::run;

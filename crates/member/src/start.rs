@@ -1,6 +1,5 @@
 //! From a launch file to a running member.
 
-use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
@@ -22,6 +21,7 @@ use tracing::{Level, error, info};
 
 use crate::batching::Batching;
 use crate::member::Member;
+use crate::volume::Volume;
 use crate::{control, huge_pages, map_feed, port};
 
 /// Runs until the process is killed, or fails. The launch file says how much to log.
@@ -70,14 +70,13 @@ fn host_memory() -> u64 {
 }
 
 fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
-    let volume =
-        File::open(&launch.volume).with_context(|| format!("cannot open {}", launch.volume.display()))?;
-    volume.lock().context("cannot lock the volume")?;
-    huge_pages::suit_folder(&launch.volume.join("data"));
+    let volume = Volume::lock(&launch.volume)?;
+    huge_pages::suit_folder(&volume.data);
     let boot = BootId(rand::random());
     let (wake, batching) = (Arc::new(Notify::new()), Arc::new(Batching::default()));
-    let store =
-        open_store(&launch, boot, wake.clone(), batching.clone()).context("cannot open the volume's data")?;
+    let store = open_store(&launch, &volume, boot, wake.clone(), batching.clone())
+        .context("cannot open the volume's data")?;
+    volume.keep(store.progress()).context("cannot stamp the volume")?;
     info!(member = %launch.member, %boot, address = %launch.address, "started");
     let lingering = batching.clone();
     let mut runtime = Builder::new_current_thread();
@@ -95,12 +94,14 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
 
 fn open_store(
     launch: &MemberLaunch,
+    volume: &Volume,
     boot: BootId,
     wake: Arc<Notify>,
     batching: Arc<Batching>,
 ) -> io::Result<DiskStore> {
     DiskStore::open(Options {
-        dir: launch.volume.join("data"),
+        dir: volume.data.clone(),
+        origin: volume.origin,
         marks_dir: launch.marks.clone(),
         cluster: launch.cluster,
         member: launch.member,

@@ -6,6 +6,7 @@ pub enum Guard {
     ReserveAtReceiver,
     TwoRestartedWitnesses,
     ThirdWitnessIsAwaited,
+    CopiesTakeNewIds,
     BootIds,
     ActivationBeforeServing,
     ConfirmingRound,
@@ -81,10 +82,11 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 75] = [
+    pub const ALL: [Guard; 76] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
+        Guard::CopiesTakeNewIds,
         Guard::BootIds,
         Guard::ActivationBeforeServing,
         Guard::ConfirmingRound,

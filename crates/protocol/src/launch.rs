@@ -10,6 +10,10 @@ use crate::{ClusterId, Lineage, MemberId};
 
 pub const LAUNCH_FORMAT: u32 = 1;
 
+/// A volume's folders for its shards, and for its coordinator's log.
+pub const DATA: &str = "data";
+pub const COORDINATOR: &str = "coordinator";
+
 /// While a volume has this file, its member may still be running on another machine, from the disk that this one was
 /// copied from. The host makes the file, and the member removes it.
 pub const TAKEN_OVER: &str = "taken-over";
@@ -34,7 +38,7 @@ pub struct MemberLaunch {
     pub member: MemberId,
     /// Where peers and clients reach the listening socket.
     pub address: SocketAddr,
-    /// The member locks it, and keeps its state in the subfolders `data` and `coordinator`.
+    /// The member locks it, and keeps its state in the subfolders [`DATA`] and [`COORDINATOR`].
     pub volume: PathBuf,
     /// A folder for this member alone, in the host's memory: it outlives pods, but not a reboot. The folder
     /// above it is common to the members of this host.

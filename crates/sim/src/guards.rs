@@ -74,6 +74,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
     match guard {
         Guard::TwoRestartedWitnesses => vec![Fault::Scheme(Scheme::OldWitness)],
         Guard::ThirdWitnessIsAwaited => vec![Fault::Scheme(Scheme::TwoOldWitnesses)],
+        Guard::CopiesTakeNewIds => vec![Fault::Scheme(Scheme::CopiedWitnesses)],
         Guard::WitnessReachesActivation => {
             vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses), Fault::Scheme(Scheme::OldSoleWitness)]
         }

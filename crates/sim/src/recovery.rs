@@ -150,7 +150,7 @@ impl World {
     fn may_have_old_disks(&self) -> bool {
         let Plot::Storm { faults, .. } = &self.scenario.plot else { return false };
         let puts_back = |fault: &Fault| match fault {
-            Fault::Disk(DiskFault::Old | DiskFault::DamagedLog) => {
+            Fault::Disk(DiskFault::Old | DiskFault::Copied | DiskFault::DamagedLog) => {
                 !self.scenario.conditions.loses_disks_freely
             }
             Fault::Scheme(_) => true,

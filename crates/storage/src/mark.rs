@@ -22,6 +22,8 @@ pub struct Found {
     pub reach: Reach,
     /// The log itself shows that something synced is missing.
     pub damaged: bool,
+    /// Its stamp shows that the files are a copy. The disk that they were copied from may still come back.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,8 +43,8 @@ impl Mark {
         Self { disk, boots: Vec::new(), synced, former: Vec::new() }
     }
 
-    /// The mark for a new boot. If the log or the old mark shows that synced writes are missing, it names a
-    /// new disk, so that this one never again passes for the disk that had them.
+    /// The mark for a new boot. If the log or the old mark shows that synced writes are missing, or the files
+    /// are a copy, it names a new disk, so that this one never again passes for the disk that had them.
     pub(crate) fn begin(old: Option<Self>, found: Found, boot: BootId) -> Self {
         let mut known = old.map_or_else(Vec::new, Self::into_each_disks);
         let old = known.iter().find(|old| old.disk == found.disk).cloned();
@@ -53,7 +55,10 @@ impl Mark {
         let is_whole = old.as_ref().and_then(|old| old.is_reached_by(found.reach));
         let fresh = |disk| Self::fresh(disk, Reach { boot, syncs: 0 });
         let mut mark = match old {
-            _ if found.damaged || is_whole == Some(false) => {
+            _ if found.damaged
+                || is_whole == Some(false)
+                || found.is_copy && Guard::CopiesTakeNewIds.holds() =>
+            {
                 fresh(DiskId(xxhash_rust::xxh3::xxh3_64_with_seed(&boot.0.to_le_bytes(), found.disk.0)))
             }
             Some(old) if is_whole == Some(true) => old,
@@ -110,7 +115,7 @@ mod tests {
     #[test]
     fn failed_starts_leave_the_mark_as_good_as_it_was() {
         let reach = Reach { boot: BootId(0), syncs: 5 };
-        let found = Found { disk: DiskId(1), reach, damaged: false };
+        let found = Found { disk: DiskId(1), reach, damaged: false, is_copy: false };
         let first = Mark { synced: reach, ..Mark::begin(None, found, reach.boot) };
         let last = (1..1000).fold(first, |mark, boot| Mark::begin(Some(mark), found, BootId(boot)));
         assert!(last.is_unbroken_since(reach.boot));

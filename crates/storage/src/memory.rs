@@ -105,7 +105,7 @@ impl Replica {
     }
 }
 
-/// What outlives a process. A clone is an old copy of the disk.
+/// What outlives a process. A clone is a snapshot of the disk's blocks.
 #[derive(Clone, Debug)]
 pub struct MemoryDisk {
     id: DiskId,
@@ -114,6 +114,7 @@ pub struct MemoryDisk {
     replicas: BTreeMap<ShardId, Replica>,
     partial_copies: BTreeMap<ShardId, (FilesName, CopyProgress)>,
     log_damaged: bool,
+    is_copy: bool,
     fragments: Fragments,
     /// After a failed sync, what the device holds. The rest is only in the kernel's cache.
     on_device: Option<Box<MemoryDisk>>,
@@ -128,6 +129,7 @@ impl MemoryDisk {
             replicas: BTreeMap::new(),
             partial_copies: BTreeMap::new(),
             log_damaged: false,
+            is_copy: false,
             fragments: Fragments::default(),
             on_device: None,
         }
@@ -143,6 +145,11 @@ impl MemoryDisk {
 
     pub fn sharding(&self) -> Sharding {
         self.sharding
+    }
+
+    /// A copy of its files, which its stamp gives away.
+    pub fn copy_files(&self) -> Self {
+        Self { is_copy: true, on_device: None, ..self.clone() }
     }
 
     /// The next start finds the log damaged. Done to an old copy, this is a log cut in its middle.
@@ -219,7 +226,8 @@ impl MemoryStore {
     /// Starts a process on `disk`. A reboot of the host loses the mark.
     pub fn open(mut disk: MemoryDisk, mark: Option<Mark>, boot: BootId) -> Self {
         let damaged = std::mem::take(&mut disk.log_damaged);
-        let found = Found { disk: disk.id, reach: disk.reach, damaged };
+        let found =
+            Found { disk: disk.id, reach: disk.reach, damaged, is_copy: std::mem::take(&mut disk.is_copy) };
         if Mark::must_rewrite(mark.as_ref(), found) {
             disk.on_device = None;
         }

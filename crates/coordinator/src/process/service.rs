@@ -102,7 +102,7 @@ fn run(
     let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
     let (disk, mut found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join(COORDINATOR_MARK))?;
     let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
-    found.is_copy = taken_over.is_some();
+    found.is_copy |= taken_over.is_some();
     let mut core =
         Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())
             .map_err(io::Error::other)?;

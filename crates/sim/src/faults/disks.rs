@@ -21,8 +21,10 @@ use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
-    /// Put back to a backup, with or without a mark to give it away.
+    /// Its blocks are rolled back, with or without a mark to give it away.
     Old,
+    /// Its files are put back from a backup.
+    Copied,
     Empty,
     TwoZonesEmpty,
     DamagedTree,
@@ -188,6 +190,7 @@ impl World {
         let backup = member.backup.clone().unwrap_or_else(|| member.disk.clone());
         match fault {
             DiskFault::Old if !env.conditions.loses_disks_freely => member.disk = backup,
+            DiskFault::Copied if !env.conditions.loses_disks_freely => member.disk = backup.copy_files(),
             DiskFault::DamagedLog if !env.conditions.loses_disks_freely => {
                 let later = std::mem::replace(&mut member.disk.data, backup.data);
                 member.disk.data.keep_fragments_of(&later);

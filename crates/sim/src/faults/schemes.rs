@@ -18,6 +18,8 @@ pub enum Scheme {
     /// Two return on old disks with no marks, while the third is away, perhaps for longer than the coordinators wait
     /// before they rebuild a member elsewhere.
     TwoOldWitnesses,
+    /// Two return on backups of their files, and the third on an empty disk. Every host has rebooted.
+    CopiedWitnesses,
     /// One replica returns on an old disk and one on an empty disk, while the third is away.
     OldAndEmptyWitnesses,
     /// A primary and a follower are cut off. Later the other follower joins them, having forgotten the
@@ -91,7 +93,7 @@ impl World {
             Scheme::OldWitness | Scheme::OldAndEmptyWitnesses | Scheme::OldSoleWitness => {
                 self.env.up_to(millis(800))
             }
-            Scheme::TwoOldWitnesses => {
+            Scheme::TwoOldWitnesses | Scheme::CopiedWitnesses => {
                 self.members.entry(cast[1]).and_modify(|member| member.backup = Some(member.durable()));
                 self.env.up_to(millis(800))
             }
@@ -179,6 +181,17 @@ impl World {
                     let member = self.members.get_mut(id).expect("it exists");
                     member.disk.data = member.backup.as_ref().unwrap_or(&member.disk).data.clone();
                     member.marks.data = None;
+                }
+            }
+            Scheme::CopiedWitnesses if self.quorum_survives(&cast) && self.may_lose_disks(true) => {
+                self.nemesis.losses.may_be_stuck = true;
+                for &id in &cast {
+                    self.swap_disk(
+                        if id == cast[0] { DiskFault::Empty } else { DiskFault::Copied },
+                        id,
+                        soon,
+                    );
+                    self.members.entry(id).and_modify(|member| member.marks = Default::default());
                 }
             }
             Scheme::OldVoterBesideLostLogs if self.may_lose_disks(false) => self.outvote_with_old_log(&cast),

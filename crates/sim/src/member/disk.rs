@@ -30,6 +30,12 @@ pub struct Marks {
 }
 
 impl Disk {
+    /// A clone is a snapshot of its blocks. This is a backup of its files, which the stamps give away.
+    pub fn copy_files(&self) -> Disk {
+        let quorum_log = QuorumLog { is_copy: true, ..self.quorum_log.bytes.clone().into() };
+        Disk { data: self.data.copy_files(), quorum_log, ..self.clone() }
+    }
+
     pub fn empty(env: &mut Environment) -> Disk {
         Disk {
             data: MemoryDisk::empty(DiskId(env.random.random())),
@@ -45,6 +51,8 @@ impl Disk {
 pub struct QuorumLog {
     pub bytes: Vec<u8>,
     pub fails_next_sync: bool,
+    /// Until the first write, which replaces the file and stamps it.
+    pub is_copy: bool,
     /// What failed syncs covered. It reads back until the host loses power.
     cached_only: Vec<Range<usize>>,
 }
@@ -63,6 +71,7 @@ impl QuorumLog {
     pub fn write(&mut self, write: &Write) {
         if write.replaces_log {
             self.cached_only.clear();
+            self.is_copy = false;
         }
         model::store(&mut self.bytes, write);
     }

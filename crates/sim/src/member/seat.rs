@@ -86,7 +86,8 @@ impl World {
     pub fn take_seat(&mut self, id: MemberId) -> (&mut Seat, Time, &mut Environment) {
         if self.seated(id).is_none() {
             let member = self.members.get_mut(&id).expect("it runs");
-            let found = model::open(&mut member.disk.quorum_log.bytes, &member.marks.quorum);
+            let mut found = model::open(&mut member.disk.quorum_log.bytes, &member.marks.quorum);
+            found.is_copy = member.disk.quorum_log.is_copy;
             debug!("reads its coordinator's log: {:?}", found.integrity);
             found.unproved.iter().for_each(|bytes| member.disk.quorum_log.rewrite(bytes));
             let lineage = member.disk.lineage;

@@ -32,6 +32,7 @@ impl Member {
         let (waker, wakes) = mpsc::sync_channel(1);
         let options = Options {
             dir: place.volumes.join(number.to_string()),
+            origin: Default::default(),
             marks_dir: place.marks.join(number.to_string()),
             cluster: ClusterId(1),
             member: MemberId(number as u32),

@@ -76,6 +76,7 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let options = Options {
             dir: home.path().into(),
+            origin: Default::default(),
             marks_dir: home.path().into(),
             cluster: ClusterId(1),
             member: MemberId(1),

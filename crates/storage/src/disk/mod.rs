@@ -47,7 +47,9 @@ mod warming;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use ebb_files::stamp::{Origin, Progress};
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Store, SyncId};
@@ -71,7 +73,7 @@ use self::replicas::Replicas;
 use self::summary::Summaries;
 use self::suspects::Suspects;
 use self::table::{Table, TableCache};
-pub use self::volume::DISK_FAILURE_EXIT_CODE;
+pub use self::volume::{DISK_FAILURE_EXIT_CODE, origin_of, unshare};
 use self::volume::{Kind, Volume, in_context};
 use self::warming::Temperature;
 pub use self::warming::Warming;
@@ -94,6 +96,7 @@ pub struct DiskStore {
     flushes: Flushes,
     partial_copies: PartialCopies,
     mark: Mark,
+    syncs: Arc<AtomicU64>,
     fragments: Fragments,
     temperature: Arc<Temperature>,
 
@@ -149,15 +152,21 @@ impl DiskStore {
         let found = recovery::recover(&table_cache)?;
         let old_mark = MarkFile::read(&options.marks_dir)?;
         let Recovered { disk, reach, damaged, .. } = found;
-        let seen = Found { disk, reach, damaged };
+        let is_copy = options.origin.is_copy_at(Progress { history: disk.0, count: reach.syncs });
+        let seen = Found { disk, reach, damaged, is_copy };
         recovery::make_durable(&volume, &found, Mark::must_rewrite(old_mark.as_ref(), seen))?;
         let mark = Mark::begin(old_mark, seen, options.boot);
         if mark.disk != disk {
-            tracing::error!("synced writes are missing from this disk, so it takes a new id: {}", mark.disk);
+            let why = match options.origin {
+                Origin::Copy => "this disk's files are a copy",
+                _ => "synced writes are missing from this disk",
+            };
+            tracing::error!("{why}, so it takes a new id: {}", mark.disk);
             aside::keep_what_the_log_has_lost(&volume, &found)?;
         }
         let (fragments, latest_sharding) = fragments::recover(&volume, &found)?;
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
+        let syncs = mark_file.syncs.clone();
         let segments = Segments::new(volume, Reach { boot: options.boot, ..reach }, mark_file)?;
         let mut housekeeping = Housekeeping::default();
         housekeeping.last_scrubbed = rand::random();
@@ -174,6 +183,7 @@ impl DiskStore {
             summaries: Summaries::default(),
             flushes: Flushes::default(),
             mark,
+            syncs,
             fragments,
             temperature: Arc::default(),
 
@@ -202,6 +212,12 @@ impl DiskStore {
         self.find_suspects(&present)?;
         unclaimed.into_iter().for_each(|number| volume.remove(volume.path(Kind::Table, number)));
         Ok(())
+    }
+
+    /// Tells any thread how far the log has been synced, for the folder's stamp.
+    pub fn progress(&self) -> impl Fn() -> Progress + Send + use<> {
+        let (history, syncs) = (self.mark.disk.0, self.syncs.clone());
+        move || Progress { history, count: syncs.load(Ordering::Relaxed) }
     }
 
     /// Free space on the file system that holds the volume.

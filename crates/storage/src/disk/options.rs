@@ -4,12 +4,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ebb_files::stamp::Origin;
 use ebb_protocol::{BootId, ClusterId, MemberId};
 
 #[derive(Clone)]
 pub struct Options {
     /// A folder for the store alone. It is made if its parent exists.
     pub dir: PathBuf,
+    /// See [`crate::origin_of`]. The caller keeps the stamp.
+    pub origin: Origin,
     /// A folder in the host's memory, outside the volume.
     pub marks_dir: PathBuf,
     pub cluster: ClusterId,

@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
+use ebb_files::stamp::{Origin, Stamp};
 use ebb_protocol::{ClusterId, DiskId, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,7 @@ impl Kind {
 /// The identity's format covers every file in the volume. It is raised before anything else is written, so that an
 /// earlier release refuses the volume.
 const FORMAT: u32 = 3;
+const FIRST_STAMPED_FORMAT: u32 = 3;
 /// They are equal. No log can be read without the disk id in them, so either one makes good the loss of the other.
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.spare"];
 
@@ -71,6 +73,24 @@ struct Identity {
     cluster: ClusterId,
     member: MemberId,
     disk: DiskId,
+}
+
+/// What a store's stamp says. Data that was stamped, and has come without its stamp, is a copy too.
+pub fn origin_of(dir: &Path, stamp: &Stamp) -> Origin {
+    let read = |name, format| block::read_as::<Identity>(format, &mut File::open(dir.join(name))?);
+    let was_stamped = |name| (FIRST_STAMPED_FORMAT..=FORMAT).any(|format| read(name, format).is_ok());
+    match stamp.origin() {
+        Origin::Unstamped if IDENTITY_FILES.into_iter().any(was_stamped) => Origin::Copy,
+        origin => origin,
+    }
+}
+
+/// Parts a folder's files from those that they were hard-linked to. Tables never change, so they stay shared.
+pub fn unshare(dir: &Path) -> io::Result<()> {
+    fs::read_dir(dir)?.try_for_each(|file| match file?.path() {
+        table if table.extension() == Some(Kind::Table.extension().as_ref()) => Ok(()),
+        file => ebb_files::unshare(&file),
+    })
 }
 
 pub struct Volume {

@@ -87,6 +87,7 @@ pub struct Image(pub Vec<(PathBuf, Vec<u8>)>);
 pub fn options(home: &Path) -> Options {
     Options {
         dir: home.join("data"),
+        origin: Default::default(),
         marks_dir: home.join("marks"),
         cluster: ClusterId(1),
         member: MemberId(2),

@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::de::DeserializeOwned;
 
@@ -23,6 +24,8 @@ const MAX_SPARES: usize = 8;
 pub struct MarkFile {
     file: File,
     mark: Mark,
+    /// The mark's count, for other threads.
+    pub syncs: Arc<AtomicU64>,
 }
 
 impl MarkFile {
@@ -51,11 +54,12 @@ impl MarkFile {
             }
             Ok(file)
         };
-        Ok(Self { file: create().map_err(in_context(&path))?, mark })
+        Ok(Self { file: create().map_err(in_context(&path))?, mark, syncs: Arc::default() })
     }
 
     fn advance(&mut self, synced: Reach) -> io::Result<()> {
         self.mark.synced = synced;
+        self.syncs.store(synced.syncs, Ordering::Relaxed);
         self.file.write_all_at(&block::encode(&self.mark), 0)
     }
 }

@@ -1,0 +1,99 @@
+//! A member's hold on its volume: it finds out whether the data is a copy, keeps the [`Stamp`] in step with the log,
+//! and stops if another folder takes the volume's place, as when a disk is mounted over it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use ebb_files::stamp::{Origin, Progress, Stamp};
+use ebb_protocol::launch::DATA;
+use ebb_storage::DISK_FAILURE_EXIT_CODE;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tracing::{error, warn};
+
+/// A mount is noticed at once, and a rename within this time.
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
+/// With the wait for the next look, a stamp lags by a second at most.
+const STAMP_EVERY: Duration = Duration::from_millis(950);
+
+pub struct Volume {
+    _lock: File,
+    pub data: PathBuf,
+    opened: File,
+    stamp: Stamp,
+    pub origin: Origin,
+}
+
+impl Volume {
+    pub fn lock(path: &Path) -> anyhow::Result<Volume> {
+        let lock = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        lock.lock().context("cannot lock the volume")?;
+        Self::read(lock, path).with_context(|| format!("cannot open the data in {}", path.display()))
+    }
+
+    fn read(lock: File, path: &Path) -> io::Result<Volume> {
+        let data = path.join(DATA);
+        if !data.try_exists()? {
+            fs::create_dir(&data)?;
+        }
+        let (opened, mut stamp) = (File::open(&data)?, Stamp::read(&data)?);
+        let origin = ebb_storage::origin_of(&data, &stamp);
+        match origin {
+            // The stamp comes before the data that expects one.
+            Origin::Unstamped => stamp.advance(Progress::default())?,
+            Origin::Original(_) => {}
+            Origin::Copy => [path, &data].into_iter().try_for_each(ebb_storage::unshare)?,
+        }
+        Ok(Volume { _lock: lock, data, opened, stamp, origin })
+    }
+
+    /// Goes on for as long as the process lives. The store is open, so a copy has its new disk id.
+    pub fn keep(mut self, progress: impl Fn() -> Progress + Send + 'static) -> io::Result<()> {
+        let mounts = File::open("/proc/self/mountinfo")?;
+        self.stop_if_replaced();
+        // Only a new disk id must be synced before the member answers, or its next start would take yet another.
+        let mut stamped = match self.origin {
+            Origin::Original(stamped) if !self.origin.is_copy_at(progress()) => {
+                // A full disk may refuse the rename, which is tried again below.
+                let _ = self.stamp.advance(progress());
+                stamped
+            }
+            _ => self.note(progress())?,
+        };
+        let keep = move || {
+            let (mut last, mut has_warned) = (None::<Instant>, false);
+            loop {
+                let _ = poll(&mut [PollFd::new(&mounts, PollFlags::PRI)], Some(&LOOK_EVERY));
+                self.stop_if_replaced();
+                if stamped != progress() && last.is_none_or(|last| last.elapsed() >= STAMP_EVERY) {
+                    last = Some(Instant::now());
+                    match self.note(progress()) {
+                        Ok(noted) => (stamped, has_warned) = (noted, false),
+                        Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                        Err(error) => warn!("cannot stamp {}: {error}", self.data.display()),
+                    }
+                }
+            }
+        };
+        std::thread::Builder::new().name("ebb-volume".into()).spawn(keep).map(drop)
+    }
+
+    fn note(&mut self, progress: Progress) -> io::Result<Progress> {
+        self.stamp.advance(progress)?;
+        self.stamp.sync().map(|()| progress)
+    }
+
+    fn stop_if_replaced(&self) {
+        let is_replaced = match (fs::metadata(&self.data), self.opened.metadata()) {
+            (Ok(now), Ok(own)) => (now.dev(), now.ino()) != (own.dev(), own.ino()),
+            (now, _) => now.is_err_and(|error| error.kind() == ErrorKind::NotFound),
+        };
+        if is_replaced {
+            error!("stopping, because {} was removed, replaced or mounted over", self.data.display());
+            std::process::exit(DISK_FAILURE_EXIT_CODE);
+        }
+    }
+}
