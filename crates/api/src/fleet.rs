@@ -34,11 +34,32 @@ pub struct Resize {
     pub coordinator_zones: Option<u32>,
     pub drain_rate: Option<DrainRate>,
     pub volume_size: Option<Size>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retire: Option<Retirement>,
+    /// See [`crate::Snapshot::hosts_to_free`]. The orchestrator chooses them, for all the clusters together.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts_to_free: Vec<String>,
+}
+
+/// The hosts that are retired together with a change of size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Retirement {
+    /// Those that it empties.
+    Auto,
+    Hosts(Vec<String>),
 }
 
 impl From<Scale> for Resize {
     fn from(Scale { members, zones, coordinator_zones, drain_rate, volume_size, .. }: Scale) -> Self {
-        Resize { members: Some(members), zones, coordinator_zones, drain_rate, volume_size }
+        Resize {
+            members: Some(members),
+            zones,
+            coordinator_zones,
+            drain_rate,
+            volume_size,
+            ..Resize::default()
+        }
     }
 }
 
@@ -46,6 +67,10 @@ impl Resize {
     /// The number of members that it asks for, if it does.
     pub fn size(&self) -> Option<u32> {
         self.members.or_else(|| Some(self.zones.as_ref()?.values().copied().fold(0, u32::saturating_add)))
+    }
+
+    pub fn retired_hosts(&self) -> &[String] {
+        if let Some(Retirement::Hosts(hosts)) = &self.retire { hosts } else { &[] }
     }
 
     pub fn of(&self, spec: &ClusterSpec) -> Scale {

@@ -23,7 +23,7 @@ pub mod words;
 pub use client::{Client, Link, Touched, Watch};
 pub use controller::*;
 pub use error::{Error, ErrorKind, Result};
-pub use fleet::{Action, Resize, Selection};
+pub use fleet::{Action, Resize, Retirement, Selection};
 pub use home::{ControllerList, Credentials, Home};
 pub use judgement::{Harm, Safety, State};
 pub use metrics::{GatewayName, GatewayReport, OperatorMetrics, Passes};

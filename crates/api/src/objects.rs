@@ -273,6 +273,7 @@ impl Objects {
                 .filter_map(|(id, _)| Some((id, self.newest_record(cluster.id, id)?.clone())))
                 .collect(),
             turn: self.step_of(name).map(|(rollout, step)| step.turn(self.summary_of(rollout))),
+            hosts_to_free: Vec::new(),
             cluster,
         }
     }
@@ -316,6 +317,8 @@ pub struct Snapshot {
     /// Members whose newest record says so, unless it has been archived.
     pub destroyed: BTreeSet<MemberId>,
     pub turn: Option<Turn>,
+    /// While a shrink is judged: the hosts from which it takes its leavers, in this order, where it has the choice.
+    pub hosts_to_free: Vec<String>,
 }
 
 impl Snapshot {

@@ -246,6 +246,8 @@ pub struct Outcome {
     pub clusters: Vec<Preview>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rollout: Option<Box<crate::RolloutPreview>>,
+    /// The hosts that a change of size leaves with no volume.
+    pub freed_hosts: Vec<String>,
     /// Sentences to print, such as `deleted 16 pods` or `nothing is running on payments`.
     pub messages: Vec<String>,
     /// Sentences for stderr, such as a host that could not be reached.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::{ArgGroup, Args, Parser, Subcommand, ValueEnum};
-use ebb_api::{DrainRate, Period, Size};
+use ebb_api::{DrainRate, Period, Retirement, Size};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 
 use crate::output::Format;
@@ -141,6 +141,9 @@ pub enum Change {
         /// Each member's capacity [default: as now]
         #[arg(long, value_name = "SIZE", value_parser = Size::parse_large, group = "change", overrides_with = "volume_size")]
         volume_size: Option<Size>,
+        /// Also retire these hosts, so that data moves once; `auto` retires those that the shrink empties
+        #[arg(long, value_name = "HOST,...|auto", value_parser = retirement)]
+        retire: Option<Retirement>,
         #[command(flatten)]
         pace: Pace,
         #[command(flatten)]
@@ -325,6 +328,17 @@ pub fn value_size(text: &str) -> Result<usize, String> {
 pub fn skew(text: &str) -> Result<f64, String> {
     let exponent = text.parse().ok().filter(|exponent| (0.0..=10.0).contains(exponent));
     exponent.ok_or_else(|| "write a number from 0 to 10, such as 0.99".into())
+}
+
+fn retirement(text: &str) -> Result<Retirement, String> {
+    let hosts = Vec::from_iter(text.split(',').map(|host| host.trim().to_owned()));
+    match text {
+        "auto" => Ok(Retirement::Auto),
+        _ if hosts.iter().any(String::is_empty) => {
+            Err("write `auto`, or hosts with commas between them".into())
+        }
+        _ => Ok(Retirement::Hosts(hosts)),
+    }
 }
 
 pub fn zone_counts(text: &str) -> Result<BTreeMap<String, u32>, String> {

@@ -37,11 +37,20 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
             coordinator_zones,
             drain_rate,
             volume_size,
+            retire,
             pace,
             mode,
             ..
         } => {
-            let resize = Resize { members, zones, coordinator_zones, drain_rate, volume_size };
+            let resize = Resize {
+                members,
+                zones,
+                coordinator_zones,
+                drain_rate,
+                volume_size,
+                retire,
+                ..Resize::default()
+            };
             (pace.of(each(clusters, Action::Scale(resize))), mode)
         }
         Change::Retire { hosts, undo, pace, mode } => (pace.of(Command::Retire { hosts, undo }), mode),

@@ -14,7 +14,7 @@ use crate::capacity::Forecast;
 use crate::guards::check_min_members;
 use crate::membership::{Membership, keepers_by_zone};
 use crate::preview::preview;
-use crate::target::{ADMISSION, Target, usable_zones};
+use crate::target::{ADMISSION, Target, emptiest_first, usable_zones};
 use crate::world::{Member, World};
 use crate::zones::{self, ZoneCounts};
 
@@ -44,7 +44,9 @@ pub fn apply(
         None if old.zones.is_none() && layout.zones.values().sum::<u32>() == spec.members => {
             layout.zones.clone()
         }
-        None => zones::even(spec.members, usable_zones(&world), &keepers_by_zone(&world)),
+        None => {
+            zones::even(spec.members, emptiest_first(&world, usable_zones(&world)), &keepers_by_zone(&world))
+        }
     };
     let zones = (zones, None);
     admit(&world, spec.clone(), zones, world.cluster.requests.replace.clone(), Wording::SpecKeys)
@@ -159,17 +161,27 @@ pub fn check_hosts(
     let mut snapshot = snapshot.clone();
     snapshot.cluster.requests.claims.clear();
     let world = World::new(&snapshot, seen, now);
-    let target = Target::of(&world);
+    check_present_target(&world, needs_room)?;
+    Ok(preview(&world, &snapshot))
+}
+
+/// Judges a snapshot in which hosts have been retired together with a change of size, by the choices that it claims.
+pub fn check_room(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<()> {
+    check_present_target(&World::new(snapshot, seen, now), true)
+}
+
+fn check_present_target(world: &World, needs_room: bool) -> Result<()> {
+    let target = Target::of(world);
     let lacks_room = || {
-        let problem = Forecast::new(&world, &Membership::plan(&world), ADMISSION).problem(&world)?;
+        let problem = Forecast::new(world, &Membership::plan(world), ADMISSION).problem(world)?;
         needs_room.then(|| format!("{problem}. Add a host, or free disk space"))
     };
     let lacks_a_host = target
-        .host_problem(&world)
+        .host_problem(world)
         .map(|it| format!("{it}. Add a host to that zone, or empty the zone first"));
     match lacks_a_host.or_else(lacks_room).filter(|_| !world.cluster.requests.deleted) {
-        Some(problem) => Err(refusal(&world, &world.cluster.spec, &target, problem, Wording::ScaleFirst)),
-        None => Ok(preview(&world, &snapshot)),
+        Some(problem) => Err(refusal(world, &world.cluster.spec, &target, problem, Wording::ScaleFirst)),
+        None => Ok(()),
     }
 }
 
@@ -184,29 +196,35 @@ fn proportions(world: &World) -> ZoneCounts {
     given
 }
 
-/// The cluster's proportions, evened out as far as the coordinators and the data need.
-fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
+/// How a cluster's proportions are rounded to a new size, given the members that each zone can keep.
+pub(crate) fn rounding<'a>(world: &'a World, size: u32) -> impl Fn(&ZoneCounts) -> ZoneCounts + 'a {
     let cluster = world.cluster;
     let (present, members) = (&cluster.layout.zones, cluster.spec.members);
-    let keepers = keepers_by_zone(world);
-    let wished = match cluster.spec.zones {
-        Some(_) if spec.members == members => present.clone(),
-        Some(_) => zones::proportional(spec.members, &proportions(world), &keepers),
-        None if present.len() == members as usize => zones::even(spec.members, usable_zones(world), &keepers),
-        None => zones::even(spec.members, present.keys().map(String::as_str), &keepers),
-    };
-    let wished = match undisplaced(world).filter(|_| spec.members < members) {
-        Some(most) => zones::capped(wished, &most),
-        None => wished,
-    };
+    let in_use = || present.keys().map(String::as_str).collect();
+    let open =
+        emptiest_first(world, if present.len() == members as usize { usable_zones(world) } else { in_use() });
+    let (proportions, most) = (proportions(world), undisplaced(world).filter(|_| size < members));
+    move |keepers| {
+        let wished = match cluster.spec.zones {
+            Some(_) if size == members => present.clone(),
+            Some(_) => zones::proportional(size, &proportions, keepers),
+            None => zones::even(size, open.iter().copied(), keepers),
+        };
+        most.iter().fold(wished, zones::capped)
+    }
+}
+
+/// The cluster's proportions, evened out as far as the coordinators and the data need.
+fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
+    let (cluster, wished) = (world.cluster, rounding(world, spec.members)(&keepers_by_zone(world)));
     let works = |zones: &ZoneCounts| {
         Target::new(spec, zones.clone(), cluster.requests.replace.clone()).problem(world).is_none()
     };
     std::iter::successors(Some(wished.clone()), zones::flatten).find(works).unwrap_or(wished)
 }
 
-/// Each zone's count without the members whose replacement a pause is holding back, if there are any. A shrink goes by
-/// those members first, but empties no zone for them.
+/// Each zone's count without the members whose replacement a pause is holding back, or whose hosts this very request
+/// retires, if there are any. A shrink goes by those members first, but empties no zone for them.
 fn undisplaced(world: &World) -> Option<ZoneCounts> {
     let requests = &world.cluster.requests;
     let (displaced, others): (Vec<&Member>, Vec<_>) =
@@ -215,7 +233,9 @@ fn undisplaced(world: &World) -> Option<ZoneCounts> {
     // An earlier shrink in this pause has taken its members off the layout already.
     let left =
         |(zone, &count): (&String, &u32)| (zone.clone(), count.min(others.get(zone).copied().unwrap_or(1)));
-    (requests.paused && !displaced.is_empty()).then(|| world.cluster.layout.zones.iter().map(left).collect())
+    let has_no_successor =
+        |it: &&Member| requests.paused || world.snapshot.hosts_to_free.contains(&it.volume.host);
+    displaced.iter().any(has_no_successor).then(|| world.cluster.layout.zones.iter().map(left).collect())
 }
 
 /// `zones` comes with the sizes that it was rounded from, if it was.

@@ -20,6 +20,7 @@ mod capacity;
 pub mod coordinators;
 mod disks;
 mod drain;
+mod freeing;
 pub mod gate;
 mod gateways;
 mod guards;
@@ -42,7 +43,8 @@ mod waits;
 mod world;
 mod zones;
 
-pub use admission::{apply, check_hosts, go_back, reconcile_origin, replace, scale};
+pub use admission::{apply, check_hosts, check_room, go_back, reconcile_origin, replace, scale};
+pub use freeing::hosts_to_free;
 pub use guards::{check_keeps_scale, scaled_away_after};
 pub use maintenance::check_maintenance;
 pub use names::name_members;

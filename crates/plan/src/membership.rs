@@ -62,7 +62,9 @@ impl Cause {
             _ if wanted == 0 => format!("zone {zone} is being emptied"),
             Cause::SurplusDown => format!("zone {zone} shrinks to {wanted}, and it is down"),
             Cause::Surplus => {
-                format!("zone {zone} shrinks to {wanted}, and it has the fullest host or the least to move")
+                format!(
+                    "zone {zone} shrinks to {wanted}, and it frees a host, or has the fullest one or the least to move"
+                )
             }
         }
     }
@@ -308,7 +310,8 @@ impl<'w, 'a> Tenancy<'w, 'a> {
     }
 }
 
-/// Of members that are equally fit, those on the fullest disks leave first, and then those on the busiest hosts.
+/// Of members that are equally fit, those on hosts that are to be freed leave first, then those on the fullest disks,
+/// and then those on the busiest hosts.
 fn take_surplus<'m, 'a>(
     world: &World<'a>,
     disks: &Disks<'a>,
@@ -316,7 +319,11 @@ fn take_surplus<'m, 'a>(
     wanted: usize,
 ) -> Vec<&'m Member<'a>> {
     let (voters, mut tenancy) = (world.voters(), Tenancy::new(world, disks, kept));
-    let mut left = Vec::from_iter(kept.drain(..).map(|member| (member, fitness(world, member))));
+    let place = |member: &Member| {
+        world.snapshot.hosts_to_free.iter().position(|host| *host == member.volume.host).unwrap_or(usize::MAX)
+    };
+    let mut left =
+        Vec::from_iter(kept.drain(..).map(|member| (member, (fitness(world, member), place(member)))));
     let mut surplus = Vec::new();
     while left.len() > wanted {
         let first_to_go = (0..left.len()).min_by_key(|&index| {
@@ -335,10 +342,15 @@ fn take_surplus<'m, 'a>(
     surplus
 }
 
-/// The members that cost nothing to keep. A zone with fewer of them is the one to round down.
-pub fn keepers_by_zone(world: &World) -> ZoneCounts {
+/// The members that cost nothing to keep.
+pub fn keepers<'w, 'a>(world: &'w World<'a>) -> impl Iterator<Item = &'w Member<'a>> {
     let keepers = world.staying().filter(|member| displacement(world, member).is_none() && !is_out(member));
-    tally(keepers.filter(|member| !world.is_newcomer(member)).map(Member::zone))
+    keepers.filter(|it| !world.is_newcomer(it) && !world.snapshot.hosts_to_free.contains(&it.volume.host))
+}
+
+/// A zone with fewer of them is the one to round down.
+pub fn keepers_by_zone(world: &World) -> ZoneCounts {
+    tally(keepers(world).map(Member::zone))
 }
 
 fn already_leaving(world: &World) -> BTreeMap<MemberId, Cause> {

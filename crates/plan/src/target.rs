@@ -32,6 +32,17 @@ pub fn usable_zones<'a>(world: &World<'a>) -> BTreeSet<&'a str> {
     world.snapshot.hosts.values().filter(|host| !host.is_leaving()).map(|host| host.zone.as_str()).collect()
 }
 
+/// The zones by how many members of other clusters their hosts have, on average.
+pub fn emptiest_first<'z>(world: &World, zones: BTreeSet<&'z str>) -> Vec<&'z str> {
+    let mut zones = Vec::from_iter(zones);
+    zones.sort_by_cached_key(|zone| {
+        let loads = hosts_in(world, zone).map(|host| world.snapshot.host_load.get(&host.metadata.name));
+        let (hosts, members) = loads.fold((0, 0), |(hosts, sum), load| (hosts + 1, sum + load.unwrap_or(&0)));
+        (1000 * members).checked_div(hosts).unwrap_or(u32::MAX)
+    });
+    zones
+}
+
 impl Target {
     pub fn new(spec: &ClusterSpec, mut zones: ZoneCounts, replace: BTreeSet<MemberId>) -> Self {
         zones.retain(|_, count| *count > 0);

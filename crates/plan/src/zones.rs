@@ -15,9 +15,10 @@ pub fn tally<'a>(zones: impl IntoIterator<Item = &'a str>) -> ZoneCounts {
 }
 
 /// Spreads `members` evenly. Zones that have more members in `present` get the odd ones, so fewer move.
+/// Among equals, the earlier ones do.
 pub fn even<'a>(members: u32, zones: impl IntoIterator<Item = &'a str>, present: &ZoneCounts) -> ZoneCounts {
     let mut zones: Vec<&str> = zones.into_iter().collect();
-    zones.sort_by_key(|&zone| (Reverse(present.get(zone)), zone));
+    zones.sort_by_key(|&zone| Reverse(present.get(zone)));
     tally(zones.into_iter().cycle().take(members as usize))
 }
 

@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Metadata, Revision};
-use crate::{ClusterSpec, Manifest, Period, Resize};
+use crate::{ClusterSpec, Manifest, Period, Resize, Retirement};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -155,6 +155,26 @@ pub struct Turn {
     pub leaves: Vec<String>,
 }
 
+impl StepChange {
+    /// The retiring hosts that the cluster leaves in this step.
+    pub fn leaves(&self) -> &[String] {
+        match self {
+            StepChange::Vacate(hosts) => hosts,
+            StepChange::Scale(resize) => resize.retired_hosts(),
+            _ => &[],
+        }
+    }
+
+    /// The step has no more say in whether the cluster leaves these.
+    pub fn forget_hosts(&mut self, hosts: &[String]) {
+        if let StepChange::Vacate(planned)
+        | StepChange::Scale(Resize { retire: Some(Retirement::Hosts(planned)), .. }) = self
+        {
+            planned.retain(|host| !hosts.contains(host));
+        }
+    }
+}
+
 impl StepStage {
     pub fn is_open(self) -> bool {
         !matches!(self, StepStage::Done | StepStage::Dropped | StepStage::Skipped)
@@ -168,8 +188,7 @@ impl StepStage {
 
 impl RolloutStep {
     pub fn turn(&self, rollout: RolloutSummary) -> Turn {
-        let leaves = if let StepChange::Vacate(hosts) = &self.change { hosts.clone() } else { Vec::new() };
-        Turn { rollout, stage: self.stage, leaves }
+        Turn { rollout, stage: self.stage, leaves: self.change.leaves().to_vec() }
     }
 }
 

@@ -18,6 +18,13 @@ pub fn plan(outcome: &Outcome) -> String {
         Some(rollout) => text += &super::rollout::admitted(outcome, rollout),
         None => text.extend(outcome.clusters.iter().map(|cluster| preview(cluster, outcome.dry_run))),
     }
+    if !outcome.freed_hosts.is_empty() {
+        text += &format!(
+            "This frees {}: {}\n",
+            count(outcome.freed_hosts.len(), "host"),
+            outcome.freed_hosts.join(" ")
+        );
+    }
     text
 }
 

@@ -5,6 +5,7 @@ mod advice;
 mod config;
 mod coordinators;
 mod crashes;
+mod fleets;
 mod guards;
 mod hosts;
 mod requests;

@@ -53,6 +53,10 @@ pub(super) fn judged(clusters: Vec<Preview>) -> Outcome {
     Outcome { clusters, ..Default::default() }
 }
 
+pub(super) fn stays_stopped(cluster: &str) -> String {
+    format!("{cluster} is stopped; its volumes stay until it is applied again")
+}
+
 pub(super) fn said(message: String) -> Outcome {
     Outcome { messages: vec![message], ..Default::default() }
 }
@@ -172,9 +176,7 @@ impl Transaction<'_> {
         let moving = clusters_on(self.objects(), hosts);
         for name in clusters_near(self.objects(), hosts) {
             let Ok(cluster) = lookup::running_cluster(self.objects(), &name).cloned() else {
-                outcome
-                    .warnings
-                    .push(format!("{name} is stopped; its volumes stay until it is applied again"));
+                outcome.warnings.push(stays_stopped(&name));
                 continue;
             };
             let (snapshot, observed) = self.view(cluster, asker);

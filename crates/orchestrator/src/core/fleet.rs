@@ -10,7 +10,7 @@ use ebb_api::{
     Result, Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
 };
 
-use super::commands::{judged, said};
+use super::commands::said;
 use super::{Transaction, specs::Asker};
 use crate::lookup;
 
@@ -108,14 +108,17 @@ impl Transaction<'_> {
                 _ => self.cancel_rollout(rollout, asker)?,
             });
         }
+        let mut all = match action {
+            Action::Scale(resize) => self.scale_together(&clusters, resize, asker)?,
+            _ => Outcome::default(),
+        };
         for name in names {
             outcomes.push(match action {
                 Action::Cancel => self.cancel_everything(&name, asker)?,
-                Action::Scale(resize) => judged(vec![self.scale(&name, resize, asker)?]),
+                Action::Scale(_) => break,
                 Action::Pause | Action::Resume => self.pause(&name, *action == Action::Pause, asker.by)?,
             });
         }
-        let mut all = Outcome::default();
         for outcome in outcomes {
             all.clusters.extend(outcome.clusters);
             all.messages.extend(outcome.messages);
@@ -131,7 +134,7 @@ impl Transaction<'_> {
     pub(super) fn carry_out(&mut self, name: &str, change: &StepChange, asker: Asker) -> Result<Preview> {
         match change {
             StepChange::Apply(manifest) => self.apply((**manifest).clone(), None, asker),
-            StepChange::Scale(resize) => self.scale(name, resize, asker),
+            StepChange::Scale(resize) => self.scale_and_leave(name, resize, asker),
             StepChange::Vacate(hosts) => {
                 let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
                 cluster.requests.stays_on.retain(|host| !hosts.contains(host));
@@ -152,9 +155,11 @@ impl Transaction<'_> {
         if pace.at_once == 0 {
             return Err(Error::invalid("--at-once must be 1 or more"));
         }
-        let mut warnings = Vec::new();
-        let (what, changes) = self.changes_of(command, asker, &mut warnings)?;
-        let previews = self.rehearse(|rehearsal| rehearsal.roll_through(&changes, pace, asker))?;
+        let mut outcome = Outcome::default();
+        let (what, changes) = self.changes_of(command, pace, asker, &mut outcome)?;
+        let (freed_hosts, previews) = self.rehearse(|rehearsal| {
+            rehearsal.roll_through(&changes, pace.at_once, asker).map(|it| (rehearsal.freed_hosts(&it), it))
+        })?;
         let changes_any = previews.iter().any(|preview| preview.effect != Effect::Unchanged);
         let (mut steps, mut under_way) = (Vec::<RolloutStep>::new(), 0);
         for ((cluster, change), preview) in changes.into_iter().zip(&previews) {
@@ -209,15 +214,16 @@ impl Transaction<'_> {
         }
         let rollout =
             (!steps.is_empty()).then(|| self.create_rollout(what, pace, steps, &previews, asker.by).into());
-        Ok(Outcome { clusters: previews, rollout, warnings, ..Default::default() })
+        Ok(Outcome { clusters: previews, rollout, freed_hosts, ..outcome })
     }
 
     /// What the command asks of each cluster. Hosts are marked as retiring at once, so that they get no new members.
     fn changes_of(
         &mut self,
         command: Command,
+        pace: RolloutPace,
         asker: Asker,
-        warnings: &mut Vec<String>,
+        outcome: &mut Outcome,
     ) -> Result<(String, Vec<(String, StepChange)>)> {
         Ok(match command {
             Command::Apply { manifests, if_generation } => {
@@ -229,14 +235,15 @@ impl Transaction<'_> {
                 ("apply".into(), manifests.into_iter().map(step).collect())
             }
             Command::Each { clusters, action: Action::Scale(resize) } => {
-                let names = select(self.objects(), &clusters)?.into_iter();
+                let steps;
+                (steps, *outcome) = self.plan_scale(&clusters, &resize, pace.at_once, asker)?;
                 let what = resize.size().map_or("scale".into(), |size| format!("scale to {size} members"));
-                (what, names.map(|name| (name, StepChange::Scale(resize.clone()))).collect())
+                (what, steps)
             }
             Command::Retire { hosts, undo: false } => {
                 let Outcome { clusters: moving, warnings: stopped, .. } =
                     self.rehearse(|rehearsal| rehearsal.retire(&hosts, false, false, asker))?;
-                *warnings = stopped;
+                outcome.warnings = stopped;
                 self.edit_hosts(&hosts, |host| host.retiring = true)?;
                 for preview in &moving {
                     let mut cluster = self.objects().clusters[&preview.name].clone();
@@ -252,15 +259,15 @@ impl Transaction<'_> {
     }
 
     /// By the time that a step starts, all but `at_once` of the earlier ones have given their leavers' space back.
-    fn roll_through(
+    pub(super) fn roll_through(
         &mut self,
         changes: &[(String, StepChange)],
-        pace: RolloutPace,
+        at_once: u32,
         asker: Asker,
     ) -> Result<Vec<Preview>> {
         let mut previews = Vec::new();
         for (index, (name, change)) in changes.iter().enumerate() {
-            if let Some(earlier) = index.checked_sub(pace.at_once as usize) {
+            if let Some(earlier) = index.checked_sub(at_once as usize) {
                 self.suppose_done(&changes[earlier].0, asker);
             }
             previews.push(self.carry_out(name, change, asker)?);

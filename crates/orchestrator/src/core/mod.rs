@@ -22,6 +22,7 @@ mod operator_pod;
 mod recovery;
 mod rollouts;
 mod saved;
+mod shrinks;
 mod specs;
 mod steering;
 mod transaction;

@@ -92,7 +92,8 @@ impl Transaction<'_> {
         let cluster = lookup::running_cluster(self.objects(), name)?.clone();
         let scale = &resize.of(&cluster.spec);
         let (Snapshot { mut cluster, .. }, admission) = {
-            let (snapshot, observed) = self.view(cluster, asker);
+            let (mut snapshot, observed) = self.view(cluster, asker);
+            snapshot.hosts_to_free.clone_from(&resize.hosts_to_free);
             let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
             (snapshot, admission)
         };

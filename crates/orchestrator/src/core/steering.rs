@@ -159,8 +159,9 @@ impl Transaction<'_> {
         asker: Asker,
         warnings: &mut Vec<String>,
     ) -> Result<Option<Preview>> {
+        let stayed = self.stay_on_hosts(step, asker)?;
         if let StepChange::Vacate(_) = step.change {
-            return self.stay_on_hosts(step, asker);
+            return Ok(stayed);
         }
         let Some(cluster) = self.changing_cluster(step) else { return Ok(None) };
         // A step that an earlier release began has no origin of its own.
@@ -173,13 +174,13 @@ impl Transaction<'_> {
         }
         let differs = (&origin.spec, &origin.layout) != (&cluster.spec, &cluster.layout);
         let replace = cluster.requests.replace.clone();
-        differs.then(|| self.go_back(cluster, origin, replace, asker)).transpose()
+        Ok(differs.then(|| self.go_back(cluster, origin, replace, asker)).transpose()?.or(stayed))
     }
 
-    /// Undoes a running [`StepChange::Vacate`].
+    /// Keeps the cluster on the hosts that its running step is leaving.
     fn stay_on_hosts(&mut self, step: &RolloutStep, asker: Asker) -> Result<Option<Preview>> {
-        match (&step.change, self.changing_cluster(step)) {
-            (StepChange::Vacate(hosts), Some(mut cluster)) if !hosts.is_empty() => {
+        match (step.change.leaves(), self.changing_cluster(step)) {
+            (hosts, Some(mut cluster)) if !hosts.is_empty() => {
                 cluster.requests.stays_on.extend(hosts.iter().cloned());
                 let (snapshot, observed) = self.view(cluster, asker);
                 // Staying only adds choices, so it is never refused.
@@ -254,11 +255,7 @@ impl Transaction<'_> {
     /// A person has retired these hosts, or ended that, for every cluster at once. No rollout is to undo it.
     pub(super) fn note_retired(&mut self, hosts: &[String]) {
         for name in Vec::from_iter(self.objects().clusters.keys().cloned()) {
-            self.edit_step(&name, StepStage::Changing, |step| {
-                if let StepChange::Vacate(planned) = &mut step.change {
-                    planned.retain(|host| !hosts.contains(host));
-                }
-            });
+            self.edit_step(&name, StepStage::Changing, |step| step.change.forget_hosts(hosts));
         }
     }
 

@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_api::{
-    Action, ClusterSpec, Command, Manifest, Period, Resize, RolloutPace, RolloutState, RolloutSummary,
-    Selection, Size,
+    Action, ClusterSpec, Command, Manifest, Period, Resize, Retirement, RolloutPace, RolloutState,
+    RolloutSummary, Selection, Size,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -47,6 +47,8 @@ enum Job {
     Scale(u32),
     Reconfigure,
     Retire,
+    /// To a third of the members, retiring the hosts that this empties.
+    ShrinkAndRetire,
 }
 
 /// What is so of one cluster. Its times count only while the orchestrator is looking.
@@ -81,7 +83,7 @@ impl Fleet {
         let mut random = Random::seed_from_u64(seed);
         let names = (1..=random.random_range(3..=6)).map(|number| format!("c{number}"));
         let soak = Period(Duration::from_secs(*[0, 1, 8].choose(&mut random).expect("there are soaks")));
-        let jobs = [Job::Scale(3), Job::Scale(12), Job::Reconfigure, Job::Retire];
+        let jobs = [Job::Scale(3), Job::Scale(12), Job::Reconfigure, Job::Retire, Job::ShrinkAndRetire];
         Fleet {
             model: Model::with_zones("abc"),
             job: *jobs.choose(&mut random).expect("there are jobs"),
@@ -110,9 +112,14 @@ impl Fleet {
                 spec.config.cache_size = NEW_CACHE_SIZE;
                 self.apply_to_all(spec)
             }
+            Job::ShrinkAndRetire => each(Action::Scale(Resize {
+                members: Some(3),
+                retire: Some(Retirement::Auto),
+                ..Resize::default()
+            })),
             Job::Retire => retire(&[RETIRED_HOST.into()], false),
         };
-        self.model.ask(Command::Rollout { command: command.into(), pace: self.pace });
+        let freed = self.model.ask(Command::Rollout { command: command.into(), pace: self.pace }).freed_hosts;
 
         let chance_of_a_fault = *[0.005, 0.02, 0.05].choose(&mut self.random).expect("there are chances");
         while self.rollout().state != RolloutState::Done {
@@ -128,6 +135,9 @@ impl Fleet {
             let generation = self.model.core.objects().clusters[name].metadata.generation;
             require!(Rollouts, generation <= 2, "{name} was changed more than once");
         }
+        let objects = self.model.core.objects();
+        let empty = objects.hosts.keys().filter(|host| objects.volumes.values().all(|it| it.host != **host));
+        require!(Rollouts, empty.eq(&freed), "it was to free {freed:?}");
         Summary { length: self.model.elapsed, ..self.summary }
     }
 
@@ -177,7 +187,10 @@ impl Fleet {
     fn forget_a_cancel(&mut self) {
         let is_idle = |(name, truth): (&String, &Truth)| !truth.has_started || self.meets_the_new_spec(name);
         let is_calm = self.model.statuses().all(|it| it.converged) && self.clusters.iter().all(is_idle);
-        if is_calm && self.job != Job::Retire && self.clusters.values().any(|truth| !truth.has_started) {
+        if is_calm
+            && !matches!(self.job, Job::Retire | Job::ShrinkAndRetire)
+            && self.clusters.values().any(|truth| !truth.has_started)
+        {
             let before = self.model.saved.len();
             self.model.ask(each(Action::Cancel));
             self.hold = Some("it was cancelled");
@@ -312,7 +325,11 @@ impl Fleet {
 
     fn meets_the_new_spec(&self, name: &str) -> bool {
         let objects = self.model.core.objects();
-        let members = if let Job::Scale(members) = self.job { members } else { self.spec.members };
+        let members = match self.job {
+            Job::Scale(members) => members,
+            Job::ShrinkAndRetire => 3,
+            _ => self.spec.members,
+        };
         let has_new_config = |config: &ebb_protocol::MemberConfig| config.cache_size == NEW_CACHE_SIZE.0;
         objects.volumes_of(name).count() == members as usize
             && (self.job != Job::Retire || objects.volumes_of(name).all(|(_, it)| it.host != RETIRED_HOST))
