@@ -62,13 +62,7 @@ pub enum Query {
     },
     Recover {
         cluster: String,
-        dry_run: bool,
-        /// Members to go on without, by name.
-        #[serde(default)]
-        give_up: Vec<String>,
-        /// The command is refused if it would lose more.
-        #[serde(default)]
-        shown: Option<crate::Shown>,
+        request: crate::RecoveryRequest,
         by: String,
     },
     Log {

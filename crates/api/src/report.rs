@@ -269,6 +269,22 @@ pub struct Recovery {
     /// Of a dry run that lists shards. The caller hands it back with the command.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shown: Option<Shown>,
+    /// It hasn't finished: members that it left out may serve for this much longer. The caller asks again after that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease_seconds_left: Option<u64>,
+}
+
+/// What a person asks of `ebb recover`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", default)]
+pub struct RecoveryRequest {
+    pub dry_run: bool,
+    /// Members to go on without, by name.
+    pub give_up: Vec<String>,
+    /// Their machines are off.
+    pub switched_off: bool,
+    /// The command is refused if it would lose more.
+    pub shown: Option<Shown>,
 }
 
 /// The loss that a dry run of `ebb recover` showed.

@@ -214,6 +214,9 @@ pub enum Change {
         /// Go on without these members, which are away; `unknown` stands for any that a lost store can't name
         #[arg(long, value_name = "MEMBER,...", value_delimiter = ',')]
         give_up: Vec<String>,
+        /// State that the machines of those members are off, and stay off until they can reach the others
+        #[arg(long, requires = "give_up")]
+        switched_off: bool,
         #[command(flatten)]
         mode: DryRun,
     },

@@ -6,8 +6,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use ebb_api::{
-    Action, Client, Command, Error, Home, Manifest, Outcome, PodSelection, Preview, Resize, Shown,
-    parse_manifests, validate_name,
+    Action, Client, Command, Error, Home, Manifest, Outcome, PodSelection, Preview, RecoveryRequest, Resize,
+    Shown, parse_manifests, validate_name,
 };
 use ebb_host::files;
 use serde::{Deserialize, Serialize};
@@ -74,8 +74,9 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Delete(Delete::Cluster { name, destroy_data }) => {
             (Command::DeleteCluster { cluster: name, destroy_data }, FOR_REAL)
         }
-        Change::Recover { name, accept_data_loss, give_up, mode } => {
-            return recover(home, &name, accept_data_loss, give_up, mode, format).await;
+        Change::Recover { name, accept_data_loss, give_up, switched_off, mode } => {
+            let request = RecoveryRequest { dry_run: mode.dry_run, give_up, switched_off, shown: None };
+            return recover(home, &name, accept_data_loss, request, format).await;
         }
     };
     let client = Client::for_home(home)?;
@@ -131,8 +132,7 @@ async fn recover(
     home: &Home,
     name: &str,
     accepted: Option<String>,
-    give_up: Vec<String>,
-    mode: DryRun,
+    mut request: RecoveryRequest,
     format: Format,
 ) -> Result<()> {
     if let Some(other) = accepted.filter(|accepted| accepted != name) {
@@ -142,14 +142,21 @@ async fn recover(
     validate_name("cluster", name)?;
     // It is kept here because it is this person's, and must outlive the orchestrator.
     let path = home.shown_recovery(name);
-    let is_bound = !mode.dry_run && path.try_exists()?;
+    let is_bound = !request.dry_run && path.try_exists()?;
     let again = || format!("run `ebb recover {name} --dry-run` again");
     let last = is_bound.then(|| files::read_json::<ShownFile>(&path)).transpose().with_context(again)?;
     let client = Client::for_home(home)?;
-    let mut recovery = client.recover(name, mode.dry_run, give_up, last.map(|file| file.shown)).await?;
+    request.shown = last.map(|file| file.shown);
+    let mut is_first = true;
+    let progress = |seconds: u64| {
+        if std::mem::take(&mut is_first) || seconds.is_multiple_of(5) {
+            eprintln!("waiting for the leases of the members that were given up to end: {seconds} s left");
+        }
+    };
+    let mut recovery = client.recover(name, request, progress).await?;
     let shown = recovery.shown.take();
     format.print(&recovery, view::change::recovery)?;
-    if (mode.dry_run || !recovery.shards_at_risk.is_empty()) && path.try_exists()? {
+    if (recovery.dry_run || !recovery.shards_at_risk.is_empty()) && path.try_exists()? {
         std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
     let saved = shown.map_or(Ok(()), |shown| files::save_json(&path, &ShownFile { format: 1, shown }));

@@ -36,17 +36,18 @@ fn with_every_coordinators_log_lost_the_map_is_rebuilt_from_what_members_hold() 
         (said.contains("logs are lost") && said.contains("ebb recover db --dry-run")).then_some(())
     });
     eventually("every member to answer", || {
-        let said = ebb.run("recover db --dry-run").stdout;
+        let said = ebb.run("recover db --dry-run --give-up unknown").stdout;
         (said.contains("no running member has their log") && !said.contains("no answer")).then_some(())
     });
-    let shown = ebb.json("recover db --dry-run");
+    assert!(ebb.fails(3, "recover db --accept-data-loss db").contains("`--give-up unknown`"));
+    let shown = ebb.json("recover db --dry-run --give-up unknown");
     assert_eq!(items(&shown["shardsAtRisk"]).len(), 16);
     for key in &keys {
         let id = &shard_of(&shards, key)["id"];
         let row = items(&shown["shardsAtRisk"]).iter().find(|row| row["id"] == *id).unwrap();
         assert_eq!(text(&row["detail"]).contains("starts again empty"), !survives(key), "{row}");
     }
-    ebb.ok("recover db --accept-data-loss db");
+    ebb.ok("recover db --accept-data-loss db --give-up unknown");
     ebb.wait("db");
     let mut client = connect(&ebb);
     for key in &keys {
@@ -96,11 +97,11 @@ fn coordinators_whose_logs_are_all_damaged_wait_and_recover_brings_back_every_sh
     }
     ebb.ok("delete pods --all");
     eventually("every member to answer, and no leader", || {
-        let said = ebb.run("recover db --dry-run").stdout;
+        let said = ebb.run("recover db --dry-run --give-up unknown").stdout;
         (said.contains("have no quorum") && !said.contains("no answer")).then_some(())
     });
 
-    ebb.ok("recover db --accept-data-loss db");
+    ebb.ok("recover db --accept-data-loss db --give-up unknown");
     ebb.wait("db");
     let slots = Vec::from_iter(ebb.list("shards db").iter().map(|shard| number(&shard["slots"][0]) as u16));
     assert_eq!(slots.len(), 1024);
@@ -326,7 +327,8 @@ fn after_a_lost_store_members_that_cannot_be_named_must_be_given_up_too() {
     eventually("the other volumes to be adopted", || (ebb.list("get volumes").len() == 3).then_some(()));
     assert!(ebb.fails(3, "recover db --accept-data-loss db").contains("`--give-up unknown`"));
 
-    ebb.ok("recover db --accept-data-loss db --give-up unknown");
+    assert!(ebb.fails(3, "recover db --accept-data-loss db --give-up unknown").contains("--switched-off"));
+    ebb.ok("recover db --accept-data-loss db --give-up unknown --switched-off");
     ebb.ok(&format!("chaos revive {hosts}"));
     for volume in volumes {
         let kept = volume.with_file_name("set-aside").join(volume.file_name().unwrap());

@@ -66,6 +66,7 @@ async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_m
         holdings: Vec::new(),
         sidelined: None,
         map_version: 0,
+        commits_lag: false,
         commits: Vec::new(),
     };
     loop {

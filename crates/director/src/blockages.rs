@@ -104,6 +104,7 @@ impl Observer<'_> {
             );
         }
         let mut blocked = self.rooms.blocked_writes(self.view);
+        blocked.extend(self.blocked_leases());
         blocked.extend(self.blocked_commits());
         blocked.extend(self.blocked_shards());
         blocked.extend(self.blocked_drain());
@@ -123,6 +124,17 @@ impl Observer<'_> {
         let text =
             "no failover or repair can begin, as the coordinators are slow to save it; check their disks";
         Some(Blockage { shards, members: members.collect(), ..blockage(Hindrance::Unresponsive, text) })
+    }
+
+    fn blocked_leases(&self) -> Option<Blockage> {
+        let view = self.view;
+        let text = "half of the cluster or more is down, so the rest stops serving; bring members back, or `ebb forget` \
+                    hosts that are gone for good";
+        (!view.has_most_members()).then(|| Blockage {
+            shards: view.map.records().map(|record| record.id).collect(),
+            members: view.map.weights().members().filter(|member| !view.roster.is_up(*member)).collect(),
+            ..blockage(Hindrance::Minority, text)
+        })
     }
 
     fn blocked_shards(&self) -> Vec<Blockage> {

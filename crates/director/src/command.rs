@@ -74,6 +74,8 @@ pub(crate) enum Step {
     Disown,
     /// These entries of the shards' logs are committed.
     Committed(Vec<(ShardId, Position)>),
+    /// See [`ebb_protocol::admin::AdminRequest::SwitchedOff`].
+    SwitchedOff(BTreeSet<MemberId>),
 }
 
 /// A shard that goes on without witnesses.

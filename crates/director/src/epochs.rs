@@ -124,7 +124,7 @@ impl Situation<'_> {
     fn awaits_anyone_in(&self, epoch: &Epoch) -> bool {
         let all_restarted = !self.replicas().iter().any(|replica| self.roster.has_stayed(replica));
         // After a power cut, any member's disk may show that the map is old.
-        if all_restarted && self.roster.registration_deadline().is_some() {
+        if all_restarted && self.roster.registration_deadline().is_some() || self.awaits_most_members() {
             return true;
         }
         epoch.replicas.iter().chain(self.replicas()).any(|&Replica { member, .. }| {
@@ -132,6 +132,14 @@ impl Situation<'_> {
             let restarting = all_restarted && self.roster.may_be_restarting(self.now, member);
             (expected || restarting) && !self.has_stalled(member)
         })
+    }
+
+    /// A new epoch on an old map would also take a number that a lost one has, and so hide that the map is old.
+    pub fn awaits_most_members(&self) -> bool {
+        !self.roster.has_met_most
+            && self.active().is_some()
+            && self.decision.is_none()
+            && !self.replicas().iter().any(|replica| self.roster.has_stayed(replica))
     }
 
     fn propose(&self, epoch: Epoch) -> ShardStep {

@@ -137,6 +137,12 @@ impl<'a> View<'a> {
         self.map.policy.awaited.iter().copied().filter(move |member| !has_run(member))
     }
 
+    /// Otherwise no lease is renewed, as far as the leader can tell.
+    pub fn has_most_members(self) -> bool {
+        let weights = self.map.weights();
+        weights.most(|member| self.roster.is_up(member)) || weights.members().len() == 0
+    }
+
     pub fn holds_moves(self) -> bool {
         self.map.policy.paused || self.awaited().next().is_some()
     }

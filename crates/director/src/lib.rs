@@ -30,6 +30,7 @@ mod planning;
 mod proof;
 mod proposer;
 mod publisher;
+mod recorder;
 mod recover;
 mod room;
 mod roster;

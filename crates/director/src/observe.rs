@@ -100,13 +100,15 @@ impl Observer<'_> {
         let (mut short_shards, mut last_copies) = (BTreeMap::new(), BTreeMap::new());
         let mut shards = ShardCounts { total: self.view.map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) = (0, self.planning.is_outdated());
-        let blocked = self.blocked();
+        let (blocked, weights) = (self.blocked(), self.view.map.weights());
+        let has_leases = self.view.has_most_members();
         let full = blocked.iter().filter(|blockage| blockage.kind == Hindrance::Full);
         let full: BTreeSet<ShardId> = full.flat_map(|blockage| &blockage.shards).copied().collect();
         for situation in self.view.map.records().map(|record| self.view.situation(record.id)) {
             let believed = situation.condition(silent);
             let Condition { is_writable: writable, copies } =
                 confirmed.map_or(believed, |it| it.limit(situation.record.id, believed));
+            let writable = writable && has_leases;
             if !writable || copies < COPIES {
                 let misses = |member: &MemberId| silent.contains(member) || !self.view.roster.is_up(*member);
                 short_shards
@@ -134,6 +136,9 @@ impl Observer<'_> {
             proof_stretch: crate::proof::stretch(self.view),
             rest_limits: self.view.map.rest_limits.clone(),
             given_up: self.view.map.given_up.clone(),
+            weighed: weights.members().collect(),
+            all_know_weights: (self.view.map.member_ids().filter(|id| self.view.map.may_be_serving(*id)))
+                .all(|id| self.view.roster.session(id).is_some_and(|it| it.weights == weights.digest())),
             request: self.view.map.request,
             quorum: self.quorum(),
             members: self.view.map.members.values().map(|member| self.member_view(member, silent)).collect(),

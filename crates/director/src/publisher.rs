@@ -9,8 +9,8 @@ use ebb_protocol::control::Order;
 use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer, ShardRecord};
 use ebb_protocol::{MemberId, ShardId, Time};
 
+use crate::Action;
 use crate::facts::View;
-use crate::{Action, ClusterMap};
 
 /// Broadcasts are this far apart for each member, so the messages a second stay the same at any size.
 const BROADCAST_GAP_PER_MEMBER: Duration = Duration::from_micros(200);
@@ -101,7 +101,7 @@ impl Publisher {
                     .map(as_stranger)
                     .collect(),
                 gateways: self.gateways.iter().map(|(id, address)| (*id, *address)).collect(),
-                ..with_routes(view.map, view.map.records().map(|record| record.id))
+                ..with_routes(view, view.map.records().map(|record| record.id))
             };
             for member in newcomers {
                 let listener = Listener { complete_at: self.peer_changes, partners: BTreeMap::new() };
@@ -112,7 +112,7 @@ impl Publisher {
             }
         }
         for (member, shards) in records {
-            let update = with_routes(view.map, shards.iter().copied());
+            let update = with_routes(view, shards.iter().copied());
             released.extend(self.send_records(view, member, update, &shards, actions));
         }
         if self.deadline(view.roster.members.len()).is_some_and(|deadline| view.now >= deadline) {
@@ -122,7 +122,7 @@ impl Publisher {
     }
 
     fn broadcast(&mut self, view: View, actions: &mut Vec<Action>) {
-        let mut common = with_routes(view.map, std::mem::take(&mut self.routes).into_iter());
+        let mut common = with_routes(view, std::mem::take(&mut self.routes).into_iter());
         let mut changed = Vec::new();
         for (id, at) in std::mem::take(&mut self.peers) {
             match Self::peer(view, id) {
@@ -159,6 +159,7 @@ impl Publisher {
             up,
             leaving: member.standing != Standing::Active,
             given_up: !up && view.map.given_up.contains(&id),
+            weighs_in: view.roster.get(id).filter(|_| view.map.has_weight(id)).map(|it| it.zone as u32),
         })
     }
 
@@ -221,10 +222,12 @@ fn route(record: &ShardRecord) -> Option<(ShardId, MemberId)> {
     record.active.as_ref().map(|active| (record.id, active.epoch.primary))
 }
 
-fn with_routes(map: &ClusterMap, shards: impl Iterator<Item = ShardId>) -> MapUpdate {
+fn with_routes(View { map, roster, .. }: View, shards: impl Iterator<Item = ShardId>) -> MapUpdate {
     MapUpdate {
         version: map.version(),
         sharding: map.sharding(),
+        gatherer: roster.gatherer(),
+        commits_lag: roster.commits_lag,
         routes: shards.filter_map(|shard| route(&map.shard(shard).record)).collect(),
         ..MapUpdate::default()
     }

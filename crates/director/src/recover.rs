@@ -112,6 +112,12 @@ impl Situation<'_> {
                     );
                 }
                 let lacks = "too few replicas can vouch for the latest writes";
+                if self.roster.commits_lag {
+                    return Some(format!(
+                        "{lacks}, which the coordinators may not have recorded; {}",
+                        needs(silent)
+                    ));
+                }
                 let Some(third) = self.awaited_third().and_then(|third| self.map.members.get(&third)) else {
                     return Some(format!("{lacks}; {}", needs(silent)));
                 };
@@ -151,6 +157,7 @@ pub(crate) fn impasses(view: View) -> Result<Impasses, Refusal> {
     Ok(Impasses {
         sharding: view.map.sharding(),
         members: view.map.standings(),
+        epoch_floor: view.map.epoch_floor,
         may_grow: (view.map.records().map(|record| view.situation(record.id)))
             .any(|situation| !situation.is_serving() && situation.impasse().is_none()),
         shards: view.map.records().filter_map(|record| impasse(view.situation(record.id))).collect(),

@@ -41,6 +41,8 @@ pub(crate) struct Session {
     /// As last reported.
     pub answered: Option<ebb_protocol::control::Answered>,
     pub copied_bytes: u64,
+    /// The digest of those that it goes by.
+    pub weights: u64,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,12 @@ pub(crate) struct Roster {
     elected_at: Time,
     registration_deadline: Option<Time>,
     last_restart: Option<Time>,
+    /// It gathers the lease for all, for as long as it is up.
+    gatherer: Option<MemberId>,
+    /// Most of the weight has registered with this leader.
+    pub has_met_most: bool,
+    /// The map's record of commits may be behind.
+    pub commits_lag: bool,
 }
 
 impl Presence {
@@ -111,6 +119,9 @@ impl Roster {
             elected_at: now,
             registration_deadline: Some(now + WAIT_AFTER_RECONNECT),
             last_restart: None,
+            gatherer: None,
+            has_met_most: false,
+            commits_lag: false,
         };
         for (&id, member) in &map.members {
             roster.refresh(now, map, id);
@@ -187,6 +198,11 @@ impl Roster {
             self.up.remove(&key);
             *in_zone.or_default() -= 1;
         }
+        self.gatherer = self.gatherer.filter(|it| self.is_up(*it)).or_else(|| self.up_from(0).next());
+    }
+
+    pub fn gatherer(&self) -> Option<MemberId> {
+        self.gatherer
     }
 
     pub fn live_members(&self) -> usize {

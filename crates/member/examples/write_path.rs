@@ -95,6 +95,7 @@ impl Cluster {
             boot: Some(BOOT),
             up: true,
             leaving: false,
+            weighs_in: None,
             given_up: false,
         };
         let map = MapUpdate {

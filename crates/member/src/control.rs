@@ -5,8 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_coordinator::LinkEvent;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order, Report};
+use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Order, Report};
 use ebb_protocol::store::Store;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep};
@@ -22,6 +24,7 @@ use crate::turns::TURN;
 /// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step. The runtime wakes up to
 /// 64 ms before a timer is due, and with less grace would often do so before the pulse.
 const PULSE_GRACE: Duration = Duration::from_millis(70);
+const SYNC_NOTES_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
     let mut allocator = Allocator::new(member.launch.config.cache_size);
@@ -29,7 +32,11 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
     let (map_version, to_keep) = watch::channel(member.node.borrow().map_version());
     spawn_local(keep(note::map_version(&member.launch), to_keep));
+    let (commits_lag, to_keep) = watch::channel(member.node.borrow_mut().commits().suspects_lag);
+    spawn_local(keep(note::commits_lag(&member.launch), to_keep));
     loop {
+        let latest = member.node.borrow_mut().commits().suspects_lag;
+        commits_lag.send_if_modified(|kept| std::mem::replace(kept, latest) != latest);
         member.control.note_shards(|| member.node.borrow().knows_of_shards());
         let event = tokio::select! {
             event = events.recv() => Some(event.expect("the link to the coordinators runs as long as the process")),
@@ -43,7 +50,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
                 member.control.report(heartbeat(&member, &mut load));
                 let until = member.now() + TURN;
-                if member.node.borrow_mut().sweep_receipts(|| member.now() < until) {
+                let has_swept = member.node.borrow_mut().sweep_receipts(|| member.now() < until);
+                if has_swept || member.node.borrow().wants_flush() {
                     drop(member.feed());
                 }
                 let mut core = member.node.borrow_mut();
@@ -72,16 +80,19 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
 }
 
 /// Writes on another thread, since the volume may hang.
-async fn keep(mut note: Note<u64>, mut values: watch::Receiver<u64>) -> Option<()> {
+async fn keep<T>(mut note: Note<T>, mut values: watch::Receiver<T>) -> Option<()>
+where
+    T: Copy + Default + Send + Serialize + DeserializeOwned + 'static,
+{
     loop {
         values.changed().await.ok()?;
         let value = *values.borrow_and_update();
         let write = move || {
-            note.write(&value);
+            note.write_durably(&value);
             note
         };
         note = spawn_blocking(write).await.ok()?;
-        sleep(HEARTBEAT_INTERVAL).await;
+        sleep(SYNC_NOTES_EVERY).await;
     }
 }
 
@@ -111,5 +122,5 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let load = meter.take(store.throttle());
     core.store_mut().set_log_room(disk.room_for_a_log());
     core.sync_cycle().note_waiting_logs(member.space.waiting_logs());
-    core.heartbeat(Measured { disk, load })
+    core.heartbeat(Measured { disk, load, has_leader: member.control.has_heard_within(COMMITS_LAG_AFTER) })
 }

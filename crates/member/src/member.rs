@@ -20,7 +20,7 @@ use tracing::debug;
 
 use crate::batching::Batching;
 use crate::copies::Copies;
-use crate::core::{Identity, Outputs};
+use crate::core::{Identity, Notes, Outputs};
 use crate::gateways::Gateways;
 use crate::map_feed::MapFeed;
 use crate::metrics::DiskMeter;
@@ -57,7 +57,11 @@ impl Member {
         let identity =
             Identity { member: launch.member, boot, address: launch.address, config: launch.config };
         let mut core = Core::new(identity, store);
-        core.recall(note::commits(&launch).read(), note::map_version(&launch).read());
+        core.recall(Notes {
+            commits: note::commits(&launch).read(),
+            commits_lag: note::commits_lag(&launch).read(),
+            map_version: note::map_version(&launch).read(),
+        });
         Self {
             endpoint: Endpoint::for_member(&launch, boot),
             control,

@@ -1,5 +1,5 @@
-//! Small files that can expose another machine's old disk. They vouch for nothing, so none is synced, and a failure to
-//! read or write one is no reason to stop.
+//! Small files that can expose another machine's old disk. They vouch for nothing, so a failure to read or write one is
+//! no reason to stop.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -33,6 +33,11 @@ pub fn map_version(launch: &MemberLaunch) -> Note<u64> {
     Note::at(launch.volume.join("map-version"))
 }
 
+/// Whether the map's record of commits may be behind. It is on the volume too.
+pub fn commits_lag(launch: &MemberLaunch) -> Note<bool> {
+    Note::at(launch.volume.join("commits-lag"))
+}
+
 impl<T: Default + Serialize + DeserializeOwned> Note<T> {
     fn at(path: PathBuf) -> Self {
         Self { path, file: None, value: PhantomData }
@@ -46,6 +51,16 @@ impl<T: Default + Serialize + DeserializeOwned> Note<T> {
     pub fn write(&mut self, value: &T) {
         let file = self.file.take().map_or_else(|| ebb_files::open_private(&self.path), Ok);
         self.file = file.and_then(|file| file.write_all_at(&BLOCK.encode(value), 0).map(|()| file)).ok();
+    }
+
+    pub fn write_durably(&mut self, value: &T) {
+        if self.path.exists() {
+            self.write(value);
+            self.file.take_if(|file| file.sync_data().is_err());
+        } else {
+            // This syncs the folder too.
+            let _ = ebb_files::replace(&self.path, &BLOCK.encode(value));
+        }
     }
 }
 

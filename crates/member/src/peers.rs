@@ -7,6 +7,7 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
+use ebb_net::leader::SUSPICION;
 use ebb_net::{Channel, FrameReader, Handshake, LinkSocket, NetError, frame};
 use ebb_protocol::map::Peer;
 use ebb_protocol::{BootId, MemberId};
@@ -104,7 +105,14 @@ impl Peers {
 }
 
 async fn dial(member: Rc<Member>, to: MemberId, address: SocketAddr, link: Rc<Link>) {
-    match member.endpoint.dial_link(to, address, Channel::Shard).await {
+    let mut dialled = member.endpoint.dial_link(to, address, Channel::Shard).await;
+    if dialled.is_err()
+        && !member.control.has_heard_within(SUSPICION)
+        && let Some(listed) = member.control.listed_address(to).filter(|listed| *listed != address)
+    {
+        dialled = member.endpoint.dial_link(to, listed, Channel::Shard).await;
+    }
+    match dialled {
         Ok((peer, socket)) => converse(&member, peer, socket, &link).await,
         Err(error) => {
             debug!("cannot reach member {to} at {address}: {error}");

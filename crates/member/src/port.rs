@@ -16,11 +16,13 @@ use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::recovery::Survey;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream, UnixStream};
+use tokio::sync::Mutex;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::member::Member;
+use crate::revocations::{self, Revocations};
 use crate::{copies, gateways, map_feed, metrics, peers};
 
 const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(60);
@@ -30,16 +32,18 @@ const PROBE_AFTER: Duration = Duration::from_secs(300);
 struct Port {
     member: Rc<Member>,
     clients: OnceCell<Service>,
+    revocations: Mutex<Revocations>,
 }
 
 pub async fn listen(member: Rc<Member>, listener: TcpListener) {
+    let revocations = Mutex::new(Revocations::open(&member));
     // Before the first welcome, after which a peer looks for it.
     match LocalListener::bind(member.launch.address) {
         Ok(local) => drop(spawn_local(listen_locally(member.clone(), local))),
         Err(error) => warn!("peers on this machine will use TCP, as no Unix socket can be made: {error}"),
     }
     let (port, unauthenticated) =
-        (Rc::new(Port { member, clients: OnceCell::new() }), Unauthenticated::default());
+        (Rc::new(Port { member, clients: OnceCell::new(), revocations }), Unauthenticated::default());
     loop {
         match listener.accept().await {
             Ok((stream, peer)) => {
@@ -126,9 +130,10 @@ impl Port {
             Channel::Map => drop(map_feed::serve(&member, peer, stream).await),
             Channel::Survey => {
                 let has_leader = member.control.has_heard_within(8 * PULSE_INTERVAL);
-                let survey = Survey { has_leader, ..Survey::of(member.node.borrow().store()) };
+                let survey = Survey { has_leader, ..member.node.borrow().survey() };
                 let _ = member.endpoint.framed(peer.member, stream).1.send(&survey).await;
             }
+            Channel::Revoke => drop(revocations::serve(&member, &self.revocations, peer, stream).await),
             _ => member.control.accept(peer, stream),
         }
     }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use ebb_director::SessionId;
 use ebb_gateway::wire::Verdict;
-use ebb_member::core::{Core, Identity, Measured, Outputs};
+use ebb_member::core::{Core, Identity, Measured, Notes, Outputs};
 use ebb_protocol::admin::{Change, MemberSpec};
 use ebb_protocol::capacity::DiskSpace;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
+use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
 use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::GatewayAddress;
@@ -42,6 +42,7 @@ pub struct Member {
     pub mark: Option<Mark>,
     pub commits: BTreeMap<ShardId, Position>,
     pub map_version: u64,
+    commits_lag: bool,
     pub disk_free_bytes: u64,
     pub process: Option<Process>,
     pub frozen: bool,
@@ -60,6 +61,7 @@ pub struct Process {
     pub core: Core<MemoryStore, Request>,
     pub session: Option<SessionId>,
     pub heartbeat_at: Time,
+    had_session_at: Time,
     pub told: Told,
     is_syncing: bool,
     flush_at: Option<Time>,
@@ -140,6 +142,7 @@ impl<H: Hardware> World<H> {
                 mark: None,
                 commits: BTreeMap::new(),
                 map_version: 0,
+                commits_lag: false,
                 disk_free_bytes: spec.capacity_bytes,
                 process: None,
                 frozen: false,
@@ -169,10 +172,12 @@ impl<H: Hardware> World<H> {
         let address = self.hardware.address(id, boot);
         let store = MemoryStore::open(member.disk.clone(), member.mark.clone(), boot);
         let mut core = Core::new(Identity { member: id, boot, address, config: Default::default() }, store);
-        core.recall(member.commits.clone(), member.map_version);
+        let (commits, commits_lag) = (member.commits.clone(), member.commits_lag);
+        core.recall(Notes { commits, commits_lag, map_version: member.map_version });
         self.member(id).process = Some(Process {
             boot,
             core,
+            had_session_at: Time::ZERO,
             session: None,
             heartbeat_at: Time::ZERO,
             told: Told::default(),
@@ -195,6 +200,7 @@ impl<H: Hardware> World<H> {
         member.frozen = false;
         if let Some(mut process) = member.process.take() {
             member.commits = process.core.commits().all().clone();
+            member.commits_lag = process.core.commits().suspects_lag;
             member.map_version = process.core.map_version();
             let (disk, mark) = process.core.store().clone().crash(0);
             (member.disk, member.mark) = (disk, Some(mark));
@@ -225,7 +231,12 @@ impl<H: Hardware> World<H> {
     pub fn measure(&mut self, id: MemberId, load: Load) -> Heartbeat {
         let free = self.members[&id].disk_free_bytes;
         let disk = DiskSpace { id: id.0, size: free, free, ..DiskSpace::default() };
-        let report = self.process_mut(id).core.heartbeat(Measured { disk, load });
+        let (now, process) = (self.now, self.process_mut(id));
+        if process.session.is_some() {
+            process.had_session_at = now;
+        }
+        let has_leader = now < process.had_session_at + COMMITS_LAG_AFTER;
+        let report = process.core.heartbeat(Measured { disk, load, has_leader });
         let Report::Heartbeat(heartbeat) = report else { unreachable!() };
         heartbeat
     }

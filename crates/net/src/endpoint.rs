@@ -1,6 +1,6 @@
 //! The one place where a process dials and accepts its peers.
 
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
@@ -109,13 +109,14 @@ impl Endpoint {
         Ok(stream)
     }
 
-    /// After connecting, since the machine could be copied between a check and a connection.
+    /// After connecting, since the machine could be copied between a check and a connection. A `bind` would show nothing:
+    /// with `ip_nonlocal_bind`, any address binds.
     fn check_own_address(&self) -> Result<(), NetError> {
-        match self.own_ip.map(|ip| UdpSocket::bind((ip, 0))) {
-            Some(Err(error)) if error.kind() == std::io::ErrorKind::AddrNotAvailable => {
-                Err(NetError::Refused("this machine doesn't have the member's address, so it may be a copy"))
-            }
-            _ => Ok(()),
+        let Some(ip) = self.own_ip.filter(|ip| !ip.is_loopback()) else { return Ok(()) };
+        if if_addrs::get_if_addrs()?.iter().any(|interface| interface.ip() == ip) {
+            Ok(())
+        } else {
+            Err(NetError::Refused("this machine doesn't have the member's address, so it may be a copy"))
         }
     }
 

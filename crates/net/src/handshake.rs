@@ -51,10 +51,12 @@ pub enum Channel {
     Survey,
     /// The member carries a gateway's link to another member.
     Relay,
+    /// `ebb recover` sends the epochs that it revokes. The member says for how long it has kept them.
+    Revoke,
 }
 
 impl Channel {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::Shard,
         Self::Copy,
         Self::Session,
@@ -67,6 +69,7 @@ impl Channel {
         Self::Lineage,
         Self::Survey,
         Self::Relay,
+        Self::Revoke,
     ];
 }
 

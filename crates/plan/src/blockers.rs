@@ -41,9 +41,11 @@ fn harm_of(kind: Hindrance) -> Harm {
         Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged | Hindrance::Unreadable => {
             Harm::Data
         }
-        Hindrance::TooFewZones | Hindrance::CatchingUp | Hindrance::Unresponsive | Hindrance::Full => {
-            Harm::Writes
-        }
+        Hindrance::TooFewZones
+        | Hindrance::Minority
+        | Hindrance::CatchingUp
+        | Hindrance::Unresponsive
+        | Hindrance::Full => Harm::Writes,
         _ => Harm::Delay,
     }
 }
@@ -69,7 +71,7 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
     }
     let is_awaited = |stray: &&MemberView| members.contains(&stray.spec.id) && !world.is_lost(stray);
     let help = match kind {
-        Hindrance::Impasse | Hindrance::TooFewZones if restarting => None,
+        Hindrance::Impasse | Hindrance::TooFewZones | Hindrance::Minority if restarting => None,
         // After a lost store, a host that is away has yet to show its volumes.
         Hindrance::Impasse if world.strays.iter().any(is_awaited) => Some("ebb get hosts".into()),
         // While the disks are only out of reach, going on without them would lose writes for nothing.
@@ -91,7 +93,9 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             }
             revival.or(Some(recovery))
         }
-        Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
+        Hindrance::TooFewZones | Hindrance::Minority => {
+            revive(world, &down).or_else(|| Some("ebb get hosts".into()))
+        }
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";
             revive(world, &down).or_else(|| Some(crate::disks::remedy(world)))

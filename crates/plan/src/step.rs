@@ -291,6 +291,10 @@ fn keep_books(world: &World, draft: &mut Draft) {
     if let Some((operation, usual)) = draft.state.operation.as_mut().zip(draft.state.adopted_micros.take()) {
         operation.usual_micros = Some(usual);
     }
+    if let Some(seen) = world.observation {
+        let before = if seen.all_know_weights { &seen.weighed } else { &draft.state.weighed };
+        draft.state.weighed = before & &seen.weighed;
+    }
     draft.state.presumed = false;
     draft.state.shards = crate::shards::present(world);
     draft.state.lineage = draft.state.lineage.max(world.observation.map_or(0, |seen| seen.quorum.lineage));

@@ -44,6 +44,8 @@ pub enum AdminRequest {
         fence: u64,
         leavers: BTreeSet<MemberId>,
     },
+    /// A person states that these members' machines are off. Those that are down have no weight until they return.
+    SwitchedOff(BTreeSet<MemberId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +170,10 @@ pub struct Observation {
     /// What is left of [`Change::LimitRests`].
     pub rest_limits: BTreeMap<MemberId, Duration>,
     pub given_up: BTreeSet<MemberId>,
+    /// The members that have [weight](crate::lease::Weights).
+    pub weighed: BTreeSet<MemberId>,
+    /// Every member that may be running goes by just these.
+    pub all_know_weights: bool,
     /// See [`Change::NoteRequest`].
     pub request: u64,
     pub quorum: Quorum,
@@ -239,6 +245,8 @@ pub enum Hindrance {
     InDoubt,
     /// As [`Self::Damaged`], but a copy is on a disk that fails its reads, and may be sound.
     Unreadable,
+    /// Too few members are up to grant a [lease](crate::lease).
+    Minority,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

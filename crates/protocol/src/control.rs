@@ -26,6 +26,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub const STALL: Duration = Duration::from_millis(1000);
 /// A member that answers, but syncs nothing for this long, is replaced. Busy disks get the benefit of the doubt.
 pub const HUNG_DISK: Duration = Duration::from_secs(5);
+/// After this long with no leader, or none that commits, members note that the map's record of commits is behind.
+pub const COMMITS_LAG_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
@@ -73,6 +75,8 @@ pub struct Registration {
     pub map_version: u64,
     /// Each shard's latest entry that it knows to be committed, whether or not its disk still has it.
     pub commits: Vec<(ShardId, Position)>,
+    /// Shards may have served while no leader recorded their commits, and no [`Order::CommitsLag`] has ended that.
+    pub commits_lag: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +93,10 @@ pub struct Heartbeat {
     pub sizes: Vec<ReplicaSize>,
     /// Entries that it knows to be committed, and that the session hasn't heard of.
     pub commits: Vec<(ShardId, Position)>,
+    /// As in the registration.
+    pub commits_lag: bool,
+    /// The digest of the [weights](crate::lease::Weights) that it goes by.
+    pub weights: u64,
     /// The volume's file system.
     pub disk: DiskSpace,
     /// Bytes received in shard copies since this boot.
@@ -217,6 +225,8 @@ pub enum Order {
         decision: Decision,
         lost: Ranks,
     },
+    /// Whether the map's record of commits may be behind. To be kept through a reboot, and given back.
+    CommitsLag(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

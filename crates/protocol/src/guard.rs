@@ -53,6 +53,9 @@ pub enum Guard {
     EarlierEpochsEnd,
     RecoveryWaitsForHolders,
     RecoveryKeepsItsWord,
+    ServingNeedsALease,
+    GrantsCarryRevocations,
+    RecoveryNeedsMostToFence,
     IdsPassedOver,
     Receipts,
     LateCopies,
@@ -82,7 +85,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 76] = [
+    pub const ALL: [Guard; 79] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -133,6 +136,9 @@ impl Guard {
         Guard::EarlierEpochsEnd,
         Guard::RecoveryWaitsForHolders,
         Guard::RecoveryKeepsItsWord,
+        Guard::ServingNeedsALease,
+        Guard::GrantsCarryRevocations,
+        Guard::RecoveryNeedsMostToFence,
         Guard::IdsPassedOver,
         Guard::Receipts,
         Guard::LateCopies,

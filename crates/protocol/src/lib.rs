@@ -10,6 +10,7 @@ pub mod fragments;
 pub mod guard;
 mod ids;
 pub mod launch;
+pub mod lease;
 pub mod lineage;
 pub mod log;
 pub mod map;

@@ -132,6 +132,8 @@ pub struct Peer {
     pub leaving: bool,
     /// It is down, and a person has said that it is gone for good, so no shard waits for its word.
     pub given_up: bool,
+    /// The leader's number for its zone, if it has [weight](crate::lease::Weights).
+    pub weighs_in: Option<u32>,
 }
 
 /// Committed changes to the map. The first update of a session is `complete`, and is sent only once
@@ -145,6 +147,8 @@ pub struct MapUpdate {
     pub sharding: Sharding,
     #[serde(with = "crate::peers")]
     pub peers: Vec<Peer>,
+    /// The member that gathers the lease for all.
+    pub gatherer: Option<MemberId>,
     /// Members that are gone for good.
     pub forgotten: Vec<MemberId>,
     /// Active primaries. Those of shards that don't concern the member may come late, in batches.
@@ -158,6 +162,8 @@ pub struct MapUpdate {
     pub shards: Vec<ShardRecord>,
     /// For those of them that have a proposal, the latest entry that the coordinators know to be committed.
     pub commits: Vec<(ShardId, Position)>,
+    /// Those entries may be of any age, since shards may have served while nothing was recorded.
+    pub commits_lag: bool,
 }
 
 /// A client that gives this as its library is shown each gateway's main port.

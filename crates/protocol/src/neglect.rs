@@ -76,7 +76,7 @@ fn explains(blockage: &Blockage, seen: &Observation, record: &ShardRecord) -> bo
         Hindrance::Sidelined => {
             blockage.members.iter().any(|member| record.former.contains(member) || record.names(*member))
         }
-        Hindrance::MemberDown => names_it && absent.next().is_some(),
+        Hindrance::MemberDown | Hindrance::Minority => names_it && absent.next().is_some(),
         Hindrance::Resting => names_it && absent.any(|member| seen.policy.resting.contains(member)),
         Hindrance::NoRoom => names_it && !seen.members.iter().any(|view| could_take(view, seen, record)),
         Hindrance::Impasse

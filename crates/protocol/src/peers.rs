@@ -1,5 +1,5 @@
-//! The wire form of a list of peers. Every member is sent them all, so most take four bytes: the step from the id
-//! before, flags and a port. An IP address is left out where it is that of the peer before.
+//! The wire form of a list of peers. Every member is sent them all, so most take five bytes: the step from the id
+//! before, flags, a port and a zone. An IP address is left out where it is that of the peer before.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -15,6 +15,7 @@ const HAS_ADDRESS: u8 = 4;
 const HAS_NEW_IP: u8 = 8;
 const HAS_BOOT: u8 = 16;
 const GIVEN_UP: u8 = 32;
+const HAS_WEIGHT: u8 = 64;
 
 /// A row's flags say which of the other lists have an item for it.
 #[derive(Default, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ struct Table {
     ports: Vec<[u8; 2]>,
     ips: Vec<IpAddr>,
     boots: Vec<BootId>,
+    zones: Vec<u32>,
 }
 
 pub fn serialize<S: Serializer>(peers: &[Peer], serializer: S) -> Result<S::Ok, S::Error> {
@@ -36,21 +38,23 @@ pub fn serialize<S: Serializer>(peers: &[Peer], serializer: S) -> Result<S::Ok, 
             (HAS_ADDRESS, peer.address.is_some()),
             (HAS_NEW_IP, new_ip.is_some()),
             (HAS_BOOT, peer.boot.is_some()),
+            (HAS_WEIGHT, peer.weighs_in.is_some()),
         ];
         let flags = facts.into_iter().filter_map(|(flag, holds)| holds.then_some(flag)).sum();
         table.rows.push((peer.id.0.wrapping_sub(last_id), flags));
         table.ports.extend(peer.address.map(|address| address.port().to_le_bytes()));
         table.ips.extend(new_ip);
         table.boots.extend(peer.boot);
+        table.zones.extend(peer.weighs_in);
         last_id = peer.id.0;
     }
     table.serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Peer>, D::Error> {
-    let Table { rows, ports, ips, boots } = Table::deserialize(deserializer)?;
+    let Table { rows, ports, ips, boots, zones } = Table::deserialize(deserializer)?;
     let (mut ports, mut ips, mut boots) = (ports.into_iter(), ips.into_iter(), boots.into_iter());
-    let (mut id, mut ip) = (0u32, None);
+    let (mut id, mut ip, mut zones) = (0u32, None, zones.into_iter());
     let peer = |(step, flags): (u32, u8)| {
         let has = |flag| flags & flag != 0;
         id = id.wrapping_add(step);
@@ -70,6 +74,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pee
             up: has(UP),
             leaving: has(LEAVING),
             given_up: has(GIVEN_UP),
+            weighs_in: if has(HAS_WEIGHT) { Some(zones.next()?) } else { None },
         })
     };
     rows.into_iter()
@@ -91,11 +96,12 @@ mod tests {
             up: true,
             leaving: false,
             given_up: false,
+            weighs_in: Some(id % 5),
         }
     }
 
     #[test]
-    fn peers_arrive_as_they_were_sent_and_most_take_four_bytes() {
+    fn peers_arrive_as_they_were_sent_and_most_take_five_bytes() {
         let sent = |peers| {
             let update = MapUpdate { peers, ..MapUpdate::default() };
             let bytes = postcard::to_stdvec(&update).unwrap();
@@ -103,12 +109,12 @@ mod tests {
             bytes.len()
         };
         sent(vec![
-            Peer { up: false, given_up: true, ..peer(9, "none") },
+            Peer { up: false, given_up: true, weighs_in: None, ..peer(9, "none") },
             Peer { boot: Some(BootId(u64::MAX)), ..peer(u32::MAX, "10.0.0.1:1") },
             Peer { leaving: true, ..peer(3, "[::1]:65535") },
             peer(4, "10.0.0.1:2"),
         ]);
-        assert!(sent((1..=1000).map(|id| peer(id, "10.0.0.1:30000")).collect()) < 4 * 1000 + 32);
+        assert!(sent((1..=1000).map(|id| peer(id, "10.0.0.1:30000")).collect()) < 5 * 1000 + 32);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::log::{LogShape, Position};
 use crate::map::ShardRecord;
 use crate::sharding::Sharding;
 use crate::store::{Ranks, Store};
-use crate::{DiskId, EpochNumber, MemberId, ShardId};
+use crate::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 
 /// The folder, in a volume and in a host's folder, for copies that a recovery passed over. Only a person empties it.
 pub const SET_ASIDE: &str = "set-aside";
@@ -44,6 +44,7 @@ pub fn predates_recovery(last: Position, epoch: EpochNumber) -> bool {
 pub struct Survey {
     /// A leader of the coordinators has just spoken to it.
     pub has_leader: bool,
+    pub boot: BootId,
     pub disk: DiskId,
     /// The default if its shards have never split.
     pub sharding: Sharding,
@@ -77,7 +78,7 @@ impl Survey {
         for shard in store.fragments().shards() {
             copies.entry(shard).or_insert_with(|| Held { full: false, ..copy(shard).1 });
         }
-        Self { has_leader: false, disk: store.disk_id(), sharding: store.sharding(), copies }
+        Self { disk: store.disk_id(), sharding: store.sharding(), copies, ..Self::default() }
     }
 
     /// The copy that has the slots of `shard`, though the member may have missed the split that made it.
@@ -110,6 +111,8 @@ pub struct Impasses {
     pub shards: Vec<Impasse>,
     /// Another shard doesn't serve either, and has yet to find out whether it can go on by itself.
     pub may_grow: bool,
+    /// The map has lost track of every epoch below this.
+    pub epoch_floor: EpochNumber,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

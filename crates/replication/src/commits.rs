@@ -12,6 +12,10 @@ use ebb_protocol::{EpochNumber, ShardId};
 pub struct Commits {
     latest: BTreeMap<ShardId, Position>,
     has_risen: bool,
+    /// This member has reason to think that the coordinators' record is behind. It outlives a reboot.
+    pub suspects_lag: bool,
+    /// The leader says that it may be.
+    pub(crate) may_lag: bool,
 }
 
 impl Commits {

@@ -179,6 +179,15 @@ impl Leader {
         }
     }
 
+    /// Whether a request may run now. One that has run may be answered later, since it takes effect here.
+    pub fn may_answer<S, R>(&self, local: &Local<S, R>) -> bool {
+        // An escorted epoch serves in the name of the one before.
+        let before = self.activation.inherited.filter(|_| matches!(self.stage, Stage::Escorted { .. }));
+        let is_revoked =
+            local.lease.revoked.contains(self.term.shard, before.map_or(self.term.epoch, |it| it.epoch));
+        (local.lease.holds(local.now) || !Guard::ServingNeedsALease.holds()) && !is_revoked
+    }
+
     /// How far to commit, when all who take part have synced up to `durable`.
     fn committable(&self, durable: u64) -> u64 {
         let has_all_copies = self.epoch.takes_writes() || !Guard::ShortEpochsCommitNothing.holds();
@@ -431,7 +440,9 @@ impl Leader {
                 full: full.chain([local.me]).collect(),
             });
         }
-        if self.has_hung(local.now) {
+        // The recovery that revoked it may have been dropped, because this member came back.
+        let is_revoked = local.lease.revoked.shards.get(&self.term.shard) >= Some(&self.term.epoch);
+        if self.has_hung(local.now) || is_revoked {
             news.push(ShardNews::Stalled(local.me));
         }
         for other in &self.others {

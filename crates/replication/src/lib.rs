@@ -28,6 +28,7 @@ mod commits;
 mod copying;
 mod follower;
 mod leader;
+mod lease;
 mod local;
 mod mending;
 mod message;

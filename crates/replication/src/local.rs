@@ -16,6 +16,7 @@ use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 use crate::candidate::Rebuilds;
 use crate::commits::Commits;
 use crate::copying::CopyRequest;
+use crate::lease::Lease;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::progress::WINDOW;
 use crate::routing::Routing;
@@ -66,6 +67,7 @@ pub(crate) struct Local<S, Reply> {
     pub store: S,
     pub routing: Routing,
     pub commits: Commits,
+    pub lease: Lease,
     pub outputs: Vec<Output<Reply>>,
     pub copies_started: u64,
     pub is_sidelined: bool,
@@ -91,6 +93,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             store,
             routing,
             commits: Commits::default(),
+            lease: Lease::new(me, boot),
             outputs: Vec::new(),
             copies_started: 0,
             is_sidelined: false,

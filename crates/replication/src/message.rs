@@ -7,6 +7,8 @@ use ebb_protocol::store::{Layer, Place, RowPage};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::lease::LeaseMessage;
+
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
 pub const BATCH_BYTES: usize = 128 << 10;
 
@@ -20,6 +22,10 @@ pub struct Message {
 }
 
 impl Message {
+    pub(crate) fn about_lease(message: LeaseMessage) -> Self {
+        Self { shard: ShardId(0), depth: 0, epoch: 0, body: Body::Lease(message) }
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         let carried = match &self.body {
@@ -41,6 +47,8 @@ impl Message {
 pub(crate) enum Body {
     Ask(Ask),
     Answer(Answer),
+    /// It concerns no shard.
+    Lease(LeaseMessage),
 }
 
 /// From a primary, proposed or active. Each makes the receiver refuse older epochs from then on.

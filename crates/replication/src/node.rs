@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Pong, Report};
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::map::MapUpdate;
+use ebb_protocol::lease::{Revoked, Weights};
+use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::recovery::Survey;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Sidelined, Waits};
@@ -14,6 +16,7 @@ use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 
 use crate::commits::Commits;
 use crate::copying::CopyRequest;
+use crate::lease::{Lease, LeaseMessage};
 use crate::local::{Local, Output, Term, Ticket};
 use crate::message::{Body, Message};
 use crate::receipts::Budget;
@@ -116,6 +119,10 @@ impl<S: Store, O: Operation> Node<S, O> {
         &self.local.routing
     }
 
+    pub fn survey(&self) -> Survey {
+        Survey { boot: self.local.boot, ..Survey::of(&self.local.store) }
+    }
+
     pub fn commits(&mut self) -> &mut Commits {
         &mut self.local.commits
     }
@@ -170,6 +177,11 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// `boot` is the sender's.
     pub fn receive(&mut self, from: MemberId, boot: BootId, message: Message) {
+        if let Body::Lease(message) = message.body {
+            self.local.commits.suspects_lag |=
+                matches!(message, LeaseMessage::Ask { is_leaderless: true, .. });
+            return self.with_lease(|lease, now| lease.receive(now, from, boot, message));
+        }
         if message.epoch < self.local.routing.lineage() {
             return;
         }
@@ -181,6 +193,47 @@ impl<S: Store, O: Operation> Node<S, O> {
             Body::Answer(answer) => {
                 self.shards.touch(shard).answered(&mut self.local, (from, boot), term, answer)
             }
+            Body::Lease(_) => unreachable!("it concerns no shard"),
+        }
+    }
+
+    /// Due with each heartbeat. `has_leader` is whether one has spoken within [`ebb_protocol::control::COMMITS_LAG_AFTER`].
+    pub fn renew_lease(&mut self, has_leader: bool) {
+        // A process that has had no map has served nothing.
+        self.local.lease.is_leaderless = !has_leader && self.local.routing.sharding().count() > 0;
+        self.local.commits.suspects_lag |= self.local.lease.is_leaderless;
+        self.with_lease(Lease::renew);
+    }
+
+    /// It serves none of these epochs from now on, and tells whomever it grants a lease.
+    pub fn revoke(&mut self, revoked: &Revoked) {
+        self.with_lease(|lease, _| lease.revoked.add(revoked));
+    }
+
+    pub fn weights(&self) -> &Weights {
+        self.local.lease.weights()
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.local.lease.holds(self.local.now)
+    }
+
+    /// Whether [`Self::flush`] would do anything that the store doesn't ask for.
+    pub fn wants_flush(&self) -> bool {
+        !self.local.outputs.is_empty() || !self.shards.touched.is_empty()
+    }
+
+    fn with_lease(&mut self, change: impl FnOnce(&mut Lease, Time)) {
+        let (had_lease, Local { lease, now, outputs, .. }) = (self.has_lease(), &mut self.local);
+        let revoked = lease.revoked.clone();
+        change(lease, *now);
+        outputs.extend(lease.outbox.drain(..).map(|(to, it)| Output::Send(to, Message::about_lease(it))));
+        if lease.revoked != revoked {
+            Vec::from_iter(self.shards.all.keys().copied())
+                .into_iter()
+                .for_each(|id| _ = self.shards.touch(id));
+        } else if !had_lease && self.has_lease() {
+            self.shards.touch_active(Shard::watches_routing, |_| {});
         }
     }
 
@@ -237,6 +290,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             Order::Sidelined(sidelined) => {
                 (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
             }
+            Order::CommitsLag(lag) => self.local.commits.suspects_lag = lag,
             _ => {}
         }
     }
@@ -244,7 +298,8 @@ impl<S: Store, O: Operation> Node<S, O> {
     fn pong(&self, round: u64) -> Pong {
         let full = self.local.store.shards().into_iter().filter(|shard| self.local.is_sound(*shard));
         let leaders = self.shards.all.values().filter_map(|shard| shard.serving_leader());
-        let sound = leaders.filter(|leader| !leader.is_about_to_stall(self.local.now));
+        let sound = leaders
+            .filter(|leader| leader.may_answer(&self.local) && !leader.is_about_to_stall(self.local.now));
         Pong {
             round,
             full: full.collect(),
@@ -259,6 +314,10 @@ impl<S: Store, O: Operation> Node<S, O> {
         let was_leaving = is_leaving(local);
         // The leader takes in a member's splits before it sends it a map, so one that lacks any is out of date.
         let (sharding, own) = (update.sharding, local.store.sharding());
+        let is_reweighed =
+            |peer: &Peer| local.routing.peer(peer.id).and_then(|it| it.weighs_in) != peer.weighs_in;
+        let has_new_weights =
+            update.complete || !update.forgotten.is_empty() || update.peers.iter().any(is_reweighed);
         if sharding.count() < own.count() || !local.routing.apply(&update) {
             return;
         }
@@ -278,6 +337,9 @@ impl<S: Store, O: Operation> Node<S, O> {
             }
         }
         update.commits.into_iter().for_each(|(shard, committed)| local.commits.note(shard, committed));
+        if !update.shards.is_empty() {
+            local.commits.may_lag = update.commits_lag;
+        }
         for record in update.shards {
             record.active.iter().for_each(|it| local.commits.forget_before(record.id, it.epoch.number));
             self.shards.touch(record.id).learn(local, record);
@@ -293,6 +355,9 @@ impl<S: Store, O: Operation> Node<S, O> {
             }
         }
         self.shards.touch_active(Shard::watches_routing, |shard| shard.routing_changed(local));
+        let zones = local.routing.peers().filter_map(|peer| Some((peer.id, peer.weighs_in?)));
+        let weights = has_new_weights.then(|| Weights::new(zones));
+        self.with_lease(|lease, now| lease.follow_map(now, weights, update.gatherer));
         std::mem::take(&mut self.unrouted).into_iter().for_each(|request| self.route(request));
         if has_split {
             self.fence.take_early().for_each(|(from, boot, seal)| self.receive(from, boot, seal));

@@ -25,6 +25,7 @@ use crate::sending::{self, Verdict};
 use crate::timing;
 
 const NO_PRIMARY: &str = "the shard has no primary that can serve; `ebb status` says what it waits for";
+const NO_LEASE: &str = "the shard's primary can't reach most of the cluster; see `ebb status`";
 
 enum Role {
     Bystander,
@@ -435,6 +436,9 @@ impl<O: Operation> Shard<O> {
         if let Role::Leader(leader) = &mut self.role
             && let Some(since) = leader.serving_since
         {
+            if !leader.may_answer(local) {
+                return;
+            }
             let takes_writes = leader.epoch.takes_writes();
             let is_refused = |request: &Request<O>| !takes_writes && request.operation.may_write();
             // While members return, an epoch short of replicas is soon replaced.
@@ -515,8 +519,9 @@ impl<O: Operation> Shard<O> {
         self.waiters.expire(local);
         // All go together: a later request on a key must not overtake an earlier one that was refused.
         if self.held.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
+            let why = if self.is_serving() && !local.lease.holds(local.now) { NO_LEASE } else { NO_PRIMARY };
             for request in self.held.drain(..) {
-                local.reply(request.ticket, Outcome::ClusterDown(NO_PRIMARY));
+                local.reply(request.ticket, Outcome::ClusterDown(why));
             }
         }
         if local.since(self.reported_at) > timing::RESEND {

@@ -77,6 +77,9 @@ struct Kind {
     /// Restart the quorum by force while its voters are away, and bring them back
     #[arg(long)]
     old_quorum: bool,
+    /// Give up members that are only cut off, with clients on both sides
+    #[arg(long)]
+    both_sides: bool,
     /// Empty disks at any time, among crashes and power cuts
     #[arg(long)]
     wipes: bool,
@@ -134,6 +137,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.slow_survivor => ebb_sim::slow_survivor(seed),
         None if kind.aftermath => ebb_sim::aftermath(seed),
         None if kind.old_quorum => ebb_sim::old_quorum(seed),
+        None if kind.both_sides => ebb_sim::both_sides(seed),
         None if kind.wipes => ebb_sim::wipes(seed),
         None if kind.damage => ebb_sim::guards::damage(seed),
         None if kind.lasting_damage => ebb_sim::guards::lasting_damage(seed),

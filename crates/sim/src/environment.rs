@@ -77,6 +77,11 @@ impl Side {
     pub fn of(members: &[MemberId]) -> Side {
         Side::Members(members.iter().fold(0, |bits, member| bits | bit(*member)))
     }
+
+    /// Every other member, later ones too.
+    pub fn all_but(members: &[MemberId]) -> Side {
+        Side::Members(members.iter().fold(!0, |bits, member| bits & !bit(*member)))
+    }
 }
 
 fn bit(member: MemberId) -> u128 {

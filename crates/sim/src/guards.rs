@@ -25,6 +25,9 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
             return crate::old_quorum(seed);
         }
         Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => return tokens(seed),
+        Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
+            return crate::both_sides(seed);
+        }
         _ => return storm(faults_for(guard), seed),
     };
     controllers::run(&faults, seed).map(Summary::from)
@@ -142,6 +145,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             unreachable!("old quorums have a plot of their own")
         }
         Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => unreachable!("they need tokens"),
+        Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
+            unreachable!("a recovery beside a cut has a plot of its own")
+        }
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::RecoveryWaitsForHolders | Guard::RecoveryKeepsItsWord => {
             vec![Fault::Scheme(Scheme::OldSoleWitness), Fault::Scheme(Scheme::Amnesia)]

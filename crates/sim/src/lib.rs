@@ -30,7 +30,7 @@ mod world;
 
 pub use aftermath::aftermath;
 pub use old_quorum::old_quorum;
-pub use recovery::wipes;
+pub use recovery::{both_sides, wipes};
 pub use rough::rough;
 pub use slow::{leader_on_a_bad_link, leader_on_a_slow_disk, slow_survivor};
 pub use story::Summary;

@@ -183,7 +183,7 @@ impl OldQuorum {
 }
 
 /// The checks follow only the latest quorum's map, but writes go on under the old one's until its members hear.
-fn note_epochs_of_the_old_quorum(world: &mut World) {
+pub fn note_epochs_of_the_old_quorum(world: &mut World) {
     let seats = world.members.values().filter_map(|member| member.awake()?.seat.as_ref());
     let old = seats.filter(|seat| seat.core.lineage() == Some(0));
     old.flat_map(|seat| seat.core.map().records()).for_each(|record| world.checks.logs.note_record(record));

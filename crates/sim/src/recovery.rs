@@ -4,6 +4,8 @@
 //! Faults go on meanwhile. A shard's source may fall silent before the decision, and the person then waits for it, or
 //! gives it up and sees it come back. It may also pause or crash just after.
 
+mod both_sides;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -13,12 +15,13 @@ use ebb_coordinator::quorum::DirectCall;
 use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
 use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
-use ebb_protocol::recovery::{Impasses, SETTLE_WITHIN, Survey};
+use ebb_protocol::recovery::{Impasses, SETTLE_WITHIN};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
 use ebb_protocol::{MemberId, ShardId, Time};
 use tracing::info;
 
+pub use self::both_sides::both_sides;
 use crate::clients::Version;
 use crate::environment::{Site, millis};
 use crate::faults::{DiskFault, Fault, Reach, Repair};
@@ -114,19 +117,14 @@ impl World {
         require!(Convergence, !is_repeat, "the quorum was lost after `ebb recover`");
         let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
         let mut answers = self.survey(&snapshot);
-        for (member, answer) in &mut answers {
-            answer.log = self.take_seat(*member).0.core.survivor();
-        }
-        if let Some(best) = answers.values().filter_map(|it| it.log.as_ref()).max().map(|log| log.member) {
-            let map = self.take_seat(best).0.core.last_map();
-            answers.entry(best).and_modify(|answer| answer.map = Some(map));
-        }
+        self.inspect_logs(&mut answers);
         let plan = Plan::new(&snapshot, &answers, None);
         if plan.loses_nothing() && !self.may_have_old_disks() {
             info!("`status` says that nothing is lost");
             self.checks.history.raise_floors(&shown);
         }
-        let given_up = GivenUp { members: plan.away(&GivenUp::default()), unknown: true };
+        let given_up =
+            GivenUp { members: plan.away(&GivenUp::default()), unknown: true, are_switched_off: true };
         let QuorumRestart { founder, inventory, .. } = (plan.check(&given_up).and(plan.quorum_restart()))
             .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
         let log = self.take_seat(founder).0.core.survivor();
@@ -216,15 +214,44 @@ impl World {
         let members = self.members.iter().filter(|(id, _)| has_folder(snapshot, **id));
         let awake = members.filter_map(|(id, member)| Some((*id, member.awake()?)));
         awake
-            .map(|(id, process)| {
-                (id, Answer { survey: Survey::of(process.node.store()), log: None, map: None })
-            })
+            .map(|(id, process)| (id, Answer { survey: process.node.survey(), log: None, map: None }))
             .collect()
     }
 
+    fn inspect_logs(&mut self, answers: &mut Answers) {
+        for (member, answer) in answers.iter_mut() {
+            answer.log = self.take_seat(*member).0.core.survivor();
+        }
+        if let Some(best) = answers.values().filter_map(|it| it.log.as_ref()).max().map(|log| log.member) {
+            let map = self.take_seat(best).0.core.last_map();
+            answers.entry(best).and_modify(|answer| answer.map = Some(map));
+        }
+    }
+
+    /// Tells those who have answered what the plan revokes. Returns whether nobody can be serving that any more.
+    fn has_fenced(&mut self, plan: &Plan, answers: &Answers) -> bool {
+        let Some(revoked) = plan.to_revoke(&self.story.person.given_up) else { return true };
+        let tell = |id: &MemberId| {
+            let member = self.members.get_mut(id).expect("it has answered");
+            let process = member.process.as_mut().expect("it has answered");
+            if !member.disk.revoked.covers(&revoked) {
+                member.disk.revoked.add(&revoked);
+                process.node.revoke(&revoked);
+                process.revoked_at = self.env.now;
+            }
+            (*id, self.env.now - process.revoked_at)
+        };
+        let kept = answers.keys().map(tell).collect();
+        plan.lease_left(&self.story.person.given_up, &kept) == Some(Duration::ZERO)
+    }
+
     fn ask_leader(&mut self, request: AdminRequest) {
+        self.call_leader(Caller::PERSON, request);
+    }
+
+    fn call_leader(&mut self, caller: Caller, request: AdminRequest) {
         if let Some(((leader, boot), _)) = self.find_leader(Site::Orchestrator, 0) {
-            self.deliver(leader, Some(boot), Input::Admin(Caller::PERSON, request));
+            self.deliver(leader, Some(boot), Input::Admin(caller, request));
         }
     }
 
@@ -255,6 +282,7 @@ impl World {
         let gone =
             Vec::from_iter(away.filter(|id| self.members.get(id).is_none_or(|it| it.process.is_none())));
         self.story.person.given_up.members.extend(gone);
+        self.story.person.given_up.are_switched_off = true;
         if let Err(refusal) = plan.check(&self.story.person.given_up) {
             // While the member is away the leader may see no impasse, which ends this attempt with no decision.
             self.story.person.was_refused = true;
@@ -279,6 +307,10 @@ impl World {
         self.check_salvage(plan.shards.iter().flat_map(|shard| shard.lost.ranges()));
         info!("`ebb recover` shows {:?}", plan.rows());
         self.story.person.was_refused = false;
+        self.call_leader(
+            Caller::NOBODY,
+            AdminRequest::SwitchedOff(self.story.person.given_up.members.clone()),
+        );
         self.ask_leader(plan.request());
         self.strike_a_source();
     }
@@ -295,7 +327,8 @@ impl World {
     }
 
     pub fn take_impasses(&mut self, impasses: Impasses) {
-        self.story.person.impasses = Some(impasses).filter(|_| self.story.is_recovering());
+        self.story.person.impasses =
+            Some(impasses).filter(|_| self.story.is_recovering() || self.story.is_stormy());
     }
 
     fn pause_source(&mut self, source: MemberId, length: Duration) {

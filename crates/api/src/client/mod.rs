@@ -240,14 +240,29 @@ impl Client {
     }
 
     /// Lists the shards that too few disks survive for, and unless `dry_run` goes on from their best copies.
+    /// While it waits out a lease, `progress` is told each second how many are left.
     pub async fn recover(
         &self,
         cluster: &str,
-        dry_run: bool,
-        give_up: Vec<String>,
-        shown: Option<crate::Shown>,
+        request: RecoveryRequest,
+        mut progress: impl FnMut(u64),
     ) -> Result<Recovery> {
-        self.query(Query::Recover { cluster: cluster.into(), dry_run, give_up, shown, by: who_am_i() }).await
+        let mut done = Vec::new();
+        loop {
+            let query = Query::Recover { cluster: cluster.into(), request: request.clone(), by: who_am_i() };
+            let but = |error: Error| {
+                Error::new(error.kind, [&done[..], &[error.to_string()]].concat().join(". But "))
+            };
+            let mut recovery: Recovery = self.query(query).await.map_err(but)?;
+            done.append(&mut recovery.messages);
+            let Some(seconds) = recovery.lease_seconds_left else {
+                return Ok(Recovery { messages: done, ..recovery });
+            };
+            for left in (1..=seconds).rev() {
+                progress(left);
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        }
     }
 
     /// A piece of a pod's log, from whichever host it is on. To follow, ask again from `next`.

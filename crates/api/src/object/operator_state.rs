@@ -25,6 +25,8 @@ pub struct OperatorState {
     pub coordinators: Vec<MemberId>,
     /// The highest that the coordinators have had. The orchestrator never lets it fall.
     pub lineage: Lineage,
+    /// The members to which every member gives weight in its lease. `ebb recover` can count only on these.
+    pub weighed: BTreeSet<MemberId>,
     /// The number of shards as last observed, for requests that come while the database doesn't answer.
     pub shards: usize,
     /// The config that each member's next pod gets.
@@ -61,6 +63,7 @@ impl Default for OperatorState {
             presumed: false,
             coordinators: Vec::new(),
             lineage: 0,
+            weighed: BTreeSet::new(),
             shards: 0,
             configs: BTreeMap::new(),
             operation: None,

@@ -8,6 +8,7 @@ mod link;
 mod peers;
 mod service;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -18,12 +19,13 @@ use ebb_net::lineage::Highest;
 use ebb_net::search::{Contact, Whereabouts};
 use ebb_net::{Channel, Endpoint, Handshake, NetError};
 use ebb_protocol::control::{Order, Report};
-use ebb_protocol::launch::MemberLaunch;
-use ebb_protocol::{BootId, DiskId, Lineage};
+use ebb_protocol::launch::{Directory, MemberLaunch};
+use ebb_protocol::{BootId, DiskId, Lineage, MemberId};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 
+use directory::DirectoryFile;
 use lineage::LineageFile;
 use service::ServiceThread;
 
@@ -90,6 +92,7 @@ pub struct ControlPlane {
     shared: Arc<Shared>,
     reports: mpsc::UnboundedSender<Report>,
     service: Arc<Mutex<Option<ServiceThread>>>,
+    directory: Arc<Mutex<(DirectoryFile, Directory)>>,
 }
 
 impl ControlPlane {
@@ -115,7 +118,8 @@ impl ControlPlane {
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, incoming) = mpsc::unbounded_channel();
         tokio::spawn(link::run(shared.clone(), file, outgoing, events));
-        (Self { shared, reports, service: Arc::new(Mutex::new(service)) }, incoming)
+        let directory = Arc::new(Mutex::new((DirectoryFile::new(launch), Directory::default())));
+        (Self { shared, reports, service: Arc::new(Mutex::new(service)), directory }, incoming)
     }
 
     /// Takes a connection on any channel that isn't the member's own.
@@ -133,6 +137,7 @@ impl ControlPlane {
             | Channel::Gateway
             | Channel::Map
             | Channel::Relay
+            | Channel::Revoke
             | Channel::Survey => {
                 unreachable!("these channels belong to the member")
             }
@@ -142,6 +147,13 @@ impl ControlPlane {
     /// Whether a leader has spoken to this member so recently.
     pub fn has_heard_within(&self, time: Duration) -> bool {
         self.shared.heard().is_some_and(|heard| heard.elapsed() < time)
+    }
+
+    /// Where the host last heard that a member listens. With no leader, the map doesn't follow a pod that moves.
+    pub fn listed_address(&self, member: MemberId) -> Option<SocketAddr> {
+        let (file, directory) = &mut *self.directory.lock().unwrap_or_else(PoisonError::into_inner);
+        file.read_if_changed().into_iter().for_each(|newer| *directory = newer);
+        directory.members.get(&member).copied()
     }
 
     /// A seed that returns on its first log must learn that the cluster has moved on. `holds_shards` is asked until it

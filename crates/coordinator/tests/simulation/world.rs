@@ -223,6 +223,7 @@ impl World {
             sharding: Default::default(),
             sidelined: None,
             map_version: 0,
+            commits_lag: false,
             commits: Vec::new(),
         });
         let leader = self.leader().expect("one leads");

@@ -14,6 +14,7 @@
 //! | `copies` | Which copies bring the data home, when they start and how fast they run |
 //! | `room` | Which copies fit, and which writes are refused |
 //! | `proof` | Whether a leaver's data is safe elsewhere |
+//! | `recorder` | When commits are recorded, and whether that record may be behind |
 //! | `publisher` | What each member is told of the map, and when |
 //!
 //! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
@@ -40,6 +41,7 @@ use crate::planning::{Planner, Planning};
 use crate::proof::Proofs;
 use crate::proposer::{Proposer, Sequel};
 use crate::publisher::Publisher;
+use crate::recorder::Recorder;
 use crate::room::Rooms;
 use crate::roster::Liveness;
 use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings, recover};
@@ -54,15 +56,12 @@ const WAITING_SHARDS_PER_SWEEP: usize = 1024;
 const OWN_PAUSE: Duration = Duration::from_millis(300);
 /// The time that members have rested is committed this often, so that the next leader counts on from there.
 const COUNT_RESTS_EVERY: Duration = Duration::from_secs(2);
-/// After a power cut, only a disk that is older than this is sure to be exposed.
-const RECORD_COMMITS_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Director {
     facts: Facts,
     next_sweep: Time,
     sweeps: u16,
     rests_counted_at: Time,
-    commits_recorded_at: Time,
     /// Of the leader, at the last sweep.
     is_only_slow_voter: bool,
     /// The map's version when this leader began, unless it had no shards to lose track of.
@@ -81,6 +80,7 @@ pub struct Director {
     proofs: Proofs,
     pings: PingRounds,
     publisher: Publisher,
+    recorder: Recorder,
     proposer: Proposer,
     actions: Vec<Action>,
 }
@@ -93,7 +93,6 @@ impl Director {
             next_sweep: now,
             sweeps: 0,
             rests_counted_at: now,
-            commits_recorded_at: now,
             is_only_slow_voter: false,
             inherited_version: (!map.shards.is_empty()).then(|| map.version()),
             met: BTreeSet::new(),
@@ -107,6 +106,7 @@ impl Director {
             proofs: Proofs::new(seed),
             pings: PingRounds::default(),
             publisher: Publisher::default(),
+            recorder: Recorder::new(now),
             proposer: Proposer::new(seed),
             actions: Vec::new(),
         };
@@ -139,6 +139,12 @@ impl Director {
         }
         if was_registering && self.facts.roster.registration_deadline().is_none() {
             self.dirty.extend(&self.facts.unfinished);
+        }
+        if !self.facts.roster.has_met_most {
+            let weights = map.weights();
+            self.facts.roster.has_met_most =
+                weights.most(|member| self.met.contains(&member)) || weights.members().len() == 0;
+            self.dirty.extend(self.facts.unfinished.iter().take_while(|_| self.facts.roster.has_met_most));
         }
         for (stall, lasted) in self.facts.health.overdue_stalls(self.facts.now, &self.facts.roster) {
             self.on_overdue_stall(map, stall, lasted);
@@ -215,11 +221,9 @@ impl Director {
         if self.proposer.has_room() {
             self.give_up_on_absent_members(map);
             self.count_rests_down(map);
-            if self.facts.now >= self.commits_recorded_at + RECORD_COMMITS_EVERY {
-                self.commits_recorded_at = self.facts.now;
-                self.proposer.record_commits();
-            }
         }
+        self.recorder.review(self.facts.view(map), &mut self.proposer, &mut self.actions);
+        self.facts.roster.commits_lag = self.recorder.may_lag();
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
         if review.barred_have_changed {
             self.planning.note_change();
@@ -305,6 +309,10 @@ impl Director {
             AdminRequest::Recover { rulings, needed } => {
                 let Err(refusal) = self.recover(map, id, rulings, needed) else { return };
                 AdminReply::Refused(refusal)
+            }
+            AdminRequest::SwitchedOff(mut members) => {
+                members.retain(|member| self.facts.roster.is(*member, |it| it.session.is_none()));
+                return self.proposer.push_for(id, Step::SwitchedOff(members), AdminReply::Done);
             }
             AdminRequest::Change { fence, change: Change::ProveAndRetire(leavers) } => {
                 let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers, true) else {

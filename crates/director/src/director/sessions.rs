@@ -150,13 +150,21 @@ impl Director {
     fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
         let epochs = registration.commits.iter().map(|(_, committed)| committed.epoch);
         self.newest_commit = epochs.fold(self.newest_commit, Ord::max);
+        self.note_lag(registration.member, registration.commits_lag);
         let Registration { member, boot, disk, address, config, holdings, sharding, sidelined, .. } =
             registration;
         self.met.insert(member);
         let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
         let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
-        let session =
-            Session { id, start, config, heard_at: self.facts.now, answered: None, copied_bytes: 0 };
+        let session = Session {
+            id,
+            start,
+            config,
+            heard_at: self.facts.now,
+            answered: None,
+            copied_bytes: 0,
+            weights: 0,
+        };
         let Some(presence) = self.facts.roster.get_mut(member) else { return };
         let (replaced, was_up) = (presence.session.replace(session), presence.is_up());
         for shard in presence.shards.clone() {
@@ -193,7 +201,7 @@ impl Director {
         if self.facts.health.record(member) != sidelined {
             self.send_verdict(member);
         }
-        if committed.start == Some(start) && !committed.lost {
+        if map.is_registered(member, start) {
             return self.come_up(member);
         }
         if was_up {
@@ -207,7 +215,7 @@ impl Director {
         let Some(presence) = self.facts.roster.get(member) else { return };
         let Some(start) = presence.session.as_ref().map(|session| session.start) else { return };
         let committed = &map.members[&member];
-        if committed.start == Some(start) && !committed.lost {
+        if map.is_registered(member, start) {
             if !presence.is_up() {
                 self.come_up(member);
             }
@@ -246,7 +254,15 @@ impl Director {
         }
     }
 
+    fn note_lag(&mut self, member: MemberId, commits_lag: bool) {
+        if commits_lag {
+            self.recorder.note_doubter(self.facts.now, member);
+            self.facts.roster.commits_lag = true;
+        }
+    }
+
     fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
+        self.note_lag(member, heartbeat.commits_lag);
         self.facts.health.note_heartbeat(self.facts.now, &self.facts.roster, member, heartbeat.waits);
         let Some(presence) = self.facts.roster.get_mut(member) else { return };
         if presence.disk.replace(heartbeat.disk).is_none() {
@@ -254,7 +270,7 @@ impl Director {
         }
         let Some(session) = &mut presence.session else { return };
         let copied = heartbeat.copied_bytes.saturating_sub(session.copied_bytes);
-        session.copied_bytes = heartbeat.copied_bytes;
+        (session.copied_bytes, session.weights) = (heartbeat.copied_bytes, heartbeat.weights);
         let earlier = session.answered.replace(heartbeat.answered);
         self.copies.note_heartbeat(
             member,

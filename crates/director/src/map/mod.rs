@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
+use ebb_protocol::lease::Weights;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Forced, ShardRecord};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
@@ -52,9 +53,11 @@ pub struct ClusterMap {
     proved: BTreeSet<MemberId>,
     /// Those that have had no epoch of three replicas since `ebb recover` decided on them.
     pub(crate) recovering: BTreeSet<ShardId>,
-    /// An entry of each shard's log that was committed a few seconds ago. It exposes old disks when no mark is left.
+    /// An entry of each shard's log that was committed a second ago. It exposes old disks when no mark is left.
     commits: BTreeMap<ShardId, Position>,
     pub(crate) once_window: Option<Duration>,
+    /// Their machines are off, on a person's word, and they haven't registered since.
+    switched_off: BTreeSet<MemberId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,9 +100,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last nine fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last ten fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 9]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 10]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -147,6 +150,30 @@ impl ClusterMap {
     /// Admitted and not retired.
     pub fn may_vote(&self, member: MemberId) -> bool {
         self.serving(member).is_ok()
+    }
+
+    /// Whether registering it again would change nothing.
+    pub(crate) fn is_registered(&self, id: MemberId, start: Start) -> bool {
+        self.member(id).is_ok_and(|it| it.start == Some(start) && !it.lost)
+            && !self.switched_off.contains(&id)
+    }
+
+    /// Whether it has run, can still be in an epoch, and nobody has said that its machine is off.
+    pub(crate) fn may_be_serving(&self, id: MemberId) -> bool {
+        self.serving(id).is_ok_and(|member| member.start.is_some())
+            && !self.given_up.contains(&id)
+            && !self.switched_off.contains(&id)
+    }
+
+    /// A leaver loses its weight at once, long before it is stopped.
+    pub(crate) fn has_weight(&self, id: MemberId) -> bool {
+        self.may_be_serving(id) && self.standing(id) == Some(Standing::Active)
+    }
+
+    pub(crate) fn weights(&self) -> Weights {
+        Weights::new(
+            self.members.iter().filter(|(id, _)| self.has_weight(**id)).map(|(id, it)| (*id, &it.spec.zone)),
+        )
     }
 
     pub fn version(&self) -> u64 {
@@ -230,6 +257,11 @@ impl ClusterMap {
             }
             Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::Committed(commits) => self.note_commits(commits),
+            Step::SwitchedOff(members) => {
+                let known = Vec::from_iter(members.into_iter().filter(|it| self.members.contains_key(it)));
+                outcome.members.extend(&known);
+                self.switched_off.extend(known);
+            }
             Step::Disown => self.disown_shards(outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
         }
@@ -246,6 +278,7 @@ impl ClusterMap {
     }
 
     fn register(&mut self, member: MemberId, start: Start) -> Result<(), Refusal> {
+        self.switched_off.remove(&member);
         let member = self.member_mut(member)?;
         if member.start.is_none_or(|earlier| earlier.boot != start.boot) {
             member.copied_bytes = 0;
@@ -304,7 +337,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=8).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=10).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

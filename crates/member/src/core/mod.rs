@@ -87,6 +87,15 @@ pub struct Identity {
 pub struct Measured {
     pub disk: DiskSpace,
     pub load: Load,
+    /// One has spoken within [`ebb_protocol::control::COMMITS_LAG_AFTER`].
+    pub has_leader: bool,
+}
+
+/// What earlier processes have kept.
+pub struct Notes {
+    pub commits: BTreeMap<ShardId, Position>,
+    pub commits_lag: bool,
+    pub map_version: u64,
 }
 
 /// What a flush asks of the process.
@@ -125,10 +134,9 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         }
     }
 
-    /// Takes what earlier processes kept of [`Node::commits`] and [`Self::map_version`].
-    pub fn recall(&mut self, commits: BTreeMap<ShardId, Position>, map_version: u64) {
+    pub fn recall(&mut self, Notes { commits, commits_lag, map_version }: Notes) {
         commits.into_iter().for_each(|(shard, committed)| self.node.commits().note(shard, committed));
-        self.map_version = map_version;
+        (self.node.commits().suspects_lag, self.map_version) = (commits_lag, map_version);
     }
 
     /// The highest that this member has been sent.
@@ -155,10 +163,12 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             sidelined,
             map_version: self.map_version,
             commits: Vec::from_iter(self.node.commits().all().clone()),
+            commits_lag: self.node.commits().suspects_lag,
         })
     }
 
-    pub fn heartbeat(&mut self, Measured { disk, load }: Measured) -> Report {
+    pub fn heartbeat(&mut self, Measured { disk, load, has_leader }: Measured) -> Report {
+        self.node.renew_lease(has_leader);
         let now = self.node.now();
         let mut waits = self.node.take_waits(now);
         let throttle = load.throttle + self.sync_cycle.length();
@@ -167,7 +177,18 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.pace.observe(now, answered, waits.disk.mean());
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();
-        Report::Heartbeat(Heartbeat { sizes, commits, disk, copied_bytes, pace_percent, answered, waits })
+        let (commits_lag, weights) = (self.node.commits().suspects_lag, self.node.weights().digest());
+        Report::Heartbeat(Heartbeat {
+            sizes,
+            commits,
+            commits_lag,
+            weights,
+            disk,
+            copied_bytes,
+            pace_percent,
+            answered,
+            waits,
+        })
     }
 
     /// Only a primary reports a shard more than once in a session, since it knows best.

@@ -1,17 +1,19 @@
 //! `ebb recover`: asks the leader and the members, and carries out the [`Plan`] that their answers make. A lost quorum
-//! is restarted first, and the shards are then planned afresh.
+//! is restarted first, and the shards are then planned afresh. While a lease is waited out, the run ends and its caller
+//! starts another, since the members keep the time.
 
 mod plan;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::words::count;
-use ebb_api::{Command, Error, Recovery, Result, Shown, Snapshot, Volume, member_name};
+use ebb_api::{Command, Error, Recovery, RecoveryRequest, Result, Shown, Snapshot, Volume, member_name};
 use ebb_net::admin::{AdminClient, AdminError};
 use ebb_net::lineage::Highest;
 use ebb_net::{Channel, Endpoint, FrameReader};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Refusal};
+use ebb_protocol::lease::Revoked;
 use ebb_protocol::recovery::SETTLE_WITHIN;
 use ebb_protocol::{Lineage, MemberId};
 use futures::future::{join, join_all};
@@ -38,6 +40,7 @@ struct Run<'a> {
     /// Retired members that it has started again.
     started: BTreeSet<MemberId>,
     has_restarted_quorum: bool,
+    has_stated_switched_off: bool,
     unsettled_since: Option<Instant>,
     /// A hole counts only once it has lasted, and a mend may be about to end.
     mending_since: Option<Instant>,
@@ -46,26 +49,20 @@ struct Run<'a> {
 }
 
 impl Service {
-    pub async fn recover(
-        &self,
-        name: &str,
-        dry_run: bool,
-        give_up: &[String],
-        shown: Option<Shown>,
-        by: &str,
-    ) -> Result<Recovery> {
+    pub async fn recover(&self, name: &str, request: RecoveryRequest, by: &str) -> Result<Recovery> {
         let mut run = Run {
             service: self,
             name,
             by,
-            given_up: GivenUp::parse(name, give_up)?,
-            shown,
+            given_up: GivenUp::parse(name, &request)?,
+            shown: request.shown,
             started: BTreeSet::new(),
             has_restarted_quorum: false,
+            has_stated_switched_off: false,
             unsettled_since: None,
             mending_since: None,
             deadline: Instant::now() + PATIENCE,
-            recovery: Recovery { dry_run, ..Default::default() },
+            recovery: Recovery { dry_run: request.dry_run, ..Default::default() },
         };
         loop {
             match run.advance().await {
@@ -100,6 +97,10 @@ impl Run<'_> {
         };
         self.unsettled_since.take_if(|_| impasses.as_ref().is_none_or(|it| !it.may_grow));
         if impasses.as_ref().is_some_and(|impasses| impasses.shards.is_empty()) {
+            // Without the weight of those that are off, shards may go on, or turn out to be stuck.
+            if self.state_switched_off(&mut client).await? {
+                return Ok(false);
+            }
             self.recovery.messages.push(format!("no shard of {name} needs recovery"));
             return Ok(true);
         }
@@ -111,7 +112,10 @@ impl Run<'_> {
             None => survey_with_logs(&endpoint, &client, &snapshot, ANSWER_WITHIN).await,
         };
         let has_leader = impasses.is_some();
-        let plan = Plan::new(&snapshot, &answers, impasses);
+        let named = observer
+            .last_seen(snapshot.cluster.id)
+            .map(|seen| seen.members.iter().map(|it| it.spec.id).collect());
+        let plan = Plan::new(&snapshot, &answers, impasses).having_heard(named);
         if has_time && !plan.away(&self.given_up).is_disjoint(&self.started) {
             return Ok(false);
         }
@@ -130,6 +134,7 @@ impl Run<'_> {
                 self.recovery.messages.push(format!("{found}; they would start again on {on}"));
             }
             let shards = count(plan.shards.len(), "shard");
+            self.recovery.messages.extend(plan.remark_on_lease(&self.given_up));
             self.recovery.shown = Some(plan.shown());
             self.report(&plan, format!("{shards} may lose acknowledged writes if {name} is recovered"));
             return Ok(true);
@@ -148,6 +153,15 @@ impl Run<'_> {
             };
         }
         self.shown.as_ref().map_or(Ok(()), |shown| plan.check_shown(shown))?;
+        if let Some(revoked) = plan.to_revoke(&self.given_up).filter(|_| has_leader) {
+            let kept = revoke(&endpoint, &snapshot, &answers, &revoked).await;
+            let left =
+                plan.lease_left(&self.given_up, &kept).ok_or_else(|| plan.cannot_fence(&self.given_up))?;
+            if !left.is_zero() {
+                self.recovery.lease_seconds_left = Some(left.as_secs() + 1);
+                return Ok(true);
+            }
+        }
         let (members, unknown) = (plan.passed_over(), plan.lacks_names);
         let keep = Command::KeepVolumes { cluster: name.into(), members, unknown };
         let kept = self.service.command(keep, self.by.into(), false).await?;
@@ -157,6 +171,7 @@ impl Run<'_> {
         if !has_leader {
             return self.restart_quorum(&client, &plan).await.map(|()| false);
         }
+        self.state_switched_off(&mut client).await?;
         match client.request(&plan.request()).await {
             Ok(AdminReply::Refused(Refusal::Waiting(_) | Refusal::Conflict)) if has_time => return Ok(false),
             Ok(AdminReply::Refused(Refusal::Conflict)) => {
@@ -169,6 +184,16 @@ impl Run<'_> {
         self.note(message.clone()).await?;
         self.report(&plan, message);
         Ok(true)
+    }
+
+    /// Returns whether there was anything left to tell the leader.
+    async fn state_switched_off(&mut self, client: &mut AdminClient) -> Result<bool> {
+        let is_due = self.given_up.are_switched_off && !self.recovery.dry_run;
+        if !is_due || std::mem::replace(&mut self.has_stated_switched_off, true) {
+            return Ok(false);
+        }
+        let request = AdminRequest::SwitchedOff(self.given_up.members.clone());
+        answered(self.name, client.request(&request).await).map(|_| true)
     }
 
     async fn restart_quorum(&mut self, client: &AdminClient, plan: &Plan<'_>) -> Result<()> {
@@ -255,4 +280,24 @@ async fn survey(
         asks.push(timeout(limit, ask(volume)));
     }
     join_all(asks).await.into_iter().flatten().flatten().collect()
+}
+
+/// Tells everyone who has answered, and returns for how long each has kept that.
+async fn revoke(
+    endpoint: &Endpoint,
+    snapshot: &Snapshot,
+    answers: &Answers,
+    revoked: &Revoked,
+) -> BTreeMap<MemberId, Duration> {
+    let tell = async |volume: &Volume| {
+        let (_, stream) = endpoint.dial(volume.member, volume.address?, Channel::Revoke).await.ok()?;
+        let (mut reader, mut writer) = endpoint.framed(volume.member, stream);
+        writer.send(revoked).await.ok()?;
+        Some((volume.member, reader.next().await.ok()?))
+    };
+    let mut calls = Vec::new();
+    for volume in snapshot.tombstones.iter().chain(snapshot.volumes.values()) {
+        calls.extend(answers.contains_key(&volume.member).then(|| timeout(ANSWER_WITHIN, tell(volume))));
+    }
+    join_all(calls).await.into_iter().flatten().flatten().collect()
 }

@@ -4,11 +4,16 @@
 //! else may hold a better one, so the plan is refused until each such member has answered or a person has given it up.
 //! The command is also refused if it would lose more than its dry run showed.
 
+mod fence;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ebb_api::words::{count, list};
-use ebb_api::{Error, Result, ShardAtRisk, Shown, ShownShard, Snapshot, Stage, Volume, split_member_name};
+use ebb_api::{
+    Error, RecoveryRequest, Result, ShardAtRisk, Shown, ShownShard, Snapshot, Stage, Volume,
+    split_member_name,
+};
 use ebb_net::admin::{LastMap, Survivor};
 use ebb_protocol::admin::{AdminRequest, Inventory, MemberSpec, Standing};
 use ebb_protocol::guard::Guard;
@@ -40,10 +45,13 @@ pub type Answers = BTreeMap<MemberId, Answer>;
 pub struct GivenUp {
     pub members: BTreeSet<MemberId>,
     pub unknown: bool,
+    /// The person states that the machines of all these are off.
+    pub are_switched_off: bool,
 }
 
 impl GivenUp {
-    pub fn parse(cluster: &str, names: &[String]) -> Result<Self> {
+    pub fn parse(cluster: &str, request: &RecoveryRequest) -> Result<Self> {
+        let (names, are_switched_off) = (&request.give_up, request.switched_off);
         let member = |name: &String| match split_member_name(name) {
             Some((owner, member)) if owner == cluster => Ok(member),
             _ => Err(Error::refused(format!(
@@ -51,7 +59,7 @@ impl GivenUp {
             ))),
         };
         let members = names.iter().filter(|name| *name != UNKNOWN).map(member).collect::<Result<_>>()?;
-        Ok(Self { members, unknown: names.iter().any(|name| name == UNKNOWN) })
+        Ok(Self { members, unknown: names.iter().any(|name| name == UNKNOWN), are_switched_off })
     }
 }
 
@@ -68,9 +76,10 @@ pub struct Plan<'a> {
     silent: BTreeSet<MemberId>,
     /// So may members that aren't on the roster.
     pub lacks_names: bool,
-    /// Why, for people.
-    doubts: Vec<String>,
+    /// Such members may also be serving, and no lease is known to stop them.
+    has_strangers: bool,
     has_leader: bool,
+    epoch_floor: EpochNumber,
 }
 
 pub struct ShardPlan {
@@ -103,9 +112,7 @@ impl<'a> Plan<'a> {
         let mut roster = BTreeMap::from_iter(folders.map(|volume| (volume.member, spec_of(volume))));
         let is_adopted = cluster.requests.adopted || cluster.state.coordinators.is_empty();
         let has_leader = impasses.is_some();
-        // Ids are given out in a row, so a gap may be a member on a host that has yet to join.
-        let last = roster.keys().copied().fold(cluster.requests.newest_member, Ord::max).0;
-        let has_gaps = roster.len() < last.max(cluster.spec.members) as usize;
+        let epoch_floor = impasses.as_ref().map_or(0, |it| it.epoch_floor);
         let last_map = answers.values().find_map(|answer| answer.map.as_ref());
         let named = impasses.as_ref().map(|it| &it.members).or(last_map.map(|it| &it.members));
         // An old log brings back members that have left since. One whose folder remains has a tombstone.
@@ -160,37 +167,29 @@ impl<'a> Plan<'a> {
         };
         let silent: BTreeSet<_> =
             roster.keys().copied().filter(|it| !answers.contains_key(it)).filter(matters).collect();
-        let mut voters =
-            answers.values().filter_map(|answer| answer.log.as_ref()).flat_map(|log| &log.voters);
-        let is_store_old = voters.any(|voter| *voter >= cluster.state.next_member);
-        // The host of a silent member is brought back or given up with it.
-        let mut unheard = snapshot.unheard_hosts();
-        unheard.retain(|host| silent.iter().all(|member| roster[member].host != *host));
-        // Agents make a destroyed member's folder again for an old store, and only an empty one has no newer label.
-        let is_empty = |answer: &Answer| answer.log.is_none() && answer.survey.copies.is_empty();
-        let is_revived = |volume: &Volume| {
-            snapshot.hosts.get(&volume.host).is_some_and(|host| host.revived.contains(&volume.metadata.uid))
-        };
-        let doubts = [
-            snapshot
-                .volumes
-                .values()
-                .any(is_revived)
-                .then(|| "the store is an old copy, with members that have left".into()),
-            (is_adopted && has_gaps || is_store_old).then(|| "the store was lost".into()),
-            (!unheard.is_empty()).then(|| {
-                format!(
-                    "the store may be old, and nothing was heard from {} since the restart",
-                    list(&unheard)
-                )
-            }),
-            (!answers.is_empty() && answers.values().all(is_empty))
-                .then(|| "every member that answers is empty, as they may be if the store is old".into()),
-        ];
         // A leader names every member.
-        let doubts = Vec::from_iter(doubts.into_iter().flatten().filter(|_| !has_leader));
-        let lacks_names = !doubts.is_empty();
-        Self { snapshot, answers, roster, sharding, shards, mending, silent, lacks_names, doubts, has_leader }
+        let lacks_names = !has_leader && !shows_most_logs(answers);
+        Self {
+            snapshot,
+            answers,
+            roster,
+            sharding,
+            shards,
+            mending,
+            silent,
+            lacks_names,
+            has_strangers: lacks_names,
+            has_leader,
+            epoch_floor,
+        }
+    }
+
+    /// Takes the members that a leader last named to this very process. If the store knows of those, it knows of all:
+    /// later ones were made through it, and it can't go back while it is open.
+    pub fn having_heard(mut self, named: Option<BTreeSet<MemberId>>) -> Self {
+        let is_known = |id| self.roster.contains_key(&id) || self.snapshot.destroyed.contains(&id);
+        self.has_strangers &= !named.is_some_and(|named| named.into_iter().all(is_known));
+        self
     }
 
     /// A forgotten host leaves the store with its last member, and only its tombstones stay.
@@ -247,21 +246,28 @@ impl<'a> Plan<'a> {
         }
         if self.lacks_names && !given_up.unknown {
             causes.push(format!(
-                "{}, so {name} may have members with newer copies on hosts that have yet to join",
-                self.doubts.join("; ")
+                "the store may be an old copy, and too few coordinators show their logs to rule that out, so {name} \
+                 may have members with newer copies that the store can't name"
             ));
         }
-        if causes.is_empty() || !Guard::RecoveryWaitsForHolders.holds() {
+        if !Guard::RecoveryWaitsForHolders.holds() {
             return Ok(());
         }
-        let names = given_up.members.union(&away).map(|member| self.snapshot.member_name(*member));
-        let names = Vec::from_iter(names.chain(self.lacks_names.then(|| UNKNOWN.into()))).join(",");
+        if causes.is_empty() {
+            return self.check_fence(given_up);
+        }
         Err(Error::refused(format!(
             "{}. Bring them back, and run this again. To go on without them and lose what only they hold, add \
-             `--give-up {names}`{}",
+             `--give-up {}`{}",
             causes.join("; "),
+            self.give_up_argument(&(&given_up.members | &away)),
             if self.lacks_names { "" } else { ", or run `ebb forget HOST` for hosts that are gone for good" }
         )))
+    }
+
+    fn give_up_argument(&self, members: &BTreeSet<MemberId>) -> String {
+        let names = members.iter().map(|member| self.snapshot.member_name(*member));
+        Vec::from_iter(names.chain(self.lacks_names.then(|| UNKNOWN.into()))).join(",")
     }
 
     pub fn shown(&self) -> Shown {
@@ -513,6 +519,18 @@ fn has_every_commit(answers: &Answers) -> bool {
     logs().max().is_some_and(|best| {
         let voters = || logs().filter(|log| log.lineage == best.lineage && best.voters.contains(&log.member));
         voters().count() >= best.voters.len().div_ceil(2) && voters().any(|log| log.suspects_old_disk)
+    })
+}
+
+/// Voters can't change without most of the old ones knowing. So if most of the best log's voters show theirs, the
+/// coordinators haven't moved on to members that nobody at hand can name.
+fn shows_most_logs(answers: &Answers) -> bool {
+    let logs = || answers.values().filter_map(|answer| answer.log.as_ref());
+    logs().max().is_some_and(|best| {
+        let is_whole_vote = |log: &&Survivor| {
+            log.lineage == best.lineage && best.voters.contains(&log.member) && !log.has_lost_writes
+        };
+        logs().filter(is_whole_vote).count() > best.voters.len() / 2
     })
 }
 

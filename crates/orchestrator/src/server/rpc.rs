@@ -66,9 +66,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
         Query::Events { cluster, after } => json(service.events(cluster.as_deref(), after)?),
         Query::Endpoint { cluster } => json(service.endpoint(&cluster).await?),
-        Query::Recover { cluster, dry_run, give_up, shown, by } => {
-            json(service.recover(&cluster, dry_run, &give_up, shown, &by).await?)
-        }
+        Query::Recover { cluster, request, by } => json(service.recover(&cluster, request, &by).await?),
         Query::Log { pod, from } => json(service.log(&pod, from).await?),
         Query::LogRequests { host } => json(service.relay.collect_log_requests(&host).await),
         Query::LogAnswer { id, chunk } => {

@@ -1,9 +1,11 @@
 //! What the plan of `ebb recover` promises after a lost quorum.
 
-use ebb_api::Uid;
+use std::time::Duration;
+
 use ebb_net::admin::{LastMap, Survivor};
 use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan};
 use ebb_protocol::admin::{MemberSpec, Standing};
+use ebb_protocol::lease::LEASE_ENDS_WITHIN;
 use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::map::{Activation, ActiveEpoch, Epoch, Replica, ShardRecord};
 use ebb_protocol::recovery::{Held, Impasse, Impasses, Survey};
@@ -89,57 +91,83 @@ fn a_member_that_only_the_map_names_is_awaited_before_the_quorum_is_restarted() 
     assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "--give-up db-11");
 }
 
-#[test]
-fn an_old_store_knows_from_the_labels_that_it_lacks_the_newest_members() {
-    let (mut snapshot, answers) = after_a_move();
-    snapshot.cluster.requests.adopted = true;
-    assert!(!Plan::new(&snapshot, &answers, None).lacks_names);
-    snapshot.cluster.requests.newest_member = MemberId(11);
-    assert!(Plan::new(&snapshot, &answers, None).lacks_names);
+fn giving_up(members: &[u32], are_switched_off: bool) -> GivenUp {
+    GivenUp { members: members.iter().copied().map(MemberId).collect(), unknown: true, are_switched_off }
 }
 
 #[test]
-fn a_host_that_has_yet_to_rejoin_is_awaited_though_the_store_knows_of_no_member_there() {
-    let (mut snapshot, answers) = after_a_move();
-    snapshot.hosts.insert("a-9".into(), ebb_api::Host { unheard: true, ..ebb_api::Host::new("a-9", "a") });
-    let plan = Plan::new(&snapshot, &answers, None);
-    assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "a-9");
-    assert!(!plan.loses_nothing());
-    plan.check(&GivenUp { unknown: true, ..GivenUp::default() }).unwrap();
-    snapshot.hosts.get_mut("a-9").unwrap().forgotten = true;
-    Plan::new(&snapshot, &answers, None).check(&GivenUp::default()).unwrap();
-}
-
-#[test]
-fn a_host_that_has_yet_to_rejoin_is_given_up_with_its_member_only_if_that_is_silent() {
-    let (mut snapshot, mut answers) = after_a_move();
-    snapshot.hosts.get_mut(&snapshot.volumes[&MemberId(1)].host).unwrap().unheard = true;
-    let given_up = GivenUp { members: [MemberId(1)].into(), unknown: false };
-    assert_fails(Plan::new(&snapshot, &answers, None).check(&given_up), ErrorKind::Refused, "unknown");
-    answers.remove(&MemberId(1));
-    Plan::new(&snapshot, &answers, None).check(&given_up).unwrap();
-}
-
-#[test]
-fn members_that_are_all_empty_do_not_show_that_the_store_knows_every_host() {
-    let (snapshot, mut answers) = after_a_move();
-    answers.values_mut().for_each(|it| *it = Answer { survey: Survey::default(), log: None, map: None });
-    let plan = Plan::new(&snapshot, &answers, None);
-    assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "--give-up unknown");
-    plan.check(&GivenUp { unknown: true, ..GivenUp::default() }).unwrap();
-}
-
-#[test]
-fn a_host_that_has_removed_a_volume_which_the_store_still_has_shows_that_the_store_is_old() {
-    let (mut snapshot, answers) = after_a_move();
-    let mut story = Story::with_cluster();
-    let uid = story.objects().volumes.values().find(|it| it.host == "a-1").unwrap().metadata.uid;
-    for (removed, is_old) in [(Uid(!uid.0), false), (uid, true)] {
-        story.send(Request::Join(Join { removed: [removed].into(), ..join_of("a") })).unwrap();
-        snapshot.hosts.insert("a-1".into(), story.objects().hosts["a-1"].clone());
-        assert_eq!(Plan::new(&snapshot, &answers, None).check(&GivenUp::default()).is_err(), is_old);
+fn unknown_members_must_be_given_up_unless_most_voters_show_whole_logs() {
+    let harms: [fn(&mut Answers); 4] = [
+        |answers| answer_of(answers, 8).log = None,
+        |answers| answer_of(answers, 8).log.as_mut().unwrap().has_lost_writes = true,
+        |answers| answer_of(answers, 9).log.as_mut().unwrap().lineage = 1,
+        |answers| answers.values_mut().for_each(|it| (it.survey, it.log, it.map) = Default::default()),
+    ];
+    for harm in harms {
+        let (snapshot, mut answers) = after_a_move();
+        Plan::new(&snapshot, &answers, None).check(&GivenUp::default()).unwrap();
+        harm(&mut answers);
+        let plan = Plan::new(&snapshot, &answers, None);
+        assert!(!plan.loses_nothing());
+        assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "`--give-up unknown`");
+        assert_fails(plan.check(&giving_up(&[], false)), ErrorKind::Refused, "unknown --switched-off`");
+        plan.check(&giving_up(&[], true)).unwrap();
     }
-    Plan::new(&snapshot, &answers, None).check(&GivenUp { unknown: true, ..GivenUp::default() }).unwrap();
+}
+
+#[test]
+fn unknown_members_need_not_be_off_if_the_store_has_every_member_that_a_leader_named() {
+    let (snapshot, mut answers) = after_a_move();
+    answer_of(&mut answers, 8).log = None;
+    let is_refused = |id| {
+        Plan::new(&snapshot, &answers, None)
+            .having_heard(Some([MemberId(id)].into()))
+            .check(&giving_up(&[], false))
+            .is_err()
+    };
+    assert_eq!([1, 11].map(is_refused), [false, true]);
+}
+
+#[test]
+fn members_that_may_still_serve_are_left_out_only_once_they_are_said_to_be_off() {
+    let (snapshot, mut answers) = after_a_move();
+    let away = [1, 2, 3, 4, 5, 6];
+    answers.retain(|member, _| !away.contains(&member.0));
+    let plan = Plan::new(&snapshot, &answers, None);
+    assert_fails(plan.check(&giving_up(&away, false)), ErrorKind::Refused, "db-6 --switched-off`");
+    plan.check(&giving_up(&away, true)).unwrap();
+}
+
+#[test]
+fn a_lease_is_waited_out_from_when_most_of_those_whom_all_weigh_had_the_revocation() {
+    let (mut snapshot, mut answers) = after_a_move();
+    answers.retain(|member, _| member.0 > 3);
+    let given_up = giving_up(&[1, 2, 3], false);
+    // The three may have been cut off before the cluster grew.
+    snapshot.cluster.state.weighed = (1..=5).map(MemberId).collect();
+    assert_fails(Plan::new(&snapshot, &answers, None).check(&given_up), ErrorKind::Refused, "--switched-off");
+
+    snapshot.cluster.state.weighed = (1..=10).map(MemberId).collect();
+    let plan = Plan::new(&snapshot, &answers, None);
+    plan.check(&given_up).unwrap();
+    let left = |first: u32| {
+        let kept = (first..=10).map(|id| (MemberId(id), Duration::from_secs(id.into()))).collect();
+        plan.lease_left(&given_up, &kept).map(|left| LEASE_ENDS_WITHIN - left)
+    };
+    assert_eq!([4, 6].map(left), [Some(Duration::from_secs(5)), None]);
+}
+
+#[test]
+fn an_epoch_needs_no_fence_once_one_of_its_processes_has_restarted() {
+    let (snapshot, mut answers, mut impasses) = damaged_everywhere();
+    impasses.shards[0].is_only_damaged = false;
+    let away = [1, 2, 3, 4, 5, 7];
+    answers.retain(|member, _| !away.contains(&member.0));
+    for (boot, is_allowed) in [(1, false), (2, true)] {
+        answer_of(&mut answers, 6).survey.boot = BootId(boot);
+        let plan = Plan::new(&snapshot, &answers, Some(impasses.clone()));
+        assert_eq!(plan.check(&giving_up(&away, false)).is_ok(), is_allowed);
+    }
 }
 
 #[test]
@@ -168,7 +196,7 @@ fn damaged_everywhere() -> (Snapshot, Answers, Impasses) {
     let shards = vec![Impasse { record, reason: String::new(), is_only_damaged: true, once_held }];
     let members = ebb_orchestrator::recovery::inventory(&snapshot).members;
     let members = members.into_iter().map(|spec| (spec, Standing::Active)).collect();
-    (snapshot, answers, Impasses { sharding: Sharding::even(1), members, shards, may_grow: false })
+    (snapshot, answers, Impasses { sharding: Sharding::even(1), members, shards, ..Impasses::default() })
 }
 
 fn copy_on(answers: &mut Answers, id: u32) -> &mut Held {

@@ -298,6 +298,7 @@ impl Cluster {
             given_up: self.cut_off.contains(&id) && !self.awaited.contains(&id),
             up: !self.known_down.contains(&id),
             leaving: false,
+            weighs_in: None,
         });
         let shards = vec![self.record.clone()];
         let update = MapUpdate {
@@ -326,6 +327,7 @@ impl Cluster {
             up: true,
             given_up: false,
             leaving: false,
+            weighs_in: None,
         };
         let update = MapUpdate {
             version: self.next(),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ebb_consensus::{Write, model};
+use ebb_protocol::lease::Revoked;
 use ebb_protocol::log::Position;
 use ebb_protocol::{DiskId, Lineage, ShardId};
 use ebb_storage::{Mark, MemoryDisk};
@@ -19,6 +20,8 @@ pub struct Disk {
     /// The highest that the member has heard of.
     pub lineage: Lineage,
     pub map_version: u64,
+    pub commits_lag: bool,
+    pub revoked: Revoked,
 }
 
 /// In the host's memory, so a power cut takes them.
@@ -42,6 +45,8 @@ impl Disk {
             quorum_log: QuorumLog::default(),
             lineage: 0,
             map_version: 0,
+            commits_lag: false,
+            revoked: Revoked::default(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ebb_member::core::Measured;
 use ebb_net::leader::{LONGEST_SILENCE, SUSPICION};
 use ebb_protocol::capacity::DiskSpace;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order, Report};
+use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Order, Report};
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberId, Time};
 use tracing::{debug, trace};
@@ -44,6 +44,7 @@ impl Process {
         let link = self.link.as_mut().expect("it has a session");
         self.seeker.backoff.leader_spoke(now - std::mem::replace(&mut link.heard, now));
         self.seeker.stop();
+        self.heard_leader_at = now;
     }
 
     fn send_heartbeat(&mut self, env: &mut Environment) {
@@ -53,7 +54,8 @@ impl Process {
         let now = self.node.now();
         let share = self.node.sync_cycle().take_share(now);
         self.node.sync_cycle().note_waiting_logs(share * logs);
-        let heartbeat = self.node.heartbeat(Measured { disk, load: Load::default() });
+        let has_leader = env.now < self.heard_leader_at + COMMITS_LAG_AFTER;
+        let heartbeat = self.node.heartbeat(Measured { disk, load: Load::default(), has_leader });
         self.report(heartbeat, env);
     }
 }

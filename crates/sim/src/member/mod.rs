@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use ebb_coordinator::quorum;
 use ebb_gateway::wire::Verdict;
-use ebb_member::core::{Core, Identity, LinkId, Outputs};
+use ebb_member::core::{Core, Identity, LinkId, Notes, Outputs};
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::store::{Store, SyncId};
@@ -93,6 +93,9 @@ pub struct Process {
     /// The latest [`Order::Room`] of this session.
     room: Order,
     link: Option<Link>,
+    heard_leader_at: Time,
+    /// Since when it has passed on what its disk says is revoked.
+    pub revoked_at: Time,
     seeker: search::Seeker,
     address: SocketAddr,
     copies: BTreeSet<u64>,
@@ -138,7 +141,12 @@ impl Member {
     /// What a power cut now would be sure to leave.
     pub fn durable(&self) -> Disk {
         let data = self.durable_data().clone();
-        Disk { data, quorum_log: self.disk.quorum_log.clone(), ..self.disk }
+        Disk {
+            data,
+            quorum_log: self.disk.quorum_log.clone(),
+            revoked: self.disk.revoked.clone(),
+            ..self.disk
+        }
     }
 
     pub fn durable_data(&self) -> &ebb_storage::MemoryDisk {
@@ -171,7 +179,9 @@ impl World {
         self.checks.logs.note_durable(id, member.host.zone, store.disk());
         let mut node = Core::new(Identity { member: id, boot, address, config }, store);
         node.enter_lineage(member.disk.lineage);
-        node.recall(member.marks.commits.clone(), member.disk.map_version);
+        let Disk { commits_lag, map_version, .. } = member.disk;
+        node.recall(Notes { commits: member.marks.commits.clone(), commits_lag, map_version });
+        node.revoke(&member.disk.revoked);
         member.process = Some(Box::new(Process {
             id: (id, boot),
             node,
@@ -182,6 +192,8 @@ impl World {
             owed: BTreeMap::new(),
             room: Order::Room(BTreeMap::new()),
             link: None,
+            heard_leader_at: Time::ZERO,
+            revoked_at: env.now,
             seeker: Default::default(),
             address,
             copies: BTreeSet::new(),
@@ -203,6 +215,7 @@ impl World {
         let Some(member) = self.members.get_mut(&id) else { return };
         let Some(mut process) = member.process.take() else { return };
         member.marks.commits = process.node.commits().all().clone();
+        member.disk.commits_lag = process.node.commits().suspects_lag;
         member.disk.map_version = process.node.map_version();
         let store = process.node.store();
         let most = store.unsynced_changes();

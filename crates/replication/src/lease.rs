@@ -1,0 +1,226 @@
+//! How a member renews its [lease](ebb_protocol::lease). It needs no coordinators.
+//!
+//! It either *polls* everyone itself, and counts from the poll's start once most have answered, or takes over what is left
+//! of another member's lease, counted from when it asked. Usually one member polls, which the map names, and the rest
+//! ask that one. So a renewal costs four messages a member.
+//!
+//! If that brings nothing, a few members poll, spread over the order of ids, and the rest ask those and a few others. A
+//! member that hears from nobody before it in that order polls too. Each then stays with the way that worked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::guard::Guard;
+use ebb_protocol::lease::{LEASE, Revoked, Weights};
+use ebb_protocol::{BootId, MemberId, Time};
+use serde::{Deserialize, Serialize};
+
+const RENEW_AT_AGE: Duration = Duration::from_secs(5);
+/// An older lease is renewed before it is passed on, so that a chain of members doesn't add up their ages.
+const SHARE_UP_TO_AGE: Duration = Duration::from_millis(2500);
+const RESEND: Duration = Duration::from_millis(500);
+/// How long the usual way is tried alone, and how much longer until a member that hears nobody polls.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// These many at the head of the order poll when the usual way fails, and so does each whose place is a power of two.
+const FIRST_POLLERS: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LeaseMessage {
+    Ask {
+        /// On the asker's clock.
+        at: Time,
+        /// It wants the receiver's own lease, and waits for a fresh one. Otherwise any answer will do.
+        wants_fresh: bool,
+        /// The asker has no leader to record its commits.
+        is_leaderless: bool,
+    },
+    Grant {
+        boot: BootId,
+        at: Time,
+        /// Of the grantor's own lease.
+        left: Duration,
+        revoked: Revoked,
+    },
+}
+
+struct Renewal {
+    /// Only grants that were asked for since then count.
+    since: Time,
+    /// When it first went beyond the usual way, or is to.
+    widens_at: Time,
+    resend_at: Time,
+    grantors: BTreeSet<MemberId>,
+    weight: u64,
+}
+
+pub(crate) struct Lease {
+    me: MemberId,
+    boot: BootId,
+    weights: Weights,
+    until: Time,
+    pub revoked: Revoked,
+    pub is_leaderless: bool,
+    /// Whom the map names.
+    gatherer: Option<MemberId>,
+    /// Whom it asks first. If that is itself, it polls.
+    source: MemberId,
+    renewal: Option<Renewal>,
+    /// Those that wait for this lease to be renewed.
+    waiting: BTreeMap<MemberId, (BootId, Time)>,
+    pub outbox: Vec<(MemberId, LeaseMessage)>,
+}
+
+impl Lease {
+    pub fn new(me: MemberId, boot: BootId) -> Self {
+        let (weights, until, revoked, is_leaderless, gatherer, renewal, waiting, outbox) = Default::default();
+        Self {
+            me,
+            boot,
+            weights,
+            until,
+            revoked,
+            is_leaderless,
+            gatherer,
+            source: me,
+            renewal,
+            waiting,
+            outbox,
+        }
+    }
+
+    /// Where nobody has weight, no recovery can count on a lease either.
+    pub fn holds(&self, now: Time) -> bool {
+        now < self.until || self.weights.members().len() == 0
+    }
+
+    pub fn weights(&self) -> &Weights {
+        &self.weights
+    }
+
+    fn is_older_than(&self, age: Duration, now: Time) -> bool {
+        self.until + age <= now + LEASE && self.weights.members().len() > 0
+    }
+
+    /// After each update of the map, with the weights if they may have changed.
+    pub fn follow_map(&mut self, now: Time, weights: Option<Weights>, gatherer: Option<MemberId>) {
+        if let Some(weights) = weights {
+            self.weights = weights;
+            if let Some(renewal) = &mut self.renewal {
+                renewal.weight = renewal.grantors.iter().map(|member| self.weights.of(*member)).sum();
+            }
+        }
+        if let Some(gatherer) = gatherer.filter(|_| self.gatherer != gatherer) {
+            (self.gatherer, self.source) = (Some(gatherer), gatherer);
+            self.renewal.iter_mut().for_each(|renewal| renewal.resend_at = now);
+        }
+        self.renew(now);
+    }
+
+    /// Due with each heartbeat.
+    pub fn renew(&mut self, now: Time) {
+        if self.renewal.is_some() || self.is_older_than(RENEW_AT_AGE, now) {
+            self.ask_around(now);
+        }
+    }
+
+    fn ask_around(&mut self, now: Time) {
+        let (me, weight) = (self.me, self.weights.of(self.me));
+        let start =
+            |widens_at| Renewal { since: now, widens_at, resend_at: now, grantors: [me].into(), weight };
+        let renewal = self.renewal.get_or_insert_with(|| start(now + PATIENCE));
+        if now >= renewal.since + LEASE / 2 {
+            *renewal = start(renewal.widens_at);
+        }
+        if now >= renewal.resend_at {
+            renewal.resend_at = now + RESEND;
+            self.whom_to_ask(now).into_iter().for_each(|member| self.ask(now, member));
+        }
+        self.count_poll(now);
+    }
+
+    fn whom_to_ask(&self, now: Time) -> BTreeSet<MemberId> {
+        let Some(Renewal { widens_at, grantors, .. }) = &self.renewal else { return BTreeSet::new() };
+        let source = Some(self.source).filter(|source| *source != self.me);
+        if source.is_some() && now < *widens_at {
+            return source.into_iter().collect();
+        }
+        let is_poller = |place: usize| place < FIRST_POLLERS || place.is_power_of_two();
+        let own_place = self.weights.members().take_while(|member| *member < self.me).count();
+        let is_first = now >= *widens_at + PATIENCE && grantors.first() == Some(&self.me);
+        let polls = source.is_none() || is_poller(own_place) || is_first;
+        let is_wanted = |(place, member): &(usize, MemberId)| match polls {
+            true => !grantors.contains(member) || is_poller(*place),
+            false => is_poller(*place) || own_place.saturating_sub(*place).is_power_of_two(),
+        };
+        let wanted = self.weights.members().enumerate().filter(is_wanted).map(|(_, member)| member);
+        wanted.chain(source).filter(|member| *member != self.me).collect()
+    }
+
+    fn ask(&mut self, now: Time, member: MemberId) {
+        let (wants_fresh, is_leaderless) =
+            (member == self.source && self.is_patient(now), self.is_leaderless);
+        self.outbox.push((member, LeaseMessage::Ask { at: now, wants_fresh, is_leaderless }));
+    }
+
+    fn is_patient(&self, now: Time) -> bool {
+        self.renewal.as_ref().is_some_and(|renewal| now < renewal.widens_at)
+    }
+
+    fn grant(&mut self, now: Time, member: MemberId, (boot, at): (BootId, Time)) {
+        let (left, revoked) = (self.until.saturating_sub(now), self.revoked.clone());
+        self.outbox.push((member, LeaseMessage::Grant { boot, at, left, revoked }));
+    }
+
+    /// `boot` is the sender's.
+    pub fn receive(&mut self, now: Time, from: MemberId, boot: BootId, message: LeaseMessage) {
+        match message {
+            LeaseMessage::Ask { at, wants_fresh: true, .. } if self.is_older_than(SHARE_UP_TO_AGE, now) => {
+                self.waiting.insert(from, (boot, at));
+                // It may have started after this poll did.
+                let is_missed = self.renewal.as_ref().is_some_and(|it| !it.grantors.contains(&from));
+                if is_missed && self.source == self.me && !self.holds(now) {
+                    self.ask(now, from);
+                }
+                self.ask_around(now);
+            }
+            LeaseMessage::Ask { at, .. } => self.grant(now, from, (boot, at)),
+            LeaseMessage::Grant { boot, at, left, revoked } if boot == self.boot => {
+                if Guard::GrantsCarryRevocations.holds() {
+                    self.revoked.add(&revoked);
+                }
+                if let Some(renewal) = self.renewal.as_mut().filter(|renewal| at >= renewal.since)
+                    && renewal.grantors.insert(from)
+                {
+                    renewal.weight += self.weights.of(from);
+                }
+                self.count_poll(now);
+                if !left.is_zero() {
+                    self.extend(now, at + left, from);
+                }
+            }
+            LeaseMessage::Grant { .. } => {}
+        }
+    }
+
+    fn count_poll(&mut self, now: Time) {
+        if let Some(poll) = self.renewal.take_if(|renewal| self.weights.is_over_half(renewal.weight)) {
+            // Where one other member makes it most, that one has been the source all along.
+            self.extend(now, poll.since + LEASE, if now < poll.widens_at { self.source } else { self.me });
+        }
+    }
+
+    fn extend(&mut self, now: Time, until: Time, source: MemberId) {
+        if until <= self.until {
+            return;
+        }
+        self.until = until;
+        if !self.is_older_than(RENEW_AT_AGE, now) {
+            self.renewal = None;
+            self.source = if self.gatherer == Some(self.me) { self.me } else { source };
+        }
+        std::mem::take(&mut self.waiting).into_iter().for_each(|(member, ask)| self.grant(now, member, ask));
+    }
+}
+
+#[cfg(test)]
+mod tests;
