@@ -71,7 +71,11 @@ class Faults:
                 asked_since = now()
             elif now() > asked_since + 5:
                 self.home.record.add("recovery", status=status)
-                self.home.run(f"recover {CLUSTER} --accept-data-loss {CLUSTER}")
+                line = f"recover {CLUSTER} --accept-data-loss {CLUSTER}"
+                refusal = self.home.execute(["recover", CLUSTER, "--dry-run"])["err"]
+                if "--give-up unknown`" in refusal:
+                    line += " --give-up unknown --switched-off"
+                self.home.run(line)
                 return
             time.sleep(0.2)
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open, and journal/bugs/kb19-two-groups-of-controllers.md shows why it can't be closed.
 """The coordinators and one shard's replicas are cut off from everything but their clients, and their agents hang. A person takes them
 for dead, and runs `ebb recover --give-up`. A client on their side then writes to that shard.
 

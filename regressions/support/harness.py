@@ -258,13 +258,26 @@ class Lab:
             raise RuntimeError(f"ebb {' '.join(map(str, words))}: exit {done.returncode}: {done.stderr}")
         return done
 
-    def recover(self, give_up=()):
-        """Runs `ebb recover`. If it refuses because members are away, names them as given up."""
-        words = ["recover", "db", "--accept-data-loss", "db"]
-        done = self.ebb(*words, check=not give_up)
+    def recovery(self, *flags, give_up=(), switched_off=False, check=True):
+        """Runs `ebb recover`. It adds `--give-up unknown`, and `--switched-off` if that is true, once a refusal asks."""
+        words, names = ["recover", "db", *(flags or ["--accept-data-loss", "db"])], list(give_up)
+        while True:
+            done = self.ebb(*words, *(["--give-up", ",".join(names)] if names else []), check=False)
+            if done.returncode == 3 and "unknown`" in done.stderr and "unknown" not in names:
+                names.append("unknown")
+            elif done.returncode == 3 and "--switched-off`" in done.stderr and switched_off:
+                words, switched_off = [*words, "--switched-off"], False
+            elif check and done.returncode:
+                raise RuntimeError(f"ebb recover: exit {done.returncode}: {done.stderr}")
+            else:
+                return done
+
+    def recover(self, give_up=(), switched_off=False):
+        """Names these members as given up, if it is refused without. With none, the store must list every member."""
+        done = self.recovery(switched_off=not give_up, check=not give_up)
         if done.returncode and done.returncode != 3:
             raise RuntimeError(f"ebb recover: exit {done.returncode}: {done.stderr}")
-        return self.ebb(*words, "--give-up", ",".join(give_up)) if done.returncode else done
+        return self.recovery(give_up=give_up, switched_off=switched_off) if done.returncode else done
 
     def json(self, *words):
         return json.loads(self.ebb(*words, "-o", "json").stdout)

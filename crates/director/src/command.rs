@@ -54,7 +54,7 @@ pub(crate) enum Step {
     /// `Decide`, as earlier releases wrote it.
     Recover {
         newest_epoch: EpochNumber,
-        shards: Vec<Salvage>,
+        shards: Vec<ForcedEpoch>,
     },
     /// A member's disk shows splits that a forced restart of the quorum has lost.
     Split {
@@ -64,7 +64,7 @@ pub(crate) enum Step {
     /// active when the decision was made.
     Decide {
         newest_epoch: EpochNumber,
-        shards: Vec<(Salvage, Option<EpochNumber>, Decision)>,
+        shards: Vec<(ForcedEpoch, Option<EpochNumber>, Decision)>,
     },
     /// `ebb recover` needs the copies of these retired or forgotten members.
     Reinstate(Vec<MemberSpec>),
@@ -76,11 +76,13 @@ pub(crate) enum Step {
     Committed(Vec<(ShardId, Position)>),
     /// See [`ebb_protocol::admin::AdminRequest::SwitchedOff`].
     SwitchedOff(BTreeSet<MemberId>),
+    /// See [`ebb_protocol::map::Forced::Back`].
+    GoBack(ForcedEpoch, Decision),
 }
 
 /// A shard that goes on without witnesses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Salvage {
+pub(crate) struct ForcedEpoch {
     pub shard: ShardId,
     /// Everyone with any of its data. The new primary asks them all.
     pub holders: Vec<MemberId>,

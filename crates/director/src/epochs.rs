@@ -127,6 +127,10 @@ impl Situation<'_> {
         if all_restarted && self.roster.registration_deadline().is_some() || self.awaits_most_members() {
             return true;
         }
+        // One of them may have a better copy, to which the shard can go back only until it takes writes.
+        if self.map.unwritten.contains_key(&self.record.id) && self.roster.are_members_returning(self.now) {
+            return true;
+        }
         epoch.replicas.iter().chain(self.replicas()).any(|&Replica { member, .. }| {
             let expected = self.roster.is(member, |member| member.liveness == Liveness::Expected);
             let restarting = all_restarted && self.roster.may_be_restarting(self.now, member);
@@ -135,15 +139,17 @@ impl Situation<'_> {
     }
 
     /// A new epoch on an old map would also take a number that a lost one has, and so hide that the map is old.
-    pub fn awaits_most_members(&self) -> bool {
+    fn awaits_most_members(&self) -> bool {
         !self.roster.has_met_most
+            && Guard::MostMembersAreHeard.holds()
             && self.active().is_some()
             && self.decision.is_none()
             && !self.replicas().iter().any(|replica| self.roster.has_stayed(replica))
     }
 
     fn propose(&self, epoch: Epoch) -> ShardStep {
-        ShardStep::Propose(Proposal { epoch, forced: self.decision.map_or(Forced::No, Forced::From) })
+        let decided = self.record.proposed.as_ref().filter(|_| self.decision.is_some());
+        ShardStep::Propose(Proposal { epoch, forced: decided.map_or(Forced::No, |it| it.forced) })
     }
 
     /// `None` if no member that is up can lead.

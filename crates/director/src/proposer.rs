@@ -7,7 +7,7 @@ use ebb_protocol::log::Position;
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
 use crate::RequestId;
-use crate::command::{Command, ShardStep, Step};
+use crate::command::{Command, ForcedEpoch, ShardStep, Step};
 
 /// While this many commands are on their way, further steps gather into one large batch.
 const COMMANDS_IN_FLIGHT: usize = 3;
@@ -49,7 +49,7 @@ impl Proposer {
             self.push(Step::Committed(vec![commit]));
         }
         let sequel = match &step {
-            Step::Shard(shard, _) => Sequel::Steer(*shard),
+            Step::Shard(shard, _) | Step::GoBack(ForcedEpoch { shard, .. }, _) => Sequel::Steer(*shard),
             Step::Plan { .. } => Sequel::Planned,
             _ => Sequel::Nothing,
         };

@@ -4,7 +4,7 @@ use ebb_protocol::admin::Refusal;
 use ebb_protocol::control::Obstacle;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::Replica;
-use ebb_protocol::recovery::{Impasse, Impasses};
+use ebb_protocol::recovery::{Decision, Impasse, Impasses};
 use ebb_protocol::{EpochNumber, MemberId};
 
 use crate::facts::View;
@@ -67,6 +67,18 @@ impl Situation<'_> {
     fn awaited_third(&self) -> Option<MemberId> {
         let mut others = self.replicas().iter().filter(|it| self.witnessed(it).is_none()).map(|it| it.member);
         others.next().filter(|third| others.next().is_none() && !self.roster.is_up(*third))
+    }
+
+    /// A full copy from before the recovery that goes further than the one that was chosen, if nothing was written since.
+    pub fn better_copy(&self) -> Option<Decision> {
+        let unwritten = self.map.unwritten.get(&self.record.id)?;
+        self.active().filter(|epoch| epoch.number >= unwritten.from && self.roster.has_met_most)?;
+        let copies = self.known.holders.iter().filter(|(member, holder)| {
+            let is_better = holder.last > unwritten.position && holder.last.epoch < unwritten.from;
+            is_better && holder.full && self.has_files(**member) && self.map.may_vote(**member)
+        });
+        let (source, holder) = copies.max_by_key(|(_, holder)| holder.last)?;
+        Some(Decision { source: Some(*source), position: holder.last })
     }
 
     /// Why the shard can't start a new epoch safely with the members that are up.

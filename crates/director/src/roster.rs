@@ -74,6 +74,8 @@ pub(crate) struct Roster {
     elected_at: Time,
     registration_deadline: Option<Time>,
     last_restart: Option<Time>,
+    /// When a member that was said to be switched off last came back, while others were still away.
+    pub last_return: Option<Time>,
     /// It gathers the lease for all, for as long as it is up.
     gatherer: Option<MemberId>,
     /// Most of the weight has registered with this leader.
@@ -119,6 +121,7 @@ impl Roster {
             elected_at: now,
             registration_deadline: Some(now + WAIT_AFTER_RECONNECT),
             last_restart: None,
+            last_return: None,
             gatherer: None,
             has_met_most: false,
             commits_lag: false,
@@ -265,6 +268,10 @@ impl Roster {
             Liveness::Expected => true,
             Liveness::Down => others_are && now < member.since + LONGEST_WAIT,
         })
+    }
+
+    pub fn are_members_returning(&self, now: Time) -> bool {
+        self.last_return.is_some_and(|at| now < at + LONGEST_WAIT)
     }
 
     /// The leader itself didn't run for a while, so that time is held against nobody.

@@ -42,7 +42,7 @@ pub struct Member {
     pub mark: Option<Mark>,
     pub commits: BTreeMap<ShardId, Position>,
     pub map_version: u64,
-    commits_lag: bool,
+    pub commits_lag: bool,
     pub disk_free_bytes: u64,
     pub process: Option<Process>,
     pub frozen: bool,

@@ -44,6 +44,12 @@ pub enum Guard {
     SaveInItsTerm,
     LoneReplicaWaits,
     SoleWitnessWaits,
+    WitnessHasItsDisk,
+    WitnessesReachKnownCommit,
+    LearnerAwaitsReplicas,
+    LaggingRecordNeedsThree,
+    MostMembersAreHeard,
+    ChecksumsAgree,
     SettledDirectory,
     EveryKnownMember,
     NoBootstrapBesideLeader,
@@ -85,7 +91,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 79] = [
+    pub const ALL: [Guard; 85] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -127,6 +133,12 @@ impl Guard {
         Guard::SaveInItsTerm,
         Guard::LoneReplicaWaits,
         Guard::SoleWitnessWaits,
+        Guard::WitnessHasItsDisk,
+        Guard::WitnessesReachKnownCommit,
+        Guard::LearnerAwaitsReplicas,
+        Guard::LaggingRecordNeedsThree,
+        Guard::MostMembersAreHeard,
+        Guard::ChecksumsAgree,
         Guard::SettledDirectory,
         Guard::EveryKnownMember,
         Guard::NoBootstrapBesideLeader,

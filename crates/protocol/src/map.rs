@@ -57,11 +57,19 @@ pub enum Forced {
     /// Nothing says what the person agreed to lose, so the epoch never opens.
     ByEarlierRelease,
     From(Decision),
+    /// A better copy has turned up than `ebb recover` chose, and the epochs since then took no writes.
+    Back {
+        to: Decision,
+        unwritten_from: EpochNumber,
+    },
 }
 
 impl Proposal {
     pub fn decision(&self) -> Option<Decision> {
-        if let Forced::From(decision) = self.forced { Some(decision) } else { None }
+        match self.forced {
+            Forced::From(decision) | Forced::Back { to: decision, .. } => Some(decision),
+            Forced::No | Forced::ByEarlierRelease => None,
+        }
     }
 }
 

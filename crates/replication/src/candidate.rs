@@ -12,11 +12,12 @@ use ebb_protocol::log::Position;
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::{self, Decision};
 use ebb_protocol::store::{Store, SyncId};
-use ebb_protocol::{BootId, MemberId, ShardId, Time};
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::local::{Local, Term};
 use crate::message::{Answer, Ask, Testimony, Witness};
 use crate::timing;
+use crate::witnesses::{self, Context, Word};
 
 const REBUILDS_AT_ONCE: usize = 8;
 
@@ -129,6 +130,9 @@ impl Candidate {
         if self.fetching.is_some() || self.silent_new_replica().is_some() || !local.is_full(self.term.shard) {
             return false;
         }
+        if self.may_be_the_refused_copy(local) {
+            return false;
+        }
         let may_hold_more = |member| local.routing.peer(member).is_some_and(|peer| peer.up);
         if self.proposal.forced != Forced::No && self.silent().any(may_hold_more) {
             return false;
@@ -185,7 +189,7 @@ impl Candidate {
 
     /// That a rebuild is getting further, or why the epoch can't be opened, once that is clear.
     pub fn trouble<S: Store, R>(&self, local: &Local<S, R>) -> Option<ShardNews> {
-        if !local.is_full(self.term.shard) {
+        if !local.is_full(self.term.shard) || self.may_be_the_refused_copy(local) {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
         }
         let mut silent = Vec::from_iter(self.silent());
@@ -208,47 +212,42 @@ impl Candidate {
             (Forced::No, None) => return Some(Position::default()),
             (Forced::ByEarlierRelease, _) => return None,
             // A better full copy that has turned up since the decision calls for a new one.
-            (Forced::From(_), _) => {
-                let copies = self.testimonies.values().filter(|theirs| theirs.full);
-                return Some(copies.map(|theirs| theirs.log.last()).max().unwrap_or_default());
+            (Forced::From(_), _) => return Some(self.best_full_copy_before(EpochNumber::MAX)),
+            (Forced::Back { unwritten_from, .. }, _) => {
+                return Some(self.best_full_copy_before(unwritten_from));
             }
         };
-        let answered = |Replica { member, .. }: &Replica| {
-            self.testimonies.get(member).map(Testimony::witness).or(self.relayed.get(member).copied())
+        let word_of = |Replica { member, .. }: &Replica| match self
+            .testimonies
+            .get(member)
+            .map(Testimony::witness)
+            .or(self.relayed.get(member).copied())
+        {
+            Some(witness) => Word::Answered(witness),
+            None if local.routing.peer(*member).is_some_and(|peer| peer.given_up) => Word::GivenUp,
+            None => Word::Awaited,
         };
-        let witness = |replica: &Replica| {
-            answered(replica).filter(|witness| {
-                let took_part = witness.disk == replica.disk && witness.last >= old.activation.start;
-                took_part || !Guard::WitnessReachesActivation.holds()
-            })
-        };
-        let have_all_answered = old.epoch.replicas.iter().all(|replica| answered(replica).is_some());
-        let witnesses: Vec<Witness> = old.epoch.replicas.iter().filter_map(witness).collect();
-        let is_awaited = |replica: &Replica| {
-            answered(replica).is_none()
-                && !local.routing.peer(replica.member).is_some_and(|peer| peer.given_up)
-        };
-        let awaits_third = old.epoch.replicas.iter().any(is_awaited) && Guard::ThirdWitnessIsAwaited.holds();
-        // A disk with no mark may be an old copy, so such a witness needs a second. Both may be, so the third is heard
-        // too, unless a person gives it up. An epoch that took no writes needs only one: reaching its first entry
-        // proves that a log has them all.
-        let enough = witnesses.iter().any(|witness| witness.unbroken)
-            || (witnesses.len() >= 2 && !awaits_third)
-            || !old.epoch.takes_writes()
-            || (have_all_answered && !Guard::SoleWitnessWaits.holds())
-            || !Guard::TwoRestartedWitnesses.holds();
-        // Witnesses that all lack a committed entry are old copies, and nothing shows how much more they lack.
         let heard = self.testimonies.values().map(Testimony::witness).chain(self.relayed.values().copied());
         let commits = heard.map(|it| it.latest_commit).chain([local.commits.of(self.term.shard)]);
-        let committed = commits.filter(|committed| committed.epoch == old.epoch.number).max();
-        // That holds for a learner's log too. But it confirmed no reads, so the replicas must be sealed or have restarted.
-        let by_a_learner = || {
-            let start = old.activation.start;
-            let is_reached = self.testimonies.values().any(|theirs| theirs.witness().last >= start);
-            (!old.epoch.takes_writes() && have_all_answered && is_reached).then_some(start)
+        let context = Context {
+            best_log: self.testimonies.values().map(|theirs| theirs.log.last()).max().unwrap_or_default(),
+            committed: commits.filter(|committed| committed.epoch == old.epoch.number).max(),
+            commits_lag: local.commits.may_lag,
         };
-        let last = witnesses.iter().map(|witness| witness.last).max().or_else(by_a_learner);
-        last.filter(|last| enough && Some(*last) >= committed)
+        witnesses::required_position(old, word_of, context)
+    }
+
+    fn best_full_copy_before(&self, epoch: EpochNumber) -> Position {
+        let ends = self.testimonies.values().filter(|theirs| theirs.full).map(|theirs| theirs.log.last());
+        ends.filter(|last| last.epoch < epoch).max().unwrap_or_default()
+    }
+
+    /// Two copies of this member have led the old epoch, and its log may be the one that the others refused.
+    fn may_be_the_refused_copy<S: Store, R>(&self, local: &Local<S, R>) -> bool {
+        let old = self.old.as_ref().filter(|_| self.proposal.forced == Forced::No);
+        old.is_some_and(|old| {
+            old.epoch.primary == local.me && local.has_forked(self.term.shard, old.epoch.number)
+        })
     }
 
     fn decision(&self) -> Option<Decision> {

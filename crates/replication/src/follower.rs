@@ -5,6 +5,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::store::Store;
 
+use crate::checksum::Checksum;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Ack, Answer, Append};
 
@@ -20,12 +21,23 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub fn new(term: Term, primary: MemberId) -> Self {
-        Self { term, primary, matched: 0, syncing: (0, false), ack: Ack::default(), owes_ack: false }
+    pub fn new(term: Term, primary: MemberId, checksum: Checksum) -> Self {
+        let ack = Ack { checksum, ..Ack::default() };
+        Self { term, primary, matched: 0, syncing: (0, false), ack, owes_ack: false }
+    }
+
+    pub fn checksum(&self) -> Checksum {
+        self.ack.checksum
     }
 
     pub fn append<S: Store, R>(&mut self, local: &mut Local<S, R>, append: Append) {
         let shard = self.term.shard;
+        local.note_fork(shard, append.forked_in);
+        let Some(checksum) = self.ack.checksum.follow(&append.entries, append.checksum) else {
+            // Its own checksum tells the sender.
+            self.owes_ack = true;
+            return local.note_fork(shard, self.term.epoch);
+        };
         let has_no_data = local.log(shard).last() == Position::default();
         if append.may_start_log && has_no_data && append.previous != Position::default() {
             local.store.start_log(shard, append.previous);
@@ -33,6 +45,7 @@ impl Follower {
         if !local.adopt(self.term, append.previous, &append.entries) {
             return local.answer(self.primary, self.term, Answer::Gap);
         }
+        self.ack.checksum = checksum;
         self.matched = self.matched.max(append.previous.index + append.entries.len() as u64);
         let committed =
             if Guard::CommittedTrees.holds() { append.committed.min(self.matched) } else { self.matched };
@@ -44,6 +57,7 @@ impl Follower {
     }
 
     pub fn synced(&mut self, durable: Durable) {
+        assert!(durable.index <= self.matched, "only what equals the primary's log is acknowledged");
         self.ack.durable = durable.index;
         self.ack.full = durable.full;
         self.owes_ack = true;

@@ -20,6 +20,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, Time};
 
 use crate::candidate::Candidate;
+use crate::checksum::Checksums;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Answer, Ask, Testimony};
 use crate::overlay::{Overlay, View};
@@ -52,6 +53,7 @@ pub(crate) struct Leader {
     known_committed: u64,
     others: Vec<Progress>,
     overlay: Overlay,
+    checksums: Checksums,
     proofs: Vec<Proof>,
     /// How far this member's own log is synced, and how far a sync has been asked for.
     durable: u64,
@@ -88,6 +90,7 @@ impl Leader {
             known_committed: local.committed(term.shard),
             others: Vec::new(),
             overlay: Overlay::default(),
+            checksums: Checksums::new(term.epoch, start.index - 1),
             proofs: Vec::new(),
             durable: 0,
             syncing: 0,
@@ -126,7 +129,11 @@ impl Leader {
             replica.member == local.me || self.others.iter().any(|other| is_it(other) && other.is_flowing())
         };
         let is_swap = proposal.epoch.replicas.iter().all(is_streamed_to);
-        if self.stage != Stage::Active || !is_swap || !can_escort(local, &self.epoch, proposal) {
+        if self.stage != Stage::Active
+            || !is_swap
+            || local.has_forked(self.term.shard, self.term.epoch)
+            || !can_escort(local, &self.epoch, proposal)
+        {
             return false;
         }
         let last = local.log(self.term.shard).last();
@@ -296,6 +303,7 @@ impl Leader {
         let entry = Entry::with_receipts(position, &effects, proof_nonce, receipts);
         self.overlay.add(index, effects);
         self.overlay.tokens.add(index, receipts);
+        self.checksums.push(&entry);
         local.store.append(self.term.shard, &[entry]);
         index
     }
@@ -313,6 +321,9 @@ impl Leader {
         let is_sender =
             |other: &&mut Progress| other.member == from && (other.boot == boot || !Guard::BootIds.holds());
         let Some(other) = self.others.iter_mut().find(is_sender) else { return };
+        if matches!(answer, Answer::Ack(ack) if self.checksums.contradict(ack.checksum)) {
+            return local.note_fork(self.term.shard, self.term.epoch);
+        }
         if let Answer::Vouched { nonce } = answer {
             self.proofs.iter_mut().filter(|proof| proof.nonce == nonce).for_each(|proof| proof.vouched(from));
         }
@@ -343,8 +354,11 @@ impl Leader {
                 self.wants_commit_shared |= other.call_for_copy(local);
             }
         }
+        self.checksums.forget_before(local.committed(self.term.shard));
         let share_commit = std::mem::take(&mut self.wants_commit_shared);
-        self.others.iter_mut().for_each(|other| other.flush(local, self.round, share_commit));
+        self.others
+            .iter_mut()
+            .for_each(|other| other.flush(local, &self.checksums, self.round, share_commit));
         let last = local.log(self.term.shard).last().index;
         if std::mem::replace(&mut self.syncing, last) != last {
             local.await_sync(self.term, last);

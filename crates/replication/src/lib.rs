@@ -24,6 +24,7 @@
 
 mod candidate;
 mod catch_up;
+mod checksum;
 mod commits;
 mod copying;
 mod follower;
@@ -46,6 +47,7 @@ mod split;
 mod stopwatch;
 mod timing;
 mod tokens;
+mod witnesses;
 
 pub use commits::Commits;
 pub use copying::CopyRequest;

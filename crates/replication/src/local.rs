@@ -1,6 +1,6 @@
 //! What all of a member's shards share: its identity, disk, view of the cluster and outbox.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::guard::Guard;
@@ -79,6 +79,8 @@ pub(crate) struct Local<S, Reply> {
     pub window: usize,
     pub waits: Waits,
     pub rebuilds: Rebuilds,
+    /// See [`Testimony::forked_in`].
+    forks: BTreeMap<ShardId, EpochNumber>,
     syncing: VecDeque<(SyncId, Durable)>,
     stopwatch: Stopwatch<SyncId>,
 }
@@ -103,6 +105,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             window: WINDOW,
             waits: Waits::default(),
             rebuilds: Rebuilds::default(),
+            forks: BTreeMap::new(),
             syncing: VecDeque::new(),
             stopwatch: Stopwatch::default(),
         }
@@ -169,7 +172,31 @@ impl<S: Store, Reply> Local<S, Reply> {
             latest_commit: self.commits.of(shard),
             full: self.is_sound(shard),
             unbroken: old_boot.is_some_and(|boot| self.store.is_unbroken_since(boot)),
+            forked_in: self.forked_in(shard),
         }
+    }
+
+    pub fn forked_in(&self, shard: ShardId) -> EpochNumber {
+        self.forks.get(&shard).copied().unwrap_or(0)
+    }
+
+    pub fn note_fork(&mut self, shard: ShardId, epoch: EpochNumber) {
+        if epoch > 0 && !self.has_forked(shard, epoch) {
+            self.forks.insert(shard, epoch);
+        }
+    }
+
+    /// Whether uncommitted entries of this epoch may differ, though their positions are equal. See [`crate::checksum`].
+    pub fn has_forked(&self, shard: ShardId, epoch: EpochNumber) -> bool {
+        self.forks.get(&shard).is_some_and(|latest| epoch <= *latest)
+    }
+
+    fn has_entry(&mut self, shard: ShardId, entry: &Entry) -> bool {
+        let Position { epoch, index } = entry.position;
+        let is_in_doubt = self.has_forked(shard, epoch) && index > self.committed(shard);
+        self.log(shard).contains(entry.position)
+            && (!is_in_doubt
+                || self.store.entries(shard, index, 1).is_ok_and(|own| own.first() == Some(entry)))
     }
 
     /// The answer to [`Ask::Fetch`].
@@ -203,8 +230,13 @@ impl<S: Store, Reply> Local<S, Reply> {
     /// changes nothing, if they don't connect or if that would replace a committed entry.
     pub fn adopt(&mut self, term: Term, previous: Position, entries: &[Entry]) -> bool {
         let shard = term.shard;
+        // Within one epoch, the entry that came first stays.
+        let is_known = |entry: &&Entry| match entry.position.epoch == term.epoch {
+            true => self.log(shard).contains(entry.position),
+            false => self.has_entry(shard, entry),
+        };
+        let known = entries.iter().take_while(is_known).count();
         let state = self.store.state(shard);
-        let known = entries.iter().take_while(|entry| state.log.contains(entry.position)).count();
         let fresh = &entries[known..];
         let replaces_committed = fresh.first().is_some_and(|entry| entry.position.index <= state.committed);
         if !state.log.contains(previous) || replaces_committed {
@@ -247,6 +279,10 @@ impl<S: Store, Reply> Local<S, Reply> {
         let sync = if Guard::SyncBeforeAck.holds() { self.store.pending_sync() } else { 0 };
         self.stopwatch.start(self.now, sync);
         self.syncing.push_back((sync, Durable { term, index, full: self.is_sound(term.shard) }));
+    }
+
+    pub fn forget_syncs(&mut self, term: Term) {
+        self.syncing.retain(|(_, durable)| durable.term != term);
     }
 
     pub fn take_waits(&mut self, now: Time) -> Waits {

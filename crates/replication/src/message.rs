@@ -7,6 +7,7 @@ use ebb_protocol::store::{Layer, Place, RowPage};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::Checksum;
 use crate::lease::LeaseMessage;
 
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
@@ -129,10 +130,14 @@ pub(crate) struct Append {
     pub boot: BootId,
     pub previous: Position,
     pub entries: Vec<Entry>,
+    /// The primary's at their end, unless it has committed past that.
+    pub checksum: Option<Checksum>,
     pub committed: u64,
     pub round: u64,
     /// A receiver with no data starts its log after `previous`, as a stand-in.
     pub may_start_log: bool,
+    /// As in a [`Testimony`].
+    pub forked_in: EpochNumber,
     /// Answer now, besides when the entries are synced.
     pub wants_ack: bool,
 }
@@ -140,6 +145,8 @@ pub(crate) struct Append {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ack {
     pub durable: u64,
+    /// Of all that it has taken, synced or not.
+    pub checksum: Checksum,
     pub round: u64,
     /// Durably so.
     pub full: bool,
@@ -169,6 +176,8 @@ pub(crate) struct Testimony {
     pub full: bool,
     /// The disk is known to hold all that the boot in question synced.
     pub unbroken: bool,
+    /// The latest epoch that two copies of one primary are known to have written in, or 0.
+    pub forked_in: EpochNumber,
 }
 
 /// The part of a testimony that shows how far a replica of the old epoch had got.

@@ -7,6 +7,7 @@ use ebb_protocol::store::{HELD_LOG_BYTES, Store, held_log_room};
 use ebb_protocol::{BootId, MemberId, Time};
 
 use crate::catch_up::{Behind, CatchUp, Indexes};
+use crate::checksum::Checksums;
 use crate::local::{Local, Term};
 use crate::message::{Ack, Answer, Append, Ask, BATCH_BYTES, CopyCall, Testimony};
 use crate::stopwatch::Stopwatch;
@@ -182,7 +183,11 @@ impl Progress {
             mine.log.position_at(mine.committed).filter(|it| self.part == Part::Replica || it.index == 0)
         } else {
             let usable = theirs.full || !self.is_learner();
-            mine.log.meeting_point(&theirs.log).filter(|meeting| usable && meeting.index >= theirs.committed)
+            let meeting =
+                mine.log.meeting_point(&theirs.log).filter(|it| usable && it.index >= theirs.committed);
+            let is_in_doubt =
+                |it: Position| it.epoch < self.term.epoch && local.has_forked(self.term.shard, it.epoch);
+            if meeting.is_some_and(is_in_doubt) { mine.log.position_at(theirs.committed) } else { meeting }
         };
         let has_moved = self.stream != Stream::Unconnected(theirs.log.last());
         if start.is_none() && theirs.full && has_moved && self.copy_called.is_some() {
@@ -227,7 +232,13 @@ impl Progress {
     }
 
     /// Sends what the window allows. `share_commit` sends the commit index even with nothing else to say.
-    pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>, round: u64, share_commit: bool) {
+    pub fn flush<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        checksums: &Checksums,
+        round: u64,
+        share_commit: bool,
+    ) {
         let round = if self.is_learner() { 0 } else { round };
         let last = local.log(self.term.shard).last().index;
         while let Stream::Flowing { sent, .. } = self.stream {
@@ -252,13 +263,19 @@ impl Progress {
             };
             // The store reports the damage, which ends this member's role.
             let Ok(entries) = entries else { break };
-            self.send(local, entries, round);
+            self.send(local, entries, checksums, round);
         }
         let owes = self.ack.durable < last || self.ack.round < round;
         self.owing_since = owes.then(|| self.owing_since.unwrap_or(local.now));
     }
 
-    fn send<S: Store, R>(&mut self, local: &mut Local<S, R>, entries: Vec<Entry>, round: u64) {
+    fn send<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        entries: Vec<Entry>,
+        checksums: &Checksums,
+        round: u64,
+    ) {
         let Stream::Flowing { sent: previous, may_start_log } = self.stream else { return };
         let sent = entries.last().map_or(previous, |entry| entry.position);
         if !entries.is_empty() {
@@ -274,8 +291,17 @@ impl Progress {
         let committed = local.committed(self.term.shard);
         (self.stream, self.sent_round) = (Stream::Flowing { sent, may_start_log: false }, round);
         self.sent_committed = committed;
-        let append =
-            Append { boot: self.boot, previous, entries, committed, round, may_start_log, wants_ack };
+        let append = Append {
+            boot: self.boot,
+            previous,
+            entries,
+            checksum: checksums.at(sent.index),
+            forked_in: local.forked_in(self.term.shard),
+            committed,
+            round,
+            may_start_log,
+            wants_ack,
+        };
         local.ask(self.member, self.term, Ask::Append(append));
     }
 

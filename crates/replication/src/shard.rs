@@ -12,6 +12,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::candidate::Candidate;
+use crate::checksum::Checksum;
 use crate::copying::{CopyRequest, Copying};
 use crate::follower::Follower;
 use crate::leader::Leader;
@@ -40,6 +41,10 @@ pub(crate) struct Shard<O: Operation> {
     /// Older epochs are refused.
     promised: EpochNumber,
     role: Role,
+    /// As a follower. It outlasts the role, since a primary may carry its own on into the next epoch.
+    checksum: Checksum,
+    /// The last epoch in which it was a follower.
+    followed: EpochNumber,
     copying: Copying,
     /// The primary that last called for a copy, which wants to hear when it is in.
     copy_caller: Option<(MemberId, Term)>,
@@ -64,6 +69,8 @@ impl<O: Operation> Shard<O> {
             record: ShardRecord { id, ..ShardRecord::default() },
             promised: 0,
             role: Role::Bystander,
+            checksum: Checksum::default(),
+            followed: 0,
             copying: Copying::new(id),
             copy_caller: None,
             mending: Mending::default(),
@@ -246,6 +253,9 @@ impl<O: Operation> Shard<O> {
         has_all_copies: bool,
     ) {
         if self.waiters.predate(activation.start.epoch) {
+            // After a fork, a position doesn't say whose entry survived.
+            let inherited = activation.inherited.filter(|it| !local.has_forked(self.id, it.epoch));
+            let activation = Activation { inherited, ..activation };
             let discarded = self.waiters.settle(local, activation, has_all_copies);
             discarded.into_iter().rev().for_each(|request| self.held.push_front(request));
         }
@@ -294,10 +304,15 @@ impl<O: Operation> Shard<O> {
             }
             Ask::Append(append) => {
                 if matches!(self.role, Role::Bystander) {
-                    self.role = Role::Follower(Follower::new(term, from));
+                    // It may have dropped the copy that those syncs were for.
+                    if std::mem::replace(&mut self.followed, term.epoch) == term.epoch {
+                        local.forget_syncs(term);
+                    }
+                    self.role = Role::Follower(Follower::new(term, from, self.checksum));
                 }
                 if let Role::Follower(follower) = &mut self.role {
                     follower.append(local, append);
+                    self.checksum = follower.checksum();
                 }
             }
             Ask::Copy(call) => {
@@ -327,6 +342,9 @@ impl<O: Operation> Shard<O> {
         term: Term,
         answer: Answer,
     ) {
+        if let Answer::Sealed(theirs) = &answer {
+            local.note_fork(self.id, theirs.forked_in);
+        }
         match (&mut self.role, answer) {
             _ if term.epoch != self.promised => {}
             (Role::Bystander | Role::Follower(_), Answer::Committed { previous, era, entries }) => {

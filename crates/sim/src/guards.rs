@@ -9,6 +9,17 @@ use crate::faults::{DiskFault, Fault, GatewayFault, Reach, Scheme, SplitFault, U
 use crate::scenario::{Plot, Scenario};
 use crate::{Broken, Summary, fleet, salvage};
 
+/// These take faults that random runs would hardly ever line up. The tests of `replication` and `director` do, with each
+/// guard on and off.
+pub const STAGED_ELSEWHERE: [Guard; 6] = [
+    Guard::WitnessHasItsDisk,
+    Guard::WitnessesReachKnownCommit,
+    Guard::LearnerAwaitsReplicas,
+    Guard::LaggingRecordNeedsThree,
+    Guard::MostMembersAreHeard,
+    Guard::ChecksumsAgree,
+];
+
 /// An ordinary seed, but with only those faults. The caller switches the guard off, or leaves it on.
 pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
     let faults = match guard {
@@ -148,6 +159,12 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
             unreachable!("a recovery beside a cut has a plot of its own")
         }
+        Guard::WitnessHasItsDisk
+        | Guard::WitnessesReachKnownCommit
+        | Guard::LearnerAwaitsReplicas
+        | Guard::LaggingRecordNeedsThree
+        | Guard::MostMembersAreHeard
+        | Guard::ChecksumsAgree => unreachable!("they are staged elsewhere"),
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::RecoveryWaitsForHolders | Guard::RecoveryKeepsItsWord => {
             vec![Fault::Scheme(Scheme::OldSoleWitness), Fault::Scheme(Scheme::Amnesia)]

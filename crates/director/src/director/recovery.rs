@@ -1,11 +1,12 @@
 //! Takes a person's decisions on shards that can't go on, and has them committed.
 
+use ebb_protocol::ShardId;
 use ebb_protocol::admin::{AdminReply, MemberSpec, Refusal};
 use ebb_protocol::control::Order;
 use ebb_protocol::recovery::Ruling;
 
 use super::Director;
-use crate::command::{Salvage, Step};
+use crate::command::{ForcedEpoch, Step};
 use crate::map::named;
 use crate::situation::Situation;
 use crate::{Action, ClusterMap, RequestId};
@@ -37,19 +38,34 @@ impl Director {
             let epoch = situation.best_epoch().ok_or_else(no_primary)?;
             let mut holders = Vec::from_iter(situation.known.holders.keys().copied());
             holders.extend(via.iter().filter(|member| !situation.known.holders.contains_key(member)));
-            shards.push((Salvage { shard, holders, epoch }, active, decision));
+            shards.push((ForcedEpoch { shard, holders, epoch }, active, decision));
             let source =
                 decision.source.filter(|_| !lost.is_empty()).and_then(|it| self.facts.roster.session(it));
             let order = Order::Salvage { shard, decision, lost };
             permissions.extend(source.map(|session| Action::Send { session: session.id, order }));
         }
         self.actions.extend(permissions);
-        for (Salvage { shard, .. }, _, decision) in &shards {
+        for (ForcedEpoch { shard, .. }, _, decision) in &shards {
             tracing::warn!(%shard, ?decision, "recovering from the best copy left");
         }
         let holders = self.facts.shards.iter().flat_map(|known| known.holders.values());
         let newest_epoch = holders.map(|holder| holder.last.epoch).fold(self.newest_commit, Ord::max);
         self.proposer.push_for(id, Step::Decide { newest_epoch, shards }, AdminReply::Done);
         Ok(())
+    }
+
+    /// A recovery that has taken no write gives way to a copy that has more. Returns whether this one does.
+    pub(super) fn give_way(&mut self, map: &ClusterMap, shard: ShardId) -> bool {
+        let situation = self.facts.view(map).situation(shard);
+        let Some(decision) = situation.better_copy() else { return false };
+        let Some(epoch) = Situation { decision: Some(decision), ..situation }.best_epoch() else {
+            return false;
+        };
+        tracing::warn!(%shard, ?decision, "a better copy has come back, and nothing was written since the recovery");
+        let holders = Vec::from_iter(situation.known.holders.keys().copied());
+        self.proposer.push(Step::GoBack(ForcedEpoch { shard, holders, epoch }, decision));
+        self.facts.known_mut(shard).in_flight = true;
+        self.copies.withdraw(shard);
+        true
     }
 }

@@ -154,6 +154,10 @@ impl Director {
         let Registration { member, boot, disk, address, config, holdings, sharding, sidelined, .. } =
             registration;
         self.met.insert(member);
+        if map.switched_off.contains(&member) {
+            let is_away = |other: &MemberId| !self.met.contains(other) && map.may_vote(*other);
+            self.facts.roster.last_return = map.switched_off.iter().any(is_away).then_some(self.facts.now);
+        }
         let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
         let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
         let session = Session {

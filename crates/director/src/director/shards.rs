@@ -59,7 +59,7 @@ impl Director {
     }
 
     pub(super) fn steer(&mut self, map: &ClusterMap, shard: ShardId) {
-        if self.facts.known(shard).in_flight {
+        if self.facts.known(shard).in_flight || self.give_way(map, shard) {
             return;
         }
         let situation = self.facts.view(map).situation(shard);

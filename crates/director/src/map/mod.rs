@@ -57,7 +57,9 @@ pub struct ClusterMap {
     commits: BTreeMap<ShardId, Position>,
     pub(crate) once_window: Option<Duration>,
     /// Their machines are off, on a person's word, and they haven't registered since.
-    switched_off: BTreeSet<MemberId>,
+    pub(crate) switched_off: BTreeSet<MemberId>,
+    /// For those in `recovering`, unless an earlier release decided on them.
+    pub(crate) unwritten: BTreeMap<ShardId, Unwritten>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +82,15 @@ pub(crate) struct Shard {
     pub home: Vec<MemberId>,
 }
 
+/// A recovered shard that has yet to take a write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unwritten {
+    /// What it goes on from.
+    pub position: Position,
+    /// Its first epoch after the recovery.
+    pub from: EpochNumber,
+}
+
 impl Member {
     fn new(spec: MemberSpec) -> Self {
         Self {
@@ -100,9 +111,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last ten fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last eleven fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 10]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 11]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -255,6 +266,11 @@ impl ClusterMap {
                     shards.into_iter().map(|(salvage, _, decision)| (salvage, Forced::From(decision)));
                 self.recover(newest_epoch, shards, outcome)
             }
+            Step::GoBack(salvage, to) => {
+                let unwritten = self.unwritten.get(&salvage.shard).filter(|it| it.position < to.position);
+                let unwritten_from = unwritten.ok_or(Refusal::Conflict)?.from;
+                self.recover(0, [(salvage, Forced::Back { to, unwritten_from })].into_iter(), outcome)
+            }
             Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::Committed(commits) => self.note_commits(commits),
             Step::SwitchedOff(members) => {
@@ -337,7 +353,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=10).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=11).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

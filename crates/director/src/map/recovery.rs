@@ -12,12 +12,12 @@ use ebb_protocol::admin::{Inventory, MemberSpec, Refusal, Standing};
 use ebb_protocol::control::Holding;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Forced, Proposal, Replica};
-use ebb_protocol::recovery::next_era;
+use ebb_protocol::recovery::{Decision, next_era};
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{EpochNumber, MemberId, ShardId};
 
-use super::{ClusterMap, Member, Shard, shards};
-use crate::command::{Outcome, Salvage};
+use super::{ClusterMap, Member, Shard, Unwritten, shards};
+use crate::command::{ForcedEpoch, Outcome};
 
 /// More than the commits, or a shard's epochs, that a lost log can have held.
 const LEAP: u64 = 1 << 32;
@@ -65,6 +65,7 @@ impl ClusterMap {
     fn blank_shards(&mut self, count: usize) {
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
         self.plan_basis = 0;
+        self.unwritten.clear();
     }
 
     /// Moves the version and the epoch numbers past any that members have seen. Both leap together, so an epoch
@@ -132,7 +133,7 @@ impl ClusterMap {
     pub(super) fn recover(
         &mut self,
         newest_epoch: EpochNumber,
-        shards: impl Iterator<Item = (Salvage, Forced)>,
+        shards: impl Iterator<Item = (ForcedEpoch, Forced)>,
         outcome: &mut Outcome,
     ) {
         if self.has_unrecovered_shards() {
@@ -140,7 +141,7 @@ impl ClusterMap {
             // They may have ignored every update so far as too old.
             outcome.members.extend(self.members.keys());
         }
-        for (Salvage { shard, mut holders, mut epoch }, forced) in shards {
+        for (ForcedEpoch { shard, mut holders, mut epoch }, forced) in shards {
             holders.retain(|member| self.may_vote(*member));
             for &holder in &holders {
                 self.members.entry(holder).and_modify(|member| member.held.extend([shard]));
@@ -149,10 +150,15 @@ impl ClusterMap {
             let replicas = Vec::from_iter(epoch.replicas.iter().map(|replica| replica.member));
             let latest = shards::latest_epoch(&self.shard(shard).record);
             let is_proposed = self.propose(shard, Proposal { epoch, forced }).is_ok();
-            if let (true, Forced::From(_), Some(proposal)) =
-                (is_proposed, forced, &mut self.shard_mut(shard).record.proposed)
+            if let Some(proposal) = self.shard_mut(shard).record.proposed.as_mut().filter(|_| is_proposed)
+                && let Some(Decision { position, .. }) = proposal.decision()
             {
                 proposal.epoch.number = proposal.epoch.number.max(next_era(latest));
+                let from = match forced {
+                    Forced::Back { unwritten_from, .. } => unwritten_from,
+                    _ => proposal.epoch.number,
+                };
+                self.unwritten.insert(shard, Unwritten { position, from });
                 self.recovering.insert(shard);
                 // Their sources may have the history that is being given up.
                 self.shard_mut(shard).record.copies.clear();

@@ -18,6 +18,7 @@ impl ClusterMap {
                 activate(record, epoch, activation, &full)?;
                 if record.active.as_ref().is_some_and(|active| active.epoch.takes_writes()) {
                     self.recovering.remove(&id);
+                    self.unwritten.remove(&id);
                 }
             }
             ShardStep::SetFull { epoch, member, full } => self.set_full(id, epoch, member, full)?,

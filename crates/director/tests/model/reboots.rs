@@ -5,6 +5,7 @@ use std::time::Duration;
 use ebb_protocol::MemberId;
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::Change;
+use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 
 use crate::support::{Cluster, MIB, millis, seconds};
@@ -138,7 +139,40 @@ fn a_reboot_beside_an_empty_disk_needs_no_person_unless_both_others_are_old() {
     }
 }
 
-/// An open bug. Nothing that is left tells this from a power cut that cost one disk.
+#[test]
+fn commits_are_recorded_within_two_seconds() {
+    beside_an_empty_disk(seconds(2), 2, ORDERS[1], false).assert_blocked_by("on old disks");
+}
+
+/// A write is taken while there is no leader for 30 s, and the power fails this long after that began.
+fn serves_on_two_old_disks_after_an_outage(power_fails_after: Duration, old: usize) -> bool {
+    let mut cluster = Cluster::new(&[2; 5], 1, MIB);
+    let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
+    cluster.run_for(seconds(2));
+    let disks = Vec::from_iter(replicas.iter().map(|member| cluster.store(*member).disk().clone()));
+    cluster.lose_leader(seconds(30));
+    cluster.write_after(0, millis(1));
+    cluster.run_for(power_fails_after);
+    cluster.ids().into_iter().for_each(|member| cluster.stop(member));
+    cluster.wipe(replicas[2]);
+    for (member, disk) in replicas.iter().zip(disks).take(old) {
+        (cluster.member(*member).disk, cluster.member(*member).commits_lag) = (disk, false);
+    }
+    cluster.ids().into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(90));
+    cluster.is_readable()
+}
+
+#[test]
+fn two_old_disks_cannot_hide_behind_a_record_that_the_coordinators_were_not_there_to_keep() {
+    assert!(!serves_on_two_old_disks_after_an_outage(seconds(4), 2));
+    assert!(!serves_on_two_old_disks_after_an_outage(seconds(40), 2));
+    assert!(serves_on_two_old_disks_after_an_outage(seconds(40), 0), "the doubt ends with the outage");
+    Guard::switch_off(Some(Guard::LaggingRecordNeedsThree));
+    assert!(serves_on_two_old_disks_after_an_outage(seconds(25), 2));
+}
+
+/// Outside the fault model. Nothing that is left tells this from a power cut that cost one disk.
 #[test]
 #[should_panic(expected = "it serves without the write")]
 fn two_disks_that_lack_only_the_last_moments_writes_pass_beside_an_empty_one() {
@@ -148,6 +182,18 @@ fn two_disks_that_lack_only_the_last_moments_writes_pass_beside_an_empty_one() {
 
 #[test]
 fn a_member_that_took_no_part_in_the_lost_epoch_exposes_an_old_map() {
+    assert!(!serves_from_an_old_map(millis(0)));
+}
+
+#[test]
+fn an_old_map_serves_nothing_while_most_members_are_late() {
+    assert!(!serves_from_an_old_map(seconds(60)));
+    Guard::switch_off(Some(Guard::MostMembersAreHeard));
+    assert!(serves_from_an_old_map(seconds(60)));
+}
+
+/// Until the first member that knows better starts, which it does this much later than the rest.
+fn serves_from_an_old_map(lateness: Duration) -> bool {
     let mut cluster = Cluster::new(&[2; 5], 1, MIB);
     let members = |cluster: &Cluster| {
         let epoch = cluster.epochs().next().unwrap();
@@ -172,13 +218,17 @@ fn a_member_that_took_no_part_in_the_lost_epoch_exposes_an_old_map() {
     cluster.map = old_map;
     cluster.change_leader();
     let bystander = cluster.ids().into_iter().find(|it| !before.contains(it) && !after.contains(it));
-    for member in before.into_iter().chain(bystander) {
+    for member in before {
         cluster.start(member);
         cluster.run_for(millis(100));
     }
+    cluster.run_for(lateness);
+    let has_served = cluster.is_readable();
+    cluster.start(bystander.unwrap());
     cluster.run_for(seconds(30));
     assert!(!cluster.is_readable());
     cluster.assert_blocked_by("came back on old disks");
+    has_served
 }
 
 /// That stops a seed on its first log.

@@ -6,6 +6,7 @@ use ebb_director::ClusterMap;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, Policy, Refusal};
 use ebb_protocol::control::{Obstacle, Report, ShardNews};
 use ebb_protocol::log::Position;
+use ebb_protocol::map::{Epoch, Proposal};
 use ebb_protocol::recovery::{Impasse, Impasses, Ruling, Survey, best_copy};
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
@@ -559,8 +560,7 @@ fn one_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks() {
 }
 
 #[test]
-#[should_panic(expected = "it goes on without the write")]
-fn with_its_stand_ins_away_an_old_map_passes() {
+fn with_its_stand_ins_away_an_old_map_waits() {
     let (mut cluster, replicas, _) = put_back_the_map(0, 1);
     replicas.into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(30));
@@ -588,4 +588,42 @@ fn a_map_that_came_back_on_old_disks_is_found_out_before_any_shard_goes_on_from_
             assert!(cluster.process(member).told.routes.values().eq(&primaries), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_recovery_that_has_taken_no_write_gives_way_to_members_that_have() {
+    let mut cluster = Cluster::new(&[2; 5], SHARDS, MIB);
+    let (near, far) = (cluster.pick(&[2, 2]), cluster.pick(&[0, 0, 2, 2, 2]));
+    near.iter().for_each(|member| cluster.kill(*member));
+    cluster.run_until(Cluster::is_whole);
+    let shards = Vec::from_iter(cluster.map.records().map(|record| record.id));
+    for shard in &shards {
+        let slot = *cluster.map.sharding().slots(*shard).start();
+        cluster.write_after(slot, millis(1));
+    }
+    cluster.run_for(seconds(1));
+    let end = |(shard, epoch): (ShardId, &Epoch)| cluster.members[&epoch.primary].state(shard).log.last();
+    let written = Vec::from_iter(shards.into_iter().zip(cluster.epochs()).map(end));
+
+    far.iter().for_each(|member| cluster.kill(*member));
+    near.iter().for_each(|member| cluster.start(*member));
+    restart_quorum(&mut cluster, ClusterMap::default());
+    cluster.run_for(seconds(11));
+    cluster.request(AdminRequest::SwitchedOff(far.clone()));
+    let mut origins = Vec::from_iter(recover(&mut cluster, false).iter().map(|it| it.decision.position));
+    cluster.run_for(seconds(30));
+    assert!(cluster.is_readable() && origins.iter().zip(&written).all(|(origin, end)| origin < end));
+
+    for member in far {
+        cluster.start(member);
+        for _ in 0..3000 {
+            cluster.run_for(millis(1));
+            for (origin, record) in origins.iter_mut().zip(cluster.map.records()) {
+                *origin =
+                    record.proposed.as_ref().and_then(Proposal::decision).map_or(*origin, |it| it.position);
+            }
+        }
+    }
+    cluster.settle();
+    assert_eq!(origins, written);
 }

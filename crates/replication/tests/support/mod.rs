@@ -170,6 +170,11 @@ impl Cluster {
         self.nodes.insert(member, (boot, node));
     }
 
+    /// Two clusters that have had the same history have the same processes, so this stands for a copied machine.
+    pub fn swap_process(&mut self, member: u32, other: &mut Cluster) {
+        std::mem::swap(self.node(member), other.node(member));
+    }
+
     pub fn restart(&mut self, member: u32) {
         let disk = self.store(member).disk().clone();
         self.restart_on(member, disk);
@@ -189,6 +194,10 @@ impl Cluster {
 
     pub fn reply(&self, ticket: Ticket) -> Option<Outcome<u8>> {
         self.replies.get(&ticket).cloned()
+    }
+
+    pub fn replies(&self) -> impl Iterator<Item = &Outcome<u8>> {
+        self.replies.values()
     }
 
     pub fn ask(&mut self, member: u32, op: Op) -> Option<Outcome<u8>> {

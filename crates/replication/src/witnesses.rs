@@ -1,0 +1,77 @@
+//! The witness rule: how far a new primary's log must go, so that it has every acknowledged write.
+//!
+//! Each such write was on every replica of the old epoch. A *witness* is one of those that has the same disk, with a log
+//! that reaches the epoch's first entry. Only an old copy of a disk can make a witness fall short.
+//!
+//! | The old epoch | It is enough to have |
+//! | --- | --- |
+//! | Took no writes | One witness. Or any log with its first entry, once every replica is sealed or has restarted |
+//! | Took writes | One witness whose mark shows that its disk is current |
+//! | | Three witnesses |
+//! | | Two, once the third has answered or been given up, unless the record of commits may be behind |
+//!
+//! In every case they must reach the latest entry that anyone knows to be committed.
+
+use ebb_protocol::COPIES;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Position;
+use ebb_protocol::map::{ActiveEpoch, Replica};
+
+use crate::message::Witness;
+
+/// What is known of one replica of the old epoch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Word {
+    Awaited,
+    GivenUp,
+    Answered(Witness),
+}
+
+/// What is known besides.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Context {
+    /// The end of the best log at hand, a replica's or not.
+    pub best_log: Position,
+    /// The old epoch's latest entry that is known to be committed.
+    pub committed: Option<Position>,
+    /// That may be of any age.
+    pub commits_lag: bool,
+}
+
+/// `None` while there are too few witnesses.
+pub(crate) fn required_position(
+    old: &ActiveEpoch,
+    word_of: impl Fn(&Replica) -> Word,
+    context: Context,
+) -> Option<Position> {
+    let (replicas, start) = (&old.epoch.replicas, old.activation.start);
+    assert!(replicas.len() <= COPIES && start.epoch == old.epoch.number, "the map's epochs are well formed");
+    let witness = |replica: &Replica| {
+        let Word::Answered(it) = word_of(replica) else { return None };
+        let has_its_disk = it.disk == replica.disk || !Guard::WitnessHasItsDisk.holds();
+        (has_its_disk && it.last >= start || !Guard::WitnessReachesActivation.holds()).then_some(it)
+    };
+    let witnesses = Vec::from_iter(replicas.iter().filter_map(witness));
+    let furthest = witnesses.iter().map(|witness| witness.last).max();
+    let have_all_answered = replicas.iter().all(|replica| matches!(word_of(replica), Word::Answered(_)));
+
+    let required = if old.epoch.takes_writes() {
+        let awaits_third = replicas.iter().any(|replica| matches!(word_of(replica), Word::Awaited));
+        let two_will_do = !(awaits_third && Guard::ThirdWitnessIsAwaited.holds()
+            || context.commits_lag && Guard::LaggingRecordNeedsThree.holds());
+        let one_will_do = witnesses.iter().any(|witness| witness.unbroken)
+            || have_all_answered && !Guard::SoleWitnessWaits.holds()
+            || !Guard::TwoRestartedWitnesses.holds();
+        furthest.filter(|_| one_will_do || witnesses.len() >= if two_will_do { 2 } else { COPIES })
+    } else {
+        // A learner confirmed no reads, so sealing it doesn't stop the old primary.
+        let is_over = have_all_answered || !Guard::LearnerAwaitsReplicas.holds();
+        furthest.or((is_over && context.best_log >= start).then_some(start))
+    };
+    // Witnesses that all lack a committed entry are old copies, and nothing shows how much more they lack.
+    required
+        .filter(|required| Some(*required) >= context.committed || !Guard::WitnessesReachKnownCommit.holds())
+}
+
+#[cfg(test)]
+mod tests;
