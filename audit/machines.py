@@ -128,7 +128,7 @@ def separate_machines(home: Home, seed: int) -> None:
         live = sorted(machine.address for machine in machines.values())
 
         def shown() -> list[str]:
-            return sorted(address for address, _ in Router(load.url, 5).addresses())
+            return sorted(address for address, _ in Router(load.url, 5).gateways())
 
         until(lambda: shown() == live, 10)
         home.record.add("gateways", shown=shown(), live=live)

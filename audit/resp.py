@@ -102,6 +102,18 @@ class Router:
         self.discover()
         return sorted({address for _, _, address in self.ranges})
 
+    def gateways(self) -> list[Address]:
+        """Those of every host, whereas a map has one."""
+        front = Connection(self.endpoint, self.login, self.timeout)
+        try:
+            listed = front.call([b"CLUSTER", b"GATEWAYS"])
+        finally:
+            front.close()
+        if not isinstance(listed, list):
+            return []
+        pairs = (address.decode().rsplit(":", 1) for address in listed)
+        return [(host, int(port)) for host, port in pairs]
+
     def open(self, address: Address) -> Connection:
         if address[0].split(".")[:3] != self.endpoint[0].split(".")[:3]:
             raise ConnectionError(f"{address} is not on the story's own network")
@@ -109,6 +121,8 @@ class Router:
         # How long a gateway waits for a shard depends on it.
         if self.library:
             connection.call([b"CLIENT", b"SETINFO", b"LIB-NAME", self.library])
+        else:
+            connection.call([b"CLIENT", b"NO-TIMEOUT", b"ON"])
         return connection
 
     def discover(self) -> None:

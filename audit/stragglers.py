@@ -16,7 +16,7 @@ class Stragglers(Workers):
                 Pinned(load.url, 15, address),
                 load.record,
             )
-            for address in Router(load.url, 15).addresses()
+            for address in Router(load.url, 15).gateways()
         ]
         super().__init__(self.work, [(client,) for client in self.clients])
 

@@ -34,7 +34,7 @@ def kill(lab):
 
 def gateways(lab):
     client = Client(lab.url)
-    return {row[2][1] for row in client.link(client.seed).call("CLUSTER", "SLOTS")}
+    return {int(it.rpartition(b":")[2]) for it in client.link(client.seed).call("CLUSTER", "GATEWAYS")}
 
 
 with Lab() as lab:

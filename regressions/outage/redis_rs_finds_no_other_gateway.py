@@ -22,7 +22,7 @@ def ask(address, *command):
 
 
 def known_from(seed):
-    return {seed} | {(row[2][0].decode(), row[2][1]) for row in ask(seed, "CLUSTER", "SLOTS")}
+    return {seed} | {(node[0].decode(), node[1]) for row in ask(seed, "CLUSTER", "SLOTS") for node in row[2:]}
 
 
 with Lab() as lab:

@@ -55,7 +55,10 @@ class Link:
         self.socket = socket.create_connection(address, timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.file = self.socket.makefile("rb")
-        self.login = self.call("AUTH", password)
+        self.send([("AUTH", password), ("CLIENT", "NO-TIMEOUT", "ON")])
+        self.login = self.read()
+        if self.login == "OK" or self.login.startswith("WRONGPASS"):
+            self.read()
 
     def send(self, commands):
         parts = []
@@ -447,9 +450,9 @@ class Lab:
         return child
 
     def served_from(self):
-        """The IP addresses that clients are sent to."""
+        """The IP addresses that clients may be sent to."""
         client = Client(self.url)
-        return {row[2][0].decode() for row in client.link(client.seed).call("CLUSTER", "SLOTS")}
+        return {it.decode().rpartition(":")[0] for it in client.link(client.seed).call("CLUSTER", "GATEWAYS")}
 
     def member_processes(self, member):
         """The command lines of this lab's processes that run as this member."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The sum of `DBSIZE` over a client's primaries estimates the cluster's keys, also after the cluster has moved.
 
 A default redis-py client writes 2,000 keys. Every host with a member is retired, while all gateways stay alive. The client reads

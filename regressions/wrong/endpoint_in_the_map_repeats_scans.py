@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""C14: "One node of every map answers for the whole cluster and the others return nothing ... each key comes once."
+"""The standbys in a client's map add nothing to its scans and counts, and each is a whole replica if asked (docs/clients.md).
 
-A default redis-py client scans every node of its map, and sums DBSIZE over them. --control asks only the primaries.
+A default redis-py client scans and counts its primaries, and then each node of its map alone. --control asks only the primaries.
 """
 
 import redis
@@ -13,7 +13,7 @@ with Lab() as lab:
     client = redis.RedisCluster.from_url(lab.json("endpoint", "db")["url"])
     for number in range(500):
         client.set(f"k{number}", 1)
-    nodes = client.PRIMARIES if "--control" in sys.argv else client.ALL_NODES
-    scanned, size = len(list(client.scan_iter(target_nodes=nodes))), client.dbsize(target_nodes=nodes)
-    lab.figure = f"500 keys, {scanned} scanned, DBSIZE {size}"
-    lab.expect(scanned == 500 and size <= 550, "each key comes once")
+    for nodes in [client.PRIMARIES] + client.get_nodes() * ("--control" not in sys.argv):
+        scanned, size = len(list(client.scan_iter(target_nodes=nodes))), client.dbsize(target_nodes=nodes)
+        lab.figure = f"500 keys, {scanned} scanned, DBSIZE {size}"
+        lab.expect(scanned == 500 and 450 <= size <= 550, f"each key comes once: {lab.figure}")

@@ -17,11 +17,10 @@ with Lab() as lab:
     lab.create(members=3, coordinators=3)
     url = urllib.parse.urlparse(lab.json("endpoint", "db")["url"])
     time.sleep(3)
-    ranges = Link((url.hostname, url.port), url.password).call("CLUSTER", "SLOTS")
-    owner = lambda key: next((row[2][0].decode(), row[2][1]) for row in ranges if row[0] <= slot(key) <= row[1])
+    shards = lab.json("shards", "db")
+    owner = lambda key: next(it["primary"] for it in shards if it["slots"][0] <= slot(key) <= it["slots"][1])
     here = owner("k")
-    shard = next(shard for shard in lab.json("shards", "db") if shard["slots"][0] <= slot("k") <= shard["slots"][1])
-    host, port = lab.get("pods")[shard["primary"]]["address"].rsplit(":", 1)
+    host, port = lab.get("pods")[here]["address"].rsplit(":", 1)
     link = Link((host, int(port)), url.password, 10)
     others = list({slot(key): key for n in range(2000) if owner(key := f"other:{n}") != here}.values())
     for _ in range(50):
@@ -35,7 +34,8 @@ with Lab() as lab:
     replies = [link.read() for _ in pipeline]
     moved = [at for at, reply in enumerate(replies) if isinstance(reply, Refusal)]
     for at in moved:
-        target = link if owner(pipeline[at][1]) == here else Link(owner(pipeline[at][1]), url.password)
+        host, port = replies[at].split()[2].rsplit(":", 1)
+        target = link if owner(pipeline[at][1]) == here else Link((host, int(port)), url.password)
         while isinstance(reply := target.call(*pipeline[at]), Refusal):
             assert reply.startswith("MOVED"), reply
     last = int(link.call("GET", "k"))

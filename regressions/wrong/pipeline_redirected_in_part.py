@@ -7,6 +7,7 @@ and then a transaction on the same connection. None of their commands may get MO
 --control leaves the lone GET out.
 """
 
+import json
 import sys
 import time
 import urllib.parse
@@ -17,11 +18,12 @@ with Lab() as lab:
     lab.ebb("up")
     lab.create(members=5)
     time.sleep(2)
-    url = urllib.parse.urlparse(lab.json("endpoint", "db", "--all")["urls"][1])
-    link = Link((url.hostname, url.port), url.password, 10)
+    url = urllib.parse.urlparse(lab.json("endpoint", "db")["url"])
+    served = lab.home / "hosts" / lab.members()["db-1"]["host"] / "gateway" / "served.json"
+    link = Link((url.hostname, json.loads(served.read_text())["clusters"]["db"]["port"]), url.password, 10)
     link.call("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
-    ranges = link.call("CLUSTER", "SLOTS")
-    is_here = lambda key: any(first <= slot(key) <= last and node[1] == url.port for first, last, node, *_ in ranges)
+    ranges = [shard["slots"] for shard in lab.json("shards", "db") if shard["primary"] == "db-1"]
+    is_here = lambda key: any(first <= slot(key) <= last for first, last in ranges)
     here, away = (next(key for n in range(999) if is_here(key := f"k{n}") == wanted) for wanted in (True, False))
     if "--control" not in sys.argv:
         lab.say(f"alone: {link.call('GET', away)}")

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A scan returns every key that exists from its start to its end, or it fails with an error (docs/clients.md).
 
 There is no fault. redis-rs's async cluster connection sends each page of `scan()` to a random node of its map. This does
@@ -37,7 +36,7 @@ with Lab() as lab:
     lab.fill(1)
     url = urllib.parse.urlparse(lab.url)
     seed = connect((url.hostname, url.port))
-    shown = {(row[2][0].decode(), row[2][1]) for row in seed.call("CLUSTER", "SLOTS")}
+    shown = {(node[0].decode(), node[1]) for row in seed.call("CLUSTER", "SLOTS") for node in row[2:]}
     nodes = [seed] if "--control" in sys.argv else [connect(address) for address in shown]
     counts = [scan(nodes) for _ in range(20)]
     lab.figure = f"{counts.count(0)} of 20 scans of {len(lab.filled)} keys gave no key and no error"

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """On a healthy cluster, a scan of every node by a current map gives each key once, also with a hash tag for its pattern.
 
 The cluster grows from 5 members to 8. Then a new redis-py client scans for 20 tags. --control leaves the growth out.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """unnamed_redis_py_outwaits.py with `protocol=2`, where the library sends nothing that redis-cli doesn't."""
 
 import pathlib

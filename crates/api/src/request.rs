@@ -47,8 +47,6 @@ pub enum Request {
         replaces: Option<SocketAddr>,
         cluster: String,
         address: SocketAddr,
-        #[serde(default)]
-        quiet_port: Option<u16>,
     },
     /// Takes the lease at once, with a number above the last and above `floor`. If `pod` is given, it must be the
     /// uid of the operator's present pod.

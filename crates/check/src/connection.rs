@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use rustix::net::RecvFlags;
 
-use crate::routes::SlotMap;
+use crate::routes::ask_patiently;
 use crate::wire::{self, Value};
 
 /// A cluster's lasting address, and its password.
@@ -28,15 +28,17 @@ impl Endpoint {
         Ok(Self { address, password: password.into() })
     }
 
-    /// The addresses in the cluster's map, in order. A new client can start from any of them.
+    /// The addresses of the hosts' gateways, in order. A new client can start from any of them.
     pub fn gateways(&self) -> anyhow::Result<Vec<SocketAddr>> {
-        Ok(SlotMap::first(self)?.addresses().into_iter().collect())
-    }
-
-    /// The same gateways, each by the port at which a scan has every key.
-    pub fn main_ports(&self) -> anyhow::Result<Vec<SocketAddr>> {
-        let map = SlotMap::first_for(Some(ebb_protocol::map::GATEWAY_LISTER), self)?;
-        Ok(map.addresses().into_iter().collect())
+        ask_patiently(self, |timeout| {
+            let reply =
+                Connection::log_in(self.address, &self.password, timeout)?.call(&["CLUSTER", "GATEWAYS"])?;
+            let addresses: Option<_> = match &reply {
+                Value::Array(addresses) => addresses.iter().map(|it| it.text()?.parse().ok()).collect(),
+                _ => None,
+            };
+            addresses.ok_or_else(|| io::Error::other(format!("CLUSTER GATEWAYS replied {reply:?}")))
+        })
     }
 }
 
@@ -58,8 +60,9 @@ impl Connection {
     /// A wrong password is [`ErrorKind::PermissionDenied`].
     pub fn log_in(address: SocketAddr, password: &str, timeout: Duration) -> io::Result<Self> {
         let mut connection = Self::open(address, timeout)?;
-        match connection.call(&["AUTH", password])? {
-            Value::Status(_) => Ok(connection),
+        connection.send_bytes(&wire::login(password))?;
+        match connection.receive()? {
+            Value::Status(_) => connection.receive().map(|_| connection),
             refusal if refusal.setback().is_some() => Err(io::Error::other(format!("{refusal:?}"))),
             refusal => Err(io::Error::new(ErrorKind::PermissionDenied, format!("{refusal:?}"))),
         }

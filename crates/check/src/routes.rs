@@ -1,6 +1,5 @@
 //! Which member answers for each slot, and how a client finds out.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -18,63 +17,52 @@ use crate::{Connection, Endpoint, Value};
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 const FIRST_FETCH_PATIENCE: Duration = Duration::from_secs(20);
 
-/// A reply to `CLUSTER SLOTS`.
+/// A reply to `CLUSTER SLOTS`. Each range has its primary, and then its replicas.
 #[derive(Clone, Default)]
-pub(crate) struct SlotMap(Vec<(RangeInclusive<u16>, SocketAddr)>);
+pub(crate) struct SlotMap(Vec<(RangeInclusive<u16>, Vec<SocketAddr>)>);
 
-impl SlotMap {
-    /// Waits a little for a cluster that is still starting.
-    pub fn first(endpoint: &Endpoint) -> anyhow::Result<Self> {
-        Self::first_for(None, endpoint)
-    }
-
-    /// The same, as a client of this library is shown it.
-    pub fn first_for(library: Option<&str>, endpoint: &Endpoint) -> anyhow::Result<Self> {
-        let started = Instant::now();
-        loop {
-            // The longer this takes, the likelier it is that every member is slow.
-            let timeout = FETCH_TIMEOUT.max(started.elapsed() / 2);
-            match Self::fetch(library, endpoint.address, &endpoint.password, timeout) {
-                Err(error)
-                    if error.kind() != ErrorKind::PermissionDenied
-                        && started.elapsed() < FIRST_FETCH_PATIENCE =>
-                {
-                    thread::sleep(Duration::from_millis(50));
-                }
-                result => {
-                    return result.with_context(|| {
-                        format!(
-                            "cannot get the shard map from {}; `ebb status` shows whether the cluster is up",
-                            endpoint.address
-                        )
-                    });
-                }
+/// Waits a little for a cluster that is still starting. `ask` is given its timeout.
+pub(crate) fn ask_patiently<T>(
+    endpoint: &Endpoint,
+    ask: impl Fn(Duration) -> io::Result<T>,
+) -> anyhow::Result<T> {
+    let started = Instant::now();
+    loop {
+        // The longer this takes, the likelier it is that every member is slow.
+        match ask(FETCH_TIMEOUT.max(started.elapsed() / 2)) {
+            Err(error)
+                if error.kind() != ErrorKind::PermissionDenied
+                    && started.elapsed() < FIRST_FETCH_PATIENCE =>
+            {
+                thread::sleep(Duration::from_millis(50));
+            }
+            result => {
+                return result.with_context(|| {
+                    format!(
+                        "cannot get the shard map from {}; `ebb status` shows whether the cluster is up",
+                        endpoint.address
+                    )
+                });
             }
         }
+    }
+}
+
+impl SlotMap {
+    pub fn first(endpoint: &Endpoint) -> anyhow::Result<Self> {
+        ask_patiently(endpoint, |timeout| Self::fetch(endpoint.address, &endpoint.password, timeout))
     }
 
     /// Asks a node of this map first, so that clients leave the control machine alone.
     pub fn newer(&self, endpoint: &Endpoint) -> io::Result<Self> {
-        let fetch = |address| Self::fetch(None, address, &endpoint.password, FETCH_TIMEOUT);
-        let from_node = self.0.choose(&mut rand::rng()).and_then(|(_, node)| fetch(*node).ok());
+        let (fetch, random) =
+            (|address| Self::fetch(address, &endpoint.password, FETCH_TIMEOUT), &mut rand::rng());
+        let from_node = self.0.choose(random).and_then(|(_, nodes)| fetch(*nodes.choose(random)?).ok());
         from_node.map_or_else(|| fetch(endpoint.address), Ok)
     }
 
-    pub fn addresses(&self) -> BTreeSet<SocketAddr> {
-        self.0.iter().map(|(_, address)| *address).collect()
-    }
-
-    fn fetch(
-        library: Option<&str>,
-        address: SocketAddr,
-        password: &str,
-        timeout: Duration,
-    ) -> io::Result<Self> {
-        let mut connection = Connection::log_in(address, password, timeout)?;
-        if let Some(library) = library {
-            connection.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?;
-        }
-        let reply = connection.call(&["CLUSTER", "SLOTS"])?;
+    fn fetch(address: SocketAddr, password: &str, timeout: Duration) -> io::Result<Self> {
+        let reply = Connection::log_in(address, password, timeout)?.call(&["CLUSTER", "SLOTS"])?;
         let ranges = match &reply {
             Value::Array(ranges) if !ranges.is_empty() => ranges.iter().map(parse_range).collect(),
             _ => None,
@@ -83,15 +71,16 @@ impl SlotMap {
     }
 }
 
-fn parse_range(range: &Value) -> Option<(RangeInclusive<u16>, SocketAddr)> {
+fn parse_range(range: &Value) -> Option<(RangeInclusive<u16>, Vec<SocketAddr>)> {
     let Value::Array(range) = range else { return None };
-    let [Value::Integer(first), Value::Integer(last), Value::Array(primary), ..] = &range[..] else {
-        return None;
+    let [Value::Integer(first), Value::Integer(last), _, ..] = &range[..] else { return None };
+    let address = |node: &Value| {
+        let Value::Array(node) = node else { return None };
+        let [ip, Value::Integer(port), ..] = &node[..] else { return None };
+        Some(SocketAddr::new(ip.text()?.parse().ok()?, u16::try_from(*port).ok()?))
     };
-    let [ip, Value::Integer(port), ..] = &primary[..] else { return None };
     let slot = |number: i64| u16::try_from(number).ok().filter(|&slot| usize::from(slot) < SLOTS);
-    let address = SocketAddr::new(ip.text()?.parse().ok()?, u16::try_from(*port).ok()?);
-    Some((slot(*first)?..=slot(*last)?, address))
+    Some((slot(*first)?..=slot(*last)?, range[2..].iter().map(address).collect::<Option<_>>()?))
 }
 
 /// Numbers each address that it has ever seen, so that callers can keep their connections in a list.
@@ -119,7 +108,7 @@ impl Routes {
 
     /// Whether any slot's owner changed.
     pub fn adopt(&mut self, map: &SlotMap) -> bool {
-        map.0.iter().fold(false, |changed, (slots, address)| self.assign(slots.clone(), *address) | changed)
+        map.0.iter().fold(false, |changed, (slots, nodes)| self.assign(slots.clone(), nodes[0]) | changed)
     }
 
     pub fn assign(&mut self, slots: RangeInclusive<u16>, address: SocketAddr) -> bool {

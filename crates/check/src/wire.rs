@@ -99,6 +99,14 @@ fn parse_value(rest: &mut &[u8], depth: usize) -> Result<Value, ErrorKind> {
     })
 }
 
+/// Two commands. The second has the gateway wait out a stall, since no client here resends a write when it times out.
+pub(crate) fn login(password: &str) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_command(&["AUTH", password], &mut bytes);
+    write_command(&["CLIENT", "NO-TIMEOUT", "ON"], &mut bytes);
+    bytes
+}
+
 pub(crate) fn write_command(words: &[impl AsRef<[u8]>], out: &mut Vec<u8>) {
     write_word_count(words.len(), out);
     words.iter().for_each(|word| write_word(word.as_ref(), out));

@@ -107,7 +107,7 @@ fn print_all_urls(url: String, format: Format) -> Result<()> {
     let endpoint = ebb_check::Endpoint::parse(&url)?;
     let of_gateway = |address| format!("redis://:{}@{address}", endpoint.password);
     let urls =
-        Vec::from_iter([url.clone()].into_iter().chain(endpoint.main_ports()?.into_iter().map(of_gateway)));
+        Vec::from_iter([url.clone()].into_iter().chain(endpoint.gateways()?.into_iter().map(of_gateway)));
     format.print(&json!({ "url": url, "urls": urls }), |_| urls.join("\n") + "\n")
 }
 

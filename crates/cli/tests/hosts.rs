@@ -85,13 +85,15 @@ fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off
     let ebb = Ebb::with_three_members(4);
     let url = ebb.endpoint("db");
     let gateways = |connection: &mut Connection| {
-        let nodes = connection.call(&["CLUSTER", "NODES"]).unwrap();
-        nodes.text().unwrap().lines().filter(|line| !line.ends_with("connected")).count()
+        let ebb_check::Value::Array(all) = connection.call(&["CLUSTER", "GATEWAYS"]).unwrap() else {
+            panic!("no list")
+        };
+        all.len()
     };
     let mut old = connect(&url);
     // The endpoint follows the map at one of them.
     for name in members(&ebb, "name") {
-        eventually("all three to have slots", || (gateways(&mut old) == 3).then_some(()));
+        eventually("all three to take clients", || (gateways(&mut old) == 3).then_some(()));
         ebb.ok(&format!("chaos partition {}", text(&name)));
         eventually("the old connection to see the new map", || (gateways(&mut old) == 2).then_some(()));
         eventually("a new connection to see the new map", || {

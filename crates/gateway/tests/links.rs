@@ -83,7 +83,7 @@ impl Client {
         let members = Members { addresses: [(MEMBER, listed)].into(), ..Members::default() };
         let mut gateway = Gateway::start(Role::Endpoint, Limits::of_process()).unwrap();
         let entrance =
-            Entrance { listeners: vec![listener.into_std().unwrap()], ..Entrance::adopting(address) };
+            Entrance { listener: Some(listener.into_std().unwrap()), ..Entrance::adopting(address) };
         let _service = gateway.serve(access, entrance, members);
         let mut client =
             Self { stream: BufReader::new(TcpStream::connect(address).await.unwrap()), _service };

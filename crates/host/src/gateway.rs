@@ -1,9 +1,8 @@
-//! The process around a [`Gateway`]: a host's, or the endpoint. Each has two ports for each cluster.
+//! The process around a [`Gateway`]: a host's, or the endpoint. Each has a port for each cluster.
 //!
 //! It follows the orchestrator by itself, so it needs no agent once it runs. It keeps what it knows in a file, so it
 //! serves on, and starts again on the same ports, while the orchestrator is down.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
@@ -19,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use crate::host_dir::{HostDir, LABEL, children};
+use crate::host_dir::{HostDir, children};
 use crate::memory::Memory;
 use crate::ports::Ports;
 use crate::process::{self, Process};
@@ -30,8 +29,6 @@ const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// Changes that come closer together than this are handled as one.
 const BATCH: Duration = Duration::from_millis(5);
-/// A gateway can do without its quiet port, and a member can't without its own.
-const PORTS_LEFT_FOR_MEMBERS: usize = 10;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
@@ -79,8 +76,6 @@ struct Remembered {
 struct Served {
     /// `None` until it first has one.
     port: Option<u16>,
-    #[serde(default)]
-    quiet_port: Option<u16>,
     access: Access,
     members: Members,
     is_deleted: bool,
@@ -89,13 +84,12 @@ struct Served {
 struct Front {
     /// `None` for the endpoint.
     host: Option<String>,
+    zone: String,
     /// There are several controllers, and each one's machine serves every endpoint, on the published port.
     has_peers: bool,
     home: Home,
     folder: PathBuf,
     ports: Ports,
-    /// For each listed cluster, how many of the members in its spec have no address on another machine.
-    planned: Vec<usize>,
     gateway: Gateway,
     clusters: BTreeMap<String, Served>,
     /// Those of `clusters` whose ports are open.
@@ -119,8 +113,7 @@ pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
     let mut client = settings.client(settings_file)?;
     let ports = Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() };
     let home = Home::new(settings_file.ancestors().nth(3).context("the agent's file is not inside a home")?)?;
-    let (_lock, mut front) =
-        Front::start(Some(settings.name.clone()), home, folder_beside(settings_file), ports)?;
+    let (_lock, mut front) = Front::start(Some(&settings), home, folder_beside(settings_file), ports)?;
     while settings.ip == front.ports.ip {
         (settings, client) = tokio::select! {
             never = front.follow(&client) => never,
@@ -164,11 +157,6 @@ async fn keep_reporting(
     }
 }
 
-/// A main port that passed to another gateway as a quiet one would give an old map's scans no keys.
-fn may_be_quiet(port: u16) -> bool {
-    port % 2 == 1
-}
-
 fn remembered_file(folder: &Path) -> PathBuf {
     folder.join("served.json")
 }
@@ -194,7 +182,7 @@ pub(crate) fn ports_kept_for_others(home: &Home, owner: &Path) -> BTreeSet<u16> 
     for folder in folders(home) {
         for (cluster, served) in remembered(&folder) {
             if port_owners(&folder).join(cluster) != owner {
-                ports.extend(served.port.into_iter().chain(served.quiet_port));
+                ports.extend(served.port);
             }
         }
     }
@@ -203,19 +191,19 @@ pub(crate) fn ports_kept_for_others(home: &Home, owner: &Path) -> BTreeSet<u16> 
 
 impl Front {
     /// Also returns the lock that keeps a second one from starting.
-    fn start(host: Option<String>, home: Home, folder: PathBuf, ports: Ports) -> Result<(File, Self)> {
+    fn start(host: Option<&Settings>, home: Home, folder: PathBuf, ports: Ports) -> Result<(File, Self)> {
         files::create_private_dir(&folder)?;
         let lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
         files::keep_log_bounded(folder.join("log"))?;
         let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
         let front = Self {
-            host,
+            host: host.map(|host| host.name.clone()),
+            zone: host.map(|host| host.zone.clone()).unwrap_or_default(),
             has_peers: false,
             home,
             folder,
             ports,
-            planned: Vec::new(),
             gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
             clusters,
             services: BTreeMap::new(),
@@ -265,12 +253,6 @@ impl Front {
     /// A host serves a cluster from its first member there until the cluster is destroyed, since clients keep its
     /// address.
     fn learn(&mut self, objects: &Objects, touched: &Touched) {
-        let planned = |(name, cluster): (&String, &Cluster)| {
-            let addresses = objects.addresses.get(name).into_iter().flat_map(BTreeMap::values);
-            let elsewhere = addresses.filter(|address| address.ip() != self.ports.ip).count();
-            (cluster.spec.members as usize).saturating_sub(elsewhere)
-        };
-        self.planned = objects.clusters.iter().map(planned).collect();
         let mut has_changed = false;
         for (name, cluster) in &objects.clusters {
             let is_touched = touched.everything || touched.clusters.contains(name);
@@ -327,7 +309,6 @@ impl Front {
         let own = self.clusters.get(name).and_then(|known| known.port);
         Some(Served {
             port: if self.has_peers { published.or(own) } else { own.or(published) },
-            quiet_port: self.clusters.get(name).and_then(|known| known.quiet_port),
             access: Access {
                 cluster: cluster.id,
                 password: secret.password.clone(),
@@ -336,9 +317,7 @@ impl Front {
             members: Members {
                 addresses: objects.directory(name).members,
                 local: local.map(|(id, _)| id).collect(),
-                endpoint: cluster
-                    .endpoint
-                    .map(|it| SocketAddr::new(it.ip(), cluster.quiet_port.unwrap_or(it.port()))),
+                endpoint: cluster.endpoint,
             },
             is_deleted: cluster.requests.deleted,
         })
@@ -361,15 +340,13 @@ impl Front {
     }
 
     fn open(&mut self, cluster: &str) -> Result<()> {
-        let (main, quiet) = (self.listen(cluster)?, self.listen_quietly(cluster)?);
-        let quiet_port = quiet.as_ref().map(TcpListener::local_addr).transpose()?.map(|it| it.port());
-        let address = GatewayAddress { main: main.local_addr()?, quiet_port };
-        let listeners = Vec::from_iter([main].into_iter().chain(quiet));
-        listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
+        let listener = self.listen(cluster)?;
+        listener.set_nonblocking(true)?;
+        let address = GatewayAddress::new(listener.local_addr()?, &self.zone);
         let served = self.clusters.get_mut(cluster).expect("it is served");
-        info!("serving {cluster} at {}", address.main);
-        let entrance = Entrance { address, listeners, is_new: served.port.is_none() };
-        (served.port, served.quiet_port) = (Some(address.main.port()), quiet_port);
+        info!("serving {cluster} at {}", address.socket);
+        served.port = Some(address.socket.port());
+        let entrance = Entrance { address, listener: Some(listener) };
         let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
         self.meters.send_modify(|meters| {
             meters.retain(|name, _| self.services.contains_key(name));
@@ -392,59 +369,16 @@ impl Front {
             };
             return Ok(listener);
         }
-        let listener = self.keep_or_choose(&owner, known, |port| !may_be_quiet(port))?;
-        listener.map_or_else(|| ports.bind_any(&self.home, &owner, known), Ok)
-    }
-
-    /// Without it a scan of every node only repeats keys, so a full range is no error.
-    fn listen_quietly(&self, cluster: &str) -> Result<Option<TcpListener>> {
-        let quiet_port = self.clusters[cluster].quiet_port;
-        let owner = self.port_owner(cluster);
-        let has_room = self.ports.range.count() >= self.ports_wanted() + PORTS_LEFT_FOR_MEMBERS
-            && self.ports.has_more_than(PORTS_LEFT_FOR_MEMBERS, &owner);
-        let is_wanted = |port| has_room && may_be_quiet(port);
-        let listener = self.keep_or_choose(&owner, quiet_port, is_wanted)?;
-        if listener.is_none() {
-            warn!("{} has no odd port to spare for {cluster}, so scans repeat keys", self.ports.range);
-        }
-        Ok(listener)
-    }
-
-    /// One for each member of this home that shares the range, and two for each gateway and endpoint, whether or not
-    /// they have started. The folders tell of those that exist, even while the orchestrator is down.
-    fn ports_wanted(&self) -> usize {
-        let served = |folder: PathBuf| children(&port_owners(&folder)).count();
-        let (mut existing, mut local_hosts) = (2 * served(endpoint_folder(&self.home)), 0);
-        for host in children(&self.home.hosts_dir()).map(HostDir) {
-            let settings = files::read_json::<Settings>(&host.settings()).ok();
-            let Some(settings) = settings.filter(|it| it.ports == self.ports.range) else { continue };
-            existing += children(&host.volumes()).filter(|volume| volume.join(LABEL).exists()).count();
-            existing += 2 * served(folder_beside(&host.settings()));
-            local_hosts += usize::from(settings.url.is_none());
-        }
-        // Only the hosts of `ebb up` can expect the members that have no place yet.
-        let planned = self.planned.iter().filter(|_| local_hosts > 0);
-        existing.max(planned.map(|&members| members + 2 * (members.min(local_hosts) + 1)).sum())
-    }
-
-    fn keep_or_choose(
-        &self,
-        owner: &Path,
-        known: Option<u16>,
-        is_wanted: impl Fn(u16) -> bool,
-    ) -> Result<Option<TcpListener>> {
-        let ports = &self.ports;
         let may_keep =
-            |&port: &u16| ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, owner);
-        match known.filter(may_keep).map(|port| ports.bind_again(port, owner)).transpose()?.flatten() {
-            Some(kept) => Ok(Some(kept)),
-            None => {
-                let needed = LazyCell::new(|| self.ports_remembered());
-                ports.bind_where(owner, |port| {
-                    Some(port) != known && is_wanted(port) && !needed.contains(&port)
-                })
-            }
+            |&port: &u16| ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, &owner);
+        if let Some(kept) =
+            known.filter(may_keep).map(|port| ports.bind_again(port, &owner)).transpose()?.flatten()
+        {
+            return Ok(kept);
         }
+        let needed = self.ports_remembered();
+        let listener = ports.bind_where(&owner, |port| Some(port) != known && !needed.contains(&port))?;
+        listener.map_or_else(|| ports.bind_any(&self.home, &owner, known), Ok)
     }
 
     /// Those of this home's gateways, endpoints and members. After a reboot none is reserved until its owner has started.
@@ -452,10 +386,10 @@ impl Front {
         let others = folders(&self.home).filter(|folder| *folder != self.folder);
         let others = others.flat_map(|folder| remembered(&folder).into_values());
         let mut ports = BTreeSet::new();
-        for Served { port, quiet_port, members, .. } in others.chain(self.clusters.values().cloned()) {
+        for Served { port, members, .. } in others.chain(self.clusters.values().cloned()) {
             let addresses = members.addresses.values().chain(&members.endpoint);
             ports.extend(addresses.filter(|it| it.ip() == self.ports.ip).map(SocketAddr::port));
-            ports.extend(port.into_iter().chain(quiet_port));
+            ports.extend(port);
         }
         ports
     }
@@ -463,12 +397,11 @@ impl Front {
     async fn publish_endpoints(&self, client: &Client, objects: &Objects) -> Result<()> {
         for (name, cluster) in objects.clusters.iter().filter(|_| self.host.is_none()) {
             let served = self.services.get(name).map(|_| &self.clusters[name]);
-            let Some(&Served { port: Some(port), quiet_port, .. }) = served else { continue };
+            let Some(&Served { port: Some(port), .. }) = served else { continue };
             let address = SocketAddr::new(self.ports.ip, port);
             // Among peers, only the leading controller moves an endpoint.
-            let is_news = |it| if it == address { cluster.quiet_port != quiet_port } else { !self.has_peers };
-            if cluster.endpoint.is_none_or(is_news) {
-                client.set_endpoint(cluster, address, quiet_port).await?;
+            if cluster.endpoint.is_none_or(|it| it != address && !self.has_peers) {
+                client.set_endpoint(cluster, address).await?;
             }
         }
         Ok(())
@@ -483,7 +416,7 @@ mod tests {
 
     #[test]
     fn after_a_reboot_nobody_else_is_given_a_port_of_a_gateway_that_has_not_started() {
-        for (is_endpoint, is_quiet) in [(false, false), (false, true), (true, false), (true, true)] {
+        for is_endpoint in [false, true] {
             let scratch = tempfile::tempdir().unwrap();
             let home = Home::new(scratch.path()).unwrap();
             let host = HostDir(home.hosts_dir().join("a-1"));
@@ -496,8 +429,7 @@ mod tests {
             ports.range = format!("{port}-{port}").parse().unwrap();
 
             let served = Served {
-                port: Some(if is_quiet { 1 } else { port }),
-                quiet_port: is_quiet.then_some(port),
+                port: Some(port),
                 access: Access { cluster: ClusterId(1), password: String::new(), peer_key: String::new() },
                 members: Members::default(),
                 is_deleted: false,

@@ -93,13 +93,6 @@ impl Ports {
             .with_context(|| format!("every port in {} is taken; widen the range with --ports", self.range))
     }
 
-    /// Whether more than this many are reserved for no other folder.
-    pub fn has_more_than(&self, count: usize, owner: &Path) -> bool {
-        let mut free = (self.range.first..=self.range.last)
-            .filter(|&port| !self.memory.is_reserved_for_another(port, owner));
-        free.nth(count).is_some()
-    }
-
     /// `None` if every such port is taken, or reserved for another folder.
     pub fn bind_where(&self, owner: &Path, is_wanted: impl Fn(u16) -> bool) -> Result<Option<TcpListener>> {
         let PortRange { first, last } = self.range;

@@ -85,10 +85,7 @@ async fn read_requests(
             gateways.flushed.notified().await;
         }
         gateways.turns.wait().await;
-        while let Some(mut forward) = next {
-            if member.map_feed.has_had_another_gateway() {
-                forward.operation.iter_mut().for_each(Request::note_move);
-            }
+        while let Some(forward) = next {
             let mut core = member.feed();
             let request = forward.operation.as_ref();
             let warming = request.and_then(|request| gateways.warmers.warm(&core, request));

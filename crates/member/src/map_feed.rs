@@ -25,7 +25,7 @@ use crate::member::Member;
 
 /// Longer than an election, so that a change of leader sends no gateway to another member.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
-/// A gateway that misses its beat by this much, twice over, has its slots shown at another. It is waited out in two
+/// A gateway that misses its beat by this much, twice over, is left out of clients' maps. It is waited out in two
 /// parts, so that a member that was itself paused reads what has arrived before it judges.
 const LATENESS: Duration = Duration::from_secs(1);
 /// Every gateway asks far more often, so this one's machine has gone.
@@ -39,7 +39,7 @@ pub struct MapFeed {
     gateways: RefCell<BTreeMap<MemberId, Presence>>,
     /// `None` until this host's gateway has come, or has had its time to.
     own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
-    has_had_another_gateway: Cell<bool>,
+    is_gateway_leaving: Cell<bool>,
     checked_in: Notify,
     /// How many of the first release's receipts have been found in each shard. Nothing deletes them, and a split
     /// leaves them where they are.
@@ -66,25 +66,21 @@ impl MapFeed {
     }
 
     pub fn own_gateway(&self) -> Option<(SocketAddr, GatewayMetrics)> {
-        self.own_gateway.get().flatten().map(|(address, metrics)| (address.main, metrics))
-    }
-
-    /// Whether a map may have shown this process's slots anywhere but at its host's present gateway.
-    pub fn has_had_another_gateway(&self) -> bool {
-        self.has_had_another_gateway.get()
+        self.own_gateway.get().flatten().map(|(address, metrics)| (address.socket, metrics))
     }
 
     /// Due in each new session with the coordinators too.
     pub fn report(&self) -> Option<Report> {
-        self.own_gateway.get().map(|gateway| Report::Gateway(gateway.map(|(address, _)| address)))
+        let gateway = self.own_gateway.get()?.filter(|_| !self.is_gateway_leaving.get());
+        Some(Report::Gateway(gateway.map(|(address, _)| address)))
     }
 }
 
-fn note_gateway(member: &Member, gateway: Option<(GatewayAddress, GatewayMetrics)>) {
+fn note_gateway(member: &Member, gateway: Option<(GatewayAddress, GatewayMetrics)>, is_leaving: bool) {
     let (feed, before) = (&member.map_feed, member.map_feed.report());
     feed.own_gateway.set(Some(gateway));
+    feed.is_gateway_leaving.set(is_leaving);
     if let Some(report) = feed.report().filter(|report| before.as_ref() != Some(report)) {
-        feed.has_had_another_gateway.update(|has| has || before.is_some() || gateway.is_none());
         member.control.report(report);
     }
 }
@@ -95,7 +91,7 @@ pub async fn watch_gateway(member: Rc<Member>) {
         if timeout(CHECK_IN_EVERY + LATENESS, checked_in()).await.is_err()
             && timeout(LATENESS, checked_in()).await.is_err()
         {
-            note_gateway(&member, None);
+            note_gateway(&member, None, false);
             checked_in().await;
         }
     }
@@ -115,8 +111,8 @@ pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) -> Resul
                     || (member.now() > CUT_OFF_AFTER && !member.control.has_heard_within(CUT_OFF_AFTER));
                 writer.send(&News { lineage, is_cut_off, view }).await?;
             }
-            Question::CheckIn(address, metrics) => {
-                note_gateway(member, Some((address, metrics)));
+            Question::CheckIn { address, metrics, is_leaving } => {
+                note_gateway(member, Some((address, metrics)), is_leaving);
                 member.map_feed.checked_in.notify_one();
                 writer.send(&led_keys(member)).await?;
             }

@@ -174,26 +174,19 @@ pub struct MapUpdate {
     pub commits_lag: bool,
 }
 
-/// A client that gives this as its library is shown each gateway's main port.
-pub const GATEWAY_LISTER: &str = "ebb-endpoint";
+/// Clients are sent to the gateways of this many of a cluster's members: those with the lowest ids that aren't leaving.
+pub const CLIENT_GATEWAYS: usize = 15;
 
-/// Where a gateway listens for one cluster. Its two ports differ only in how they answer a scan.
+/// Where a gateway listens for one cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GatewayAddress {
-    /// Answers a scan with the whole cluster's keys.
-    pub main: SocketAddr,
-    /// Leaves a scan to another node of the client's map. `None` if the gateway has no second port.
-    pub quiet_port: Option<u16>,
+    pub socket: SocketAddr,
+    /// A hash of its zone's name.
+    pub zone: u32,
 }
 
 impl GatewayAddress {
-    pub fn quiet(self) -> Option<SocketAddr> {
-        Some((self.main.ip(), self.quiet_port?).into())
-    }
-}
-
-impl From<SocketAddr> for GatewayAddress {
-    fn from(main: SocketAddr) -> Self {
-        Self { main, quiet_port: None }
+    pub fn new(socket: SocketAddr, zone: &str) -> Self {
+        Self { socket, zone: xxhash_rust::xxh3::xxh3_64(zone.as_bytes()) as u32 }
     }
 }

@@ -31,10 +31,6 @@ pub trait Keys {
     fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage>;
     /// See [`crate::store::Store::scan`]. At the end of the shard, the next rank may be the next shard's first.
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
-    /// False only if no other member has ever been the shard's primary.
-    fn may_have_moved(&self) -> bool {
-        true
-    }
 }
 
 /// The same, with the receipts of the requests that have run.

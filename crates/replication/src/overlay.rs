@@ -170,10 +170,6 @@ impl<S: Store> Keys for View<'_, S> {
         self.writes.insert(key, value);
     }
 
-    fn may_have_moved(&self) -> bool {
-        self.store.state(self.shard).log.last().epoch > 1
-    }
-
     fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
         self.observed = self.last_index();
         let reply = self.overlay.tokens.reply(self.store, token)?;

@@ -1,12 +1,13 @@
 //! The commands by which clients learn about the server and the cluster.
 
 use bytes::Bytes;
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::slot_of;
 
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, OK, Reply};
 use crate::table::{self, COMMANDS, Query, Spec, is, unknown_subcommand};
-use crate::{Server, glob};
+use crate::{Readiness, Server, glob};
 
 /// The Redis release whose replies Ebb's follow. Clients choose their features by it.
 pub(crate) const REDIS_VERSION: &str = "7.2.0";
@@ -22,14 +23,14 @@ const SETTINGS: [(&str, &str); 7] = [
     ("proto-max-bulk-len", "8388608"),
 ];
 
-pub(crate) fn answer(query: Query, arguments: &[Bytes], server: &dyn Server) -> Reply {
+pub(crate) fn answer(query: Query, arguments: &[Bytes], is_library: bool, server: &dyn Server) -> Reply {
     match (query, arguments) {
         (Query::Ping, []) => Reply::Status("PONG"),
         (Query::Ping | Query::Echo, [message]) => Reply::Bulk(message.clone()),
         (Query::Ping | Query::Echo, _) => Reply::wrong_arity("ping"),
         (Query::Info, sections) => info(sections, server),
         (Query::Command, arguments) => command(arguments),
-        (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], server),
+        (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], is_library, server),
         (Query::Config, arguments) => config(&arguments[0], &arguments[1..]),
         (Query::Select, arguments) => match parse_integer(&arguments[0]) {
             Some(0) => OK,
@@ -40,14 +41,25 @@ pub(crate) fn answer(query: Query, arguments: &[Bytes], server: &dyn Server) -> 
     }
 }
 
-fn cluster(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server) -> Reply {
-    let asks_for_map = ["slots", "shards"].into_iter().any(|name| is(subcommand, name));
+/// `Err` until there is a map.
+pub(crate) fn sharding(server: &dyn Server) -> Result<Sharding, Reply> {
+    let no_map = || Reply::error("CLUSTERDOWN this gateway has no slot map yet; see `ebb status`");
+    Some(server.sharding()).filter(|sharding| sharding.count() > 0).ok_or_else(no_map)
+}
+
+fn cluster(subcommand: &[u8], arguments: &[Bytes], is_library: bool, server: &dyn Server) -> Reply {
+    let asks_for_map = ["slots", "shards", "nodes", "gateways"].into_iter().any(|name| is(subcommand, name));
     match arguments {
-        [] if asks_for_map && let Err(no_map) = server.topology().sharding() => no_map,
+        [] if asks_for_map && let Err(no_map) = sharding(server) => no_map,
         [] if is(subcommand, "slots") => server.topology().slots(),
         [] if is(subcommand, "shards") => server.topology().shards(),
-        [] if is(subcommand, "nodes") => server.topology().nodes(),
-        [] if is(subcommand, "info") => server.topology().info(server.is_cut_off()),
+        [] if is(subcommand, "nodes") => server.topology().nodes(!is_library),
+        [] if is(subcommand, "gateways") => {
+            Reply::Array(server.gateways().iter().map(|address| Reply::bulk(address.to_string())).collect())
+        }
+        [] if is(subcommand, "info") => {
+            server.topology().info(server.sharding().count(), server.readiness() == Readiness::CutOff)
+        }
         [] if is(subcommand, "myid") => Reply::bulk(server.topology().own_name()),
         [key] if is(subcommand, "keyslot") => Reply::Integer(slot_of(key).into()),
         _ => unknown_subcommand("CLUSTER", subcommand),

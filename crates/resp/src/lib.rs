@@ -11,6 +11,7 @@ mod inline;
 mod old_receipts;
 mod once;
 mod parser;
+mod readiness;
 mod reply;
 mod request;
 mod scan;
@@ -19,28 +20,30 @@ mod table;
 mod topology;
 mod transaction;
 
-use std::sync::Arc;
+use std::net::SocketAddr;
+
+use ebb_protocol::sharding::Sharding;
 
 pub use old_receipts::old_receipt_key;
 pub use parser::Skimmer;
+pub use readiness::Readiness;
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
-pub use scan::Duty;
 pub use session::{Session, Step};
-pub use topology::{SlotRange, Topology};
+pub use topology::Topology;
 
 /// What a session needs to know about the server that it runs in.
 pub trait Server {
     fn password(&self) -> &str;
-    /// Return the same value until the map changes, because it keeps its encoded replies.
-    fn topology(&self) -> Arc<Topology>;
-    /// What becomes of a scan that begins on this connection. `slot` is that of every key that its pattern matches.
-    fn scan_duty(&self, _slot: Option<u16>) -> Duty {
-        Duty::Answer
+    fn topology(&self) -> Topology;
+    /// Empty until the server has a map.
+    fn sharding(&self) -> Sharding;
+    /// All from which a client can start.
+    fn gateways(&self) -> Vec<SocketAddr> {
+        Vec::new()
     }
-    /// The server hears nothing from the coordinators, so its map may be stale.
-    fn is_cut_off(&self) -> bool {
-        false
+    fn readiness(&self) -> Readiness {
+        Readiness::Ready
     }
     /// The sections of `INFO` that the server fills in, each a name and its `field:value` lines.
     fn statistics(&self) -> Vec<(&'static str, String)> {

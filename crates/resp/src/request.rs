@@ -71,13 +71,6 @@ impl Request {
         matches!(self.work, Work::Scan(_))
     }
 
-    /// Tells a scan with [`Duty::AnswerIfMoved`](crate::Duty) that its slot has been shown at another gateway.
-    pub fn note_move(&mut self) {
-        if let Work::Scan(page) = &mut self.work {
-            page.only_if_moved = false;
-        }
-    }
-
     /// Whether its reply may be far larger than it.
     pub fn may_return_values(&self) -> bool {
         self.is_scan() || self.calls().iter().any(|call| call.command.may_return_values())

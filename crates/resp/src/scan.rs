@@ -9,26 +9,12 @@ use serde::{Deserialize, Serialize};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR};
 use crate::table::is;
-use crate::{Server, glob, old_receipts};
+use crate::{Server, discovery, glob, old_receipts};
 
 /// A page is read while the member does nothing else, so `COUNT` is capped.
 const MAX_COUNT: i64 = 1000;
 /// A page also ends once its keys may take this many steps to match.
 const MAX_MATCH_STEPS: usize = 32 << 20;
-
-/// Stands for the start, and is no key's rank. A client may get another node's first page only by retrying with a new
-/// map, and then skips the nodes that have answered. So this one says whether it has keys only after that round.
-const SECOND_ROUND: u64 = 1 << 52;
-
-/// What a node does with a scan, of which the client may be asking other nodes too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Duty {
-    Answer,
-    /// For a pattern within one slot. It has no keys if the slot has only ever been shown at another node.
-    AnswerIfMoved,
-    /// It has no keys, since every map with this node has another that answers.
-    Skip,
-}
 
 /// One page from one shard.
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,7 +23,6 @@ pub(crate) struct Page {
     cursor: u64,
     count: usize,
     pattern: Option<Bytes>,
-    pub only_if_moved: bool,
     /// Where the shard's ranks end, or those of the pattern's slot. The member may know the shard as wider or
     /// narrower, having heard of other splits.
     shard_end: u64,
@@ -48,13 +33,9 @@ pub(crate) struct Page {
 impl Page {
     /// The next page of a client's scan. `Err` is the whole reply, when no shard needs to be read.
     pub fn plan(arguments: &[Bytes], server: &dyn Server) -> Result<Self, Reply> {
-        let (page, sharding) = (Self::parse(arguments)?, server.topology().sharding()?);
+        let (page, sharding) = (Self::parse(arguments)?, discovery::sharding(server)?);
         let pinned = page.pattern.as_deref().and_then(slot_of_pattern);
-        let duty = if page.cursor == 0 { server.scan_duty(pinned) } else { Duty::Answer };
-        if duty == Duty::AnswerIfMoved && parse_cursor(&arguments[0])? != SECOND_ROUND {
-            return Err(reply(SECOND_ROUND, Vec::new()));
-        }
-        if duty == Duty::Skip || pinned.is_some_and(|slot| slot < page.slot) {
+        if pinned.is_some_and(|slot| slot < page.slot) {
             return Err(finished());
         }
         let slot = pinned.unwrap_or(page.slot);
@@ -63,18 +44,11 @@ impl Page {
         let (cursor, shard_end) = (page.cursor.max(first_rank(slot)), first_rank(next_slot));
         let cursor_after_shard =
             if pinned.is_none() && usize::from(next_slot) < SLOTS { shard_end } else { 0 };
-        Ok(Self {
-            slot,
-            cursor,
-            shard_end,
-            cursor_after_shard,
-            only_if_moved: duty == Duty::AnswerIfMoved,
-            ..page
-        })
+        Ok(Self { slot, cursor, shard_end, cursor_after_shard, ..page })
     }
 
     fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
-        let cursor = Some(parse_cursor(&arguments[0])?).filter(|&it| it != SECOND_ROUND).unwrap_or(0);
+        let cursor = parse_cursor(&arguments[0])?;
         let (mut count, mut pattern, mut wants_strings) = (10, None, true);
         for option in arguments[1..].chunks(2) {
             match option {
@@ -89,13 +63,10 @@ impl Page {
         }
         glob::check_size(pattern.as_ref().map_or(0, Bytes::len))?;
         let slot = slot_of_rank(cursor).filter(|_| wants_strings).ok_or_else(finished)?;
-        Ok(Self { slot, cursor, count, pattern, only_if_moved: false, shard_end: 0, cursor_after_shard: 0 })
+        Ok(Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0 })
     }
 
     pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
-        if self.only_if_moved && !keys.may_have_moved() {
-            return Ok(finished());
-        }
         let mut found = keys.scan(self.cursor, self.count)?;
         found.keys.retain(|key| {
             !key.starts_with(old_receipts::PREFIX) && first_rank(slot_of(key)) < self.shard_end

@@ -43,6 +43,7 @@ pub struct Session {
     is_proxied: bool,
     library: Option<Bytes>,
     has_asked_for_notices: bool,
+    has_no_timeout: bool,
     logs_in_in_lower_case: bool,
     has_run_a_request: bool,
 }
@@ -62,6 +63,11 @@ impl Session {
     /// Whether it has sent `CLIENT MAINT_NOTIFICATIONS`.
     pub fn has_asked_for_notices(&self) -> bool {
         self.has_asked_for_notices
+    }
+
+    /// Whether it has said so with `CLIENT NO-TIMEOUT`.
+    pub fn has_no_timeout(&self) -> bool {
+        self.has_no_timeout
     }
 
     pub fn speaks_resp3(&self) -> bool {
@@ -143,7 +149,7 @@ impl Session {
         let name = arguments.remove(0);
         let spec = table::look_up(&name, &arguments)?;
         if !self.authenticated && spec.needs_auth() {
-            return Err(Reply::error("NOAUTH Authentication required."));
+            return Err(Reply::error(server.readiness().refusal()));
         }
         self.logs_in_in_lower_case |= !self.authenticated && matches!(&name[..], b"auth" | b"hello");
         let slot = common_slot(spec, &arguments)?;
@@ -161,9 +167,10 @@ impl Session {
             {
                 return Err(not_in_a_transaction(spec));
             }
-            Kind::Query(query) => {
-                Command::Answered(discovery::answer(query, &arguments, server).to_bytes(self.protocol)).into()
-            }
+            Kind::Query(query) => Command::Answered(
+                discovery::answer(query, &arguments, self.library.is_some(), server).to_bytes(self.protocol),
+            )
+            .into(),
             Kind::Control(control) => return self.control(control, spec, &arguments, server),
         };
         if let Some(transaction) = &mut self.transaction {
@@ -326,6 +333,13 @@ impl Session {
                 OK
             }
             [_, _] if is(subcommand, "setinfo") => OK,
+            [state] if is(subcommand, "no-timeout") => {
+                if !is(state, "on") && !is(state, "off") {
+                    return Err(SYNTAX_ERROR);
+                }
+                self.has_no_timeout = is(state, "on");
+                OK
+            }
             [_] if is(subcommand, "no-evict") || is(subcommand, "no-touch") => OK,
             _ => unknown_subcommand("CLIENT", subcommand),
         })

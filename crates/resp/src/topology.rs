@@ -1,200 +1,105 @@
-//! The slot map as Redis Cluster clients see it. Its nodes are gateways, and no slot has replicas.
+//! The slot map as a Redis Cluster client sees it: one gateway has every slot, and its standbys pass for replicas.
 
-use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::SocketAddr;
-use std::sync::OnceLock;
 
-use bytes::Bytes;
 use ebb_protocol::ClusterId;
-use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::SLOTS;
 
-use crate::reply::{Protocol, Reply};
+use crate::reply::Reply;
 
-/// Neighbouring slots at one node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SlotRange {
-    pub first: u16,
-    pub last: u16,
-    pub node: SocketAddr,
-}
+const ALL_SLOTS: [Reply; 2] = [Reply::Integer(0), Reply::Integer(SLOTS as i64 - 1)];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Node {
-    address: SocketAddr,
-    is_alias: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Run {
-    first: u16,
-    last: u16,
-    node: Node,
-}
-
-/// One version of the map, as one node shows it.
-#[derive(Debug)]
+/// The map that one node shows to one client.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
-    cluster: ClusterId,
-    version: u64,
-    myself: SocketAddr,
-    sharding: Sharding,
-    runs: Vec<Run>,
-    standby: Option<Node>,
-    /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
-    encoded_slots: OnceLock<Bytes>,
+    pub cluster: ClusterId,
+    pub version: u64,
+    pub myself: SocketAddr,
+    pub primary: SocketAddr,
+    /// Where the client can load another map. None of them is `primary`.
+    pub standbys: Vec<SocketAddr>,
 }
 
 impl Topology {
-    /// `ranges` come in order, and may leave gaps. `sharding` is empty until there is a map.
-    pub fn new(
-        cluster: ClusterId,
-        version: u64,
-        myself: SocketAddr,
-        sharding: Sharding,
-        ranges: impl IntoIterator<Item = SlotRange>,
-    ) -> Self {
-        let mut runs: Vec<Run> = Vec::new();
-        for SlotRange { first, last, node } in ranges {
-            match runs.last_mut() {
-                Some(run) if run.node.address == node && run.last + 1 == first => run.last = last,
-                _ => runs.push(Run { first, last, node: Node { address: node, is_alias: false } }),
-            }
-        }
-        Self { cluster, version, myself, sharding, runs, standby: None, encoded_slots: OnceLock::new() }
+    fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        [self.primary].into_iter().chain(self.standbys.iter().copied())
     }
 
-    /// Has `CLUSTER SLOTS` give its first range again, with this address as a replica. redis-py goes by a slot's first
-    /// mention, so it sends no keys there, but may load its next map from there.
-    pub fn with_standby(self, address: Option<SocketAddr>) -> Self {
-        // A primary that is also named as a replica would be left out of scans.
-        let address = address.filter(|&address| self.runs.iter().all(|run| run.node.address != address));
-        Self { standby: address.map(|address| Node { address, is_alias: false }), ..self }
-    }
-
-    /// Every slot is at `myself`, which has two names, because `redis-benchmark --cluster` wants two nodes.
-    pub fn of_one_server(cluster: ClusterId, version: u64, myself: SocketAddr, sharding: Sharding) -> Self {
-        const HALF: u16 = SLOTS as u16 / 2;
-        let half = |first| Run {
-            first,
-            last: first + HALF - 1,
-            node: Node { address: myself, is_alias: first > 0 },
-        };
-        Self { runs: vec![half(0), half(HALF)], ..Self::new(cluster, version, myself, sharding, []) }
-    }
-
-    pub fn node_of(&self, slot: u16) -> Option<SocketAddr> {
-        let run = self.runs.get(self.runs.partition_point(|run| run.last < slot))?;
-        (run.first <= slot).then_some(run.node.address)
-    }
-
-    fn own_node(&self) -> Node {
-        Node { address: self.myself, is_alias: false }
-    }
-
-    /// `Err` until there is a map.
-    pub(crate) fn sharding(&self) -> Result<Sharding, Reply> {
-        let no_map = || Reply::error("CLUSTERDOWN this gateway has no slot map yet; see `ebb status`");
-        self.sharding.shard_of(0).map(|_| self.sharding).ok_or_else(no_map)
+    fn name(&self, node: SocketAddr) -> String {
+        self.nth_name(node, 0)
     }
 
     /// Clients expect 40 hexadecimal digits.
-    fn node_name(&self, node: Node) -> String {
-        format!(
-            "{:024x}{:016x}",
-            self.cluster.0,
-            xxhash_rust::xxh3::xxh3_64_with_seed(node.address.to_string().as_bytes(), node.is_alias.into())
-        )
+    fn nth_name(&self, node: SocketAddr, number: u64) -> String {
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(node.to_string().as_bytes(), number);
+        format!("{:024x}{hash:016x}", self.cluster.0)
     }
 
     /// `CLUSTER MYID`
     pub(crate) fn own_name(&self) -> String {
-        self.node_name(self.own_node())
+        self.name(self.myself)
     }
 
     /// `CLUSTER SLOTS`
     pub(crate) fn slots(&self) -> Reply {
-        let describe_node = |node: Node| {
-            Reply::Array(vec![
-                Reply::bulk(node.address.ip().to_string()),
-                Reply::Integer(node.address.port().into()),
-                Reply::bulk(self.node_name(node)),
-            ])
+        let describe = |node: SocketAddr| {
+            let (ip, port) = (Reply::bulk(node.ip().to_string()), Reply::Integer(node.port().into()));
+            Reply::Array(vec![ip, port, Reply::bulk(self.name(node))])
         };
-        let describe = |run: &Run, replica: Option<Node>| {
-            let bounds = [run.first, run.last].map(|slot| Reply::Integer(slot.into()));
-            let nodes = [run.node].into_iter().chain(replica).map(describe_node);
-            Reply::Array(bounds.into_iter().chain(nodes).collect())
-        };
-        let encode = || {
-            let again = self.runs.first().zip(self.standby).map(|(run, node)| describe(run, Some(node)));
-            let ranges = self.runs.iter().map(|run| describe(run, None)).chain(again);
-            Reply::Array(ranges.collect()).to_bytes(Protocol::Resp2)
-        };
-        Reply::Encoded(self.encoded_slots.get_or_init(encode).clone())
+        let range = ALL_SLOTS.into_iter().chain(self.addresses().map(describe));
+        Reply::Array(vec![Reply::Array(range.collect())])
     }
 
     /// `CLUSTER SHARDS`. What Redis calls a shard is everything that one primary leads.
     pub(crate) fn shards(&self) -> Reply {
-        let describe = |(node, runs): (Node, Vec<Run>)| {
-            let bounds = runs.iter().flat_map(|run| [run.first, run.last]);
-            let ip = Reply::bulk(node.address.ip().to_string());
-            let node = Reply::Map(vec![
-                ("id", Reply::bulk(self.node_name(node))),
-                ("port", Reply::Integer(node.address.port().into())),
+        let describe = |node: SocketAddr| {
+            let ip = Reply::bulk(node.ip().to_string());
+            Reply::Map(vec![
+                ("id", Reply::bulk(self.name(node))),
+                ("port", Reply::Integer(node.port().into())),
                 ("ip", ip.clone()),
                 ("endpoint", ip),
-                ("role", Reply::bulk("master")),
+                ("role", Reply::bulk(if node == self.primary { "master" } else { "replica" })),
                 ("replication-offset", Reply::Integer(0)),
                 ("health", Reply::bulk("online")),
-            ]);
-            Reply::Map(vec![
-                ("slots", Reply::Array(bounds.map(|slot| Reply::Integer(slot.into())).collect())),
-                ("nodes", Reply::Array(vec![node])),
             ])
         };
-        Reply::Array(self.runs_by_node().into_iter().map(describe).collect())
+        let nodes = Reply::Array(self.addresses().map(describe).collect());
+        Reply::Array(vec![Reply::Map(vec![("slots", Reply::Array(ALL_SLOTS.into())), ("nodes", nodes)])])
     }
 
-    /// `CLUSTER NODES`. Some clients need the answering node's own line, even if it has no slots.
-    pub(crate) fn nodes(&self) -> Reply {
-        let (mut text, mut nodes) = (String::new(), self.runs_by_node());
-        nodes.entry(self.own_node()).or_default();
-        for (node, runs) in nodes {
-            let (name, ip, port) = (self.node_name(node), node.address.ip(), node.address.port());
-            let flags = if node == self.own_node() { "myself,master" } else { "master" };
-            let _ = write!(text, "{name} {ip}:{port}@{port} {flags} - 0 0 {} connected", self.version);
-            for Run { first, last, .. } in runs {
-                let _ =
-                    if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") };
-            }
-            text.push('\n');
+    /// `CLUSTER NODES`. Some clients need the answering node's own line, even if it isn't in their map. `in_halves`
+    /// gives the primary two names, because `redis-benchmark --cluster` wants two nodes.
+    pub(crate) fn nodes(&self, in_halves: bool) -> Reply {
+        let (mut text, primary) = (String::new(), self.name(self.primary));
+        let mut line = |name: &str, node: SocketAddr, role: &str, slots: &str| {
+            let (ip, port, version) = (node.ip(), node.port(), self.version);
+            let myself = if name == self.own_name() { "myself," } else { "" };
+            let _ = writeln!(text, "{name} {ip}:{port}@{port} {myself}{role} 0 0 {version} connected{slots}");
+        };
+        let parts = 1 + usize::from(in_halves);
+        for part in 0..parts {
+            let slots = format!(" {}-{}", part * SLOTS / parts, (part + 1) * SLOTS / parts - 1);
+            line(&self.nth_name(self.primary, part as u64), self.primary, "master -", &slots);
+        }
+        let unlisted = self.addresses().all(|node| node != self.myself).then_some(self.myself);
+        for node in self.standbys.iter().copied().chain(unlisted) {
+            line(&self.name(node), node, &format!("slave {primary}"), "");
         }
         Reply::Text(text)
     }
 
     /// `CLUSTER INFO`. Being cut off has a field of its own: ioredis won't connect on `cluster_state:fail`,
-    /// and healthy shards serve without the coordinators.
-    pub(crate) fn info(&self, is_cut_off: bool) -> Reply {
-        let nodes = self.runs_by_node();
-        let assigned: usize = nodes.values().flatten().map(|run| usize::from(run.last - run.first) + 1).sum();
-        let state = if assigned == SLOTS { "ok" } else { "fail" };
-        let (size, version, cut_off) = (nodes.len(), self.version, u8::from(is_cut_off));
+    /// and healthy shards serve without the coordinators. There are no shards until the node has heard of any.
+    pub(crate) fn info(&self, shards: usize, is_cut_off: bool) -> Reply {
+        let (state, assigned) = if shards > 0 { ("ok", SLOTS) } else { ("fail", 0) };
+        let (known, version, cut_off) = (self.addresses().count(), self.version, u8::from(is_cut_off));
         Reply::Text(format!(
             "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{assigned}\r\n\
-             cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
-             cluster_size:{size}\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n\
-             ebb_cut_off:{cut_off}\r\nebb_shards:{}\r\n",
-            self.sharding.count()
+             cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\n\
+             cluster_size:1\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n\
+             ebb_cut_off:{cut_off}\r\nebb_shards:{shards}\r\n"
         ))
-    }
-
-    fn runs_by_node(&self) -> BTreeMap<Node, Vec<Run>> {
-        let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        for &run in &self.runs {
-            by_node.entry(run.node).or_default().push(run);
-        }
-        by_node
     }
 }

@@ -106,27 +106,28 @@ fn scan(connection: &mut Connection, options: &str) -> Vec<String> {
 }
 
 #[test]
-fn the_map_joins_neighbouring_shards_of_one_primary() {
+fn the_map_has_one_primary_which_only_tools_see_under_two_names() {
     let mut connection = Connection::logged_in();
     let nodes = connection.say("CLUSTER NODES");
     let nodes = nodes.split_once(' ').unwrap().1;
-    let [one, two] = [0, 1].map(|line| &nodes.lines().nth(line).unwrap()[..40]);
-    assert!(one != two && one.starts_with(&format!("{:024x}", 0xabc)));
+    let [one, alias, standby, own] = [0, 1, 2, 3].map(|line| &nodes.lines().nth(line).unwrap()[..40]);
+    assert!(one != alias && one.starts_with(&format!("{:024x}", 0xabc)));
+    let primary = "127.0.0.1:7002@7002 master - 0 0 9 connected";
+    let others = format!(
+        "{standby} 127.0.0.1:7003@7003 slave {one} 0 0 9 connected\n\
+         {own} 127.0.0.1:7001@7001 myself,slave {one} 0 0 9 connected"
+    );
+    assert_eq!(nodes, format!("{one} {primary} 0-8191\n{alias} {primary} 8192-16383\n{others}"));
+    connection.say("CLIENT SETINFO LIB-NAME any");
+    let nodes = connection.say("CLUSTER NODES");
+    assert_eq!(nodes.split_once(' ').unwrap().1, format!("{one} {primary} 0-16383\n{others}"));
     assert_eq!(
-        nodes,
-        format!(
-            "{one} 127.0.0.1:7001@7001 myself,master - 0 0 9 connected 0-8191 12288-16383\n\
-             {two} 127.0.0.1:7002@7002 master - 0 0 9 connected 8192-12287"
-        )
+        connection.say("CLUSTER SLOTS"),
+        format!("*1 *4 :0 :16383 *3 $9 127.0.0.1 :7002 $40 {one} *3 $9 127.0.0.1 :7003 $40 {standby}")
     );
-    let slots = connection.say("CLUSTER SLOTS");
-    assert!(
-        slots.starts_with(&format!("*3 *3 :0 :8191 *3 $9 127.0.0.1 :7001 $40 {one} *3 :8192")),
-        "{slots}"
-    );
-    assert!(connection.say("CLUSTER SHARDS").starts_with("*2 *4 $5 slots *4 :0 :8191 :12288 :16383"));
+    assert!(connection.say("CLUSTER SHARDS").starts_with("*1 *4 $5 slots *2 :0 :16383 $5 nodes *2"));
     assert!(connection.say("CLUSTER INFO").contains("cluster_state:ok"));
-    assert_eq!(connection.say("CLUSTER MYID; CLUSTER KEYSLOT foo; DBSIZE"), format!("$40 {one} :12182 :42"));
+    assert_eq!(connection.say("CLUSTER MYID; CLUSTER KEYSLOT foo; DBSIZE"), format!("$40 {own} :12182 :42"));
 }
 
 #[test]

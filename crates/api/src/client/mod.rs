@@ -327,14 +327,9 @@ impl Client {
         self.request(Request::Report(report)).await.map(drop)
     }
 
-    pub async fn set_endpoint(
-        &self,
-        cluster: &Cluster,
-        address: SocketAddr,
-        quiet_port: Option<u16>,
-    ) -> Result<()> {
+    pub async fn set_endpoint(&self, cluster: &Cluster, address: SocketAddr) -> Result<()> {
         let (cluster, replaces) = (cluster.name().into(), cluster.endpoint);
-        self.request(Request::SetEndpoint { cluster, address, quiet_port, replaces }).await.map(drop)
+        self.request(Request::SetEndpoint { cluster, address, replaces }).await.map(drop)
     }
 
     /// Answers requests for this host's logs for ever. `log_file` gives the file of a pod, by name.

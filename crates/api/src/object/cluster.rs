@@ -28,9 +28,6 @@ pub struct Cluster {
     pub requests: Requests,
     /// Where the front process that leads clients to live members listens for this cluster.
     pub endpoint: Option<SocketAddr>,
-    /// The endpoint's second port, which leaves scans to the other nodes of a client's map.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub quiet_port: Option<u16>,
     pub state: OperatorState,
 }
 
@@ -38,17 +35,7 @@ impl Cluster {
     /// A cluster that has not been admitted yet: generation 0, with an empty layout.
     pub fn draft(metadata: Metadata, id: ClusterId, spec: ClusterSpec) -> Self {
         let (layout, requests, state) = Default::default();
-        Cluster {
-            metadata,
-            id,
-            predecessors: Vec::new(),
-            spec,
-            layout,
-            requests,
-            endpoint: None,
-            quiet_port: None,
-            state,
-        }
+        Cluster { metadata, id, predecessors: Vec::new(), spec, layout, requests, endpoint: None, state }
     }
 
     pub fn name(&self) -> &str {

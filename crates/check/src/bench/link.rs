@@ -12,7 +12,7 @@ use mio::{Interest, Registry, Token};
 use super::checker::Checker;
 use super::request::Request;
 use crate::Value;
-use crate::wire::write_command;
+use crate::wire;
 
 const MAX_UNSENT_BYTES: usize = 256 << 10;
 /// A member this quiet may be frozen. What is held back from it can go elsewhere, instead of ending uncertain.
@@ -20,8 +20,8 @@ pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(250);
 
 pub(super) struct Link {
     stream: TcpStream,
-    /// No request is sent before that, so a member that is down makes none uncertain.
-    logged_in: bool,
+    /// No request is sent until they have come, so a gateway that is down makes none uncertain.
+    login_replies_owed: u8,
     output: Vec<u8>,
     output_sent: usize,
     input: Vec<u8>,
@@ -41,19 +41,25 @@ impl Link {
         stream.set_nodelay(true)?;
         ebb_net::keep_alive(&stream)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        let mut output = Vec::new();
-        write_command(&["AUTH", password], &mut output);
-        let (input, in_flight) = (Vec::new(), VecDeque::new());
-        Ok(Self { stream, logged_in: false, output, output_sent: 0, input, in_flight, waiting_since: now })
+        let (output, input, in_flight) = (wire::login(password), Vec::new(), VecDeque::new());
+        Ok(Self {
+            stream,
+            login_replies_owed: 2,
+            output,
+            output_sent: 0,
+            input,
+            in_flight,
+            waiting_since: now,
+        })
     }
 
     pub fn is_logged_in(&self) -> bool {
-        self.logged_in
+        self.login_replies_owed == 0
     }
 
     /// How long it has owed an answer and sent nothing.
     pub fn silence(&self, now: Time) -> Duration {
-        let owes = !self.logged_in || !self.in_flight.is_empty();
+        let owes = !self.is_logged_in() || !self.in_flight.is_empty();
         if owes { now.saturating_sub(self.waiting_since) } else { Duration::ZERO }
     }
 
@@ -65,7 +71,7 @@ impl Link {
         checker: &mut Checker,
         now: Time,
     ) -> io::Result<()> {
-        if !self.logged_in || self.in_flight.len() >= depth || self.silence(now) > SUSPICIOUS_SILENCE {
+        if !self.is_logged_in() || self.in_flight.len() >= depth || self.silence(now) > SUSPICIOUS_SILENCE {
             return Ok(());
         }
         if self.in_flight.is_empty() {
@@ -108,7 +114,11 @@ impl Link {
             used += length;
             match self.in_flight.pop_front() {
                 Some(request) => deliver(request, reply),
-                None if !self.logged_in && matches!(reply, Value::Status(_)) => self.logged_in = true,
+                None if self.login_replies_owed == 2 && matches!(reply, Value::Status(_)) => {
+                    self.login_replies_owed = 1
+                }
+                // Other servers refuse the second command.
+                None if self.login_replies_owed == 1 => self.login_replies_owed = 0,
                 None => return Err(io::Error::other(format!("unexpected reply {reply:?}"))),
             }
         }

@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use bytes::{Bytes, BytesMut};
+use ebb_protocol::ClusterId;
 use ebb_protocol::operation::{Keys, Operation, Outcome};
-use ebb_protocol::slots::{shard_of, slots_of};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, KeyPage};
 use ebb_protocol::token::Token;
-use ebb_protocol::{ClusterId, ShardId};
-use ebb_resp::{Reply, Request, Server, Session, SlotRange, Step, Topology};
+use ebb_resp::{Reply, Request, Server, Session, Step, Topology};
 use rand::Rng;
 
 const SHARDS: usize = 8;
@@ -133,14 +133,10 @@ impl FakeCluster {
 }
 
 impl State {
-    fn primary(&self, shard: usize) -> SocketAddr {
-        self.members[shard % self.members.len()]
-    }
-
     /// `None` closes the connection.
     fn run(&mut self, request: Request, at: SocketAddr) -> Option<Outcome<Reply>> {
         let (slot, random) = (request.slot(), &mut rand::rng());
-        let to = self.primary(shard_of(slot, SHARDS).0.into());
+        let to = self.members[0];
         if to != at {
             return Some(Outcome::Moved { slot, to });
         }
@@ -213,19 +209,14 @@ impl Server for FakeCluster {
         "secret"
     }
 
-    fn topology(&self) -> Arc<Topology> {
+    fn topology(&self) -> Topology {
         let mut state = self.state.lock().unwrap();
         state.maps_served += 1;
-        let range = |shard| {
-            let (first, last) = slots_of(ShardId(shard as u16), SHARDS).into_inner();
-            SlotRange { first, last, node: state.primary(shard) }
-        };
-        Arc::new(Topology::new(
-            ClusterId(1),
-            1,
-            self.endpoint,
-            ebb_protocol::sharding::Sharding::even(SHARDS),
-            (0..SHARDS).map(range),
-        ))
+        let (primary, standbys) = (state.members[0], vec![state.members[1]]);
+        Topology { cluster: ClusterId(1), version: 1, myself: self.endpoint, primary, standbys }
+    }
+
+    fn sharding(&self) -> Sharding {
+        Sharding::even(SHARDS)
     }
 }

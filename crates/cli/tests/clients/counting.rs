@@ -181,6 +181,9 @@ fn redis_cli(url: &str) -> Round {
     let lines = BufReader::new(tool.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let mut counts =
         lines.filter(|line| !(line.starts_with("-> Redirected") || line == "OK" || line == "QUEUED"));
+    // The first command takes it to its gateway, on a new connection.
+    tool.0.stdin.as_mut().unwrap().write_all(b"EXISTS nothing\nCLIENT NO-TIMEOUT ON\n").unwrap();
+    assert_eq!(counts.next().unwrap(), "0");
     Box::new(move |line| {
         let commands = "INCR @\nINCR @\nINCR @\nMULTI\nINCR @\nINCR @\nEXEC\nINCR @\nINCR @:other\n";
         tool.0.stdin.as_mut().unwrap().write_all(commands.replace('@', key_of(line)).as_bytes()).unwrap();

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use crate::counting::REPLIES;
 use crate::stock::{ioredis, node_redis};
-use crate::support::{Ebb, PATIENCE, eventually, gateways, log_in, log_in_at, number, signal};
+use crate::support::{Ebb, PATIENCE, eventually, gateways, items, log_in, log_in_at, number, signal, text};
 
 fn kill_agents(ebb: &Ebb) {
     ebb.list("get hosts").iter().for_each(|host| signal(number(&host["pid"]) as i32, Signal::KILL));
@@ -28,7 +28,27 @@ pub fn url_at(gateway: SocketAddr, url: &str) -> String {
     format!("redis://:{}@{gateway}", Endpoint::parse(url).unwrap().password)
 }
 
-/// Until each of them shows a map with this many gateways.
+/// The gateway that this connection's client is shown, and then its standbys.
+pub fn map_at(connection: &mut Connection) -> Vec<SocketAddr> {
+    let parts =
+        |value: &Value| if let Value::Array(parts) = value { parts.clone() } else { panic!("{value:?}") };
+    let [range] = &parts(&connection.call(&["CLUSTER", "SLOTS"]).unwrap())[..] else {
+        panic!("not one range")
+    };
+    let address = |node: Vec<Value>| {
+        let Value::Integer(port) = node[1] else { panic!("{node:?}") };
+        format!("{}:{port}", node[0].text().unwrap()).parse().unwrap()
+    };
+    assert_eq!(parts(range)[..2], [0, 16383].map(Value::Integer));
+    parts(range)[2..].iter().map(parts).map(address).collect()
+}
+
+/// The same for a new client.
+pub fn map_of(url: &str) -> Vec<SocketAddr> {
+    map_at(&mut log_in(Endpoint::parse(url).unwrap().address, url))
+}
+
+/// Until each of them knows of this many gateways.
 pub fn await_maps(all: &[SocketAddr], url: &str, count: usize) {
     let has_heard = |&gateway: &SocketAddr| gateways(&url_at(gateway, url)).len() == count;
     eventually("every gateway to hear of the moves", || all.iter().all(has_heard).then_some(()));
@@ -82,9 +102,8 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     ebb.create("db", "members: 6, coordinators: 3, shards: 12");
     let url = ebb.endpoint("db");
     let before = eventually("six gateways", || Some(gateways(&url)).filter(|all| all.len() == 6));
-    // ioredis keeps to the gateway that it starts from.
-    let at_each = before.iter().map(|&gateway| ioredis(&url_at(gateway, &url), "default"));
-    let mut clients = Vec::from_iter(at_each.chain([node_redis(&url)]));
+    let mut clients =
+        [ioredis(&url, "default"), ioredis(&url_at(before[0], &url), "default"), node_redis(&url)];
     let mut count = |when: &str| {
         for (name, round) in clients.iter_mut().enumerate() {
             (0..60).for_each(|key| assert_eq!(round(&format!("count {name}:{when}:{key}")), REPLIES));
@@ -92,9 +111,10 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     };
     count("before");
     let mut probes = Vec::from_iter(before.iter().map(|&address| log_in(address, &url)));
-    // Each has its probe, node-redis and an ioredis.
+    // Each has its probe, and one has the clients.
     let connected = eventually("ioredis to close the connections of its start", || {
-        Some(Vec::from_iter(probes.iter_mut().map(connections))).filter(|all| *all == [3; 6])
+        Some(Vec::from_iter(probes.iter_mut().map(connections)))
+            .filter(|all| all.iter().sum::<u32>() == 9 && all.contains(&4))
     });
     ebb.ok("scale db --members 3");
     ebb.wait("db");
@@ -109,16 +129,69 @@ fn connections(gateway: &mut ebb_check::Connection) -> u32 {
     count.unwrap().parse().unwrap()
 }
 
+/// The host of the gateway at this address.
+pub fn host_at(ebb: &Ebb, gateway: SocketAddr) -> String {
+    let has_it = |host: &String| {
+        let served = std::fs::read(ebb.home().join(format!("hosts/{host}/gateway/served.json")));
+        let served = serde_json::from_slice::<serde_json::Value>(&served.unwrap_or_default());
+        served.is_ok_and(|served| served["clusters"]["db"]["port"] == gateway.port())
+    };
+    eventually("its file", || {
+        ebb.list("get hosts").iter().map(|host| text(&host["name"]).to_owned()).find(has_it)
+    })
+}
+
 #[test]
-fn other_gateways_stand_in_for_one_that_is_frozen_while_its_member_lives() {
+fn the_standby_stands_in_for_a_gateway_that_is_frozen_or_whose_machine_is_down() {
+    let (ebb, url) = crate::small_cluster();
+    eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let map = map_of(&url);
+    let host = host_at(&ebb, map[0]);
+    for fault in [format!("freeze {host}/gateway"), format!("down {host}")] {
+        ebb.ok(&format!("chaos {fault}"));
+        let next = eventually("a map without it", || {
+            Some(map_at(&mut log_in(map[1], &url))).filter(|next| !next.contains(&map[0]))
+        });
+        assert!(next.len() == 2 && next[0] == map[1], "{map:?} became {next:?}");
+        eventually("the endpoint to agree", || (map_of(&url) == next).then_some(()));
+        if fault.starts_with("freeze") {
+            write_everywhere(&url);
+        }
+        ebb.ok("chaos heal");
+        eventually("its return", || (map_of(&url) == map).then_some(()));
+    }
+}
+
+#[test]
+fn a_gateway_keeps_its_clients_while_its_member_is_down() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 4");
+    let url = ebb.endpoint("db");
+    let all = eventually("four gateways", || Some(gateways(&url)).filter(|all| all.len() == 4));
+    await_maps(&all, &url, 4);
+    let map = map_of(&url);
+    let host = host_at(&ebb, map[0]);
+    let pod = ebb.member_pods().into_iter().find(|pod| pod["host"] == host).unwrap();
+    ebb.ok(&format!("chaos down {}", text(&pod["name"])));
+    eventually("it to be missed", || {
+        items(&ebb.status("db")["members"]).iter().any(|member| member["up"] == false).then_some(())
+    });
+    // Long enough for several probes.
+    for _ in 0..10 {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        all.iter().for_each(|&gateway| assert_eq!(map_at(&mut log_in(gateway, &url)), map));
+    }
+}
+
+#[test]
+fn a_standby_names_another_gateway_even_when_the_coordinators_died_with_the_first() {
     let (ebb, url) = crate::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
-    ebb.ok("chaos freeze a-1/gateway");
-    eventually("a map without it", || (gateways(&url).len() == 2).then_some(()));
-    write_everywhere(&url);
-
-    ebb.ok("chaos heal");
-    eventually("its return", || (gateways(&url) == all).then_some(()));
+    await_maps(&all, &url, 3);
+    let standby = map_of(&url)[1];
+    let others = Vec::from_iter(all.iter().filter(|&&it| it != standby).map(|&it| host_at(&ebb, it)));
+    ebb.ok(&format!("chaos down {}", others.join(" ")));
+    eventually("a map without them", || (map_at(&mut log_in(standby, &url)) == [standby]).then_some(()));
 }
 
 #[test]

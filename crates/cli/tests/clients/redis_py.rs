@@ -5,20 +5,12 @@ use std::time::{Duration, Instant};
 
 use ebb_check::{Connection, Endpoint, Value};
 
+use crate::gateways::map_at;
 use crate::support::{eventually, gateways, log_in, log_in_as_proxy};
 
 const NOTICES: &[u8] = b"CLIENT MAINT_NOTIFICATIONS ON\r\n";
 const NAME: &[u8] = b"CLIENT SETINFO LIB-NAME redis-py\r\n";
 const UNFINISHED: &[u8] = b"INCR k\r\nINCR k\r\nINCR";
-
-fn items(value: &Value) -> &[Value] {
-    let Value::Array(items) = value else { panic!("{value:?} is no array") };
-    items
-}
-
-fn is_moved(reply: Value) -> bool {
-    matches!(reply, Value::Error(error) if error.starts_with("MOVED "))
-}
 
 /// Awaits the replies to each part before it sends the next.
 fn greeted(mut connection: Connection, parts: &[&[&[u8]]]) -> Connection {
@@ -112,26 +104,11 @@ fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
     let (_ebb, url) = crate::small_cluster();
     let endpoint = Endpoint::parse(&url).unwrap().address;
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
-    log_in_as_proxy(&url).call(&["SET", "k", "v"]).unwrap();
-    let replica_ports = |connection: &mut Connection| {
-        let ranges = connection.call(&["CLUSTER", "SLOTS"]).unwrap();
-        let replicas = items(&ranges).iter().flat_map(|range| &items(range)[3..]);
-        Vec::from_iter(replicas.map(|replica| items(replica)[1].clone()))
-    };
     for address in all.into_iter().chain([endpoint]) {
         let mut redis_py = greeted(log_in(address, &url), &[&[NAME]]);
-        let port =
-            eventually("the endpoint's quiet port in the map", || match replica_ports(&mut redis_py)[..] {
-                [Value::Integer(port)] if port != i64::from(endpoint.port()) => Some(port as u16),
-                _ => None,
-            });
-        assert_eq!(replica_ports(&mut log_in(address, &url)), []);
-
-        // Only the endpoint redirects, and so it is the endpoint.
-        let mut standby = log_in((endpoint.ip(), port).into(), &url);
-        eventually("a redirect", || is_moved(standby.call(&["GET", "k"]).unwrap()).then_some(()));
-        assert_eq!(standby.call(&["DBSIZE"]).unwrap(), Value::Integer(0));
-        let page = standby.call(&["SCAN", "0"]).unwrap();
-        assert_eq!((items(&page)[0].text(), items(&items(&page)[1])), (Some("0"), &[][..]));
+        eventually("the endpoint in the map", || {
+            map_at(&mut redis_py)[1..].contains(&endpoint).then_some(())
+        });
+        assert!(!map_at(&mut log_in(address, &url)).contains(&endpoint));
     }
 }

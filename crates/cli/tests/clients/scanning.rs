@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::process::Command;
 
 use ebb_check::{Client, Connection, Endpoint, Value};
-use ebb_protocol::slots::slot_of;
 use redis::AsyncCommands;
 use redis::cluster::ClusterClient;
 
+use crate::gateways::{host_at, map_at, map_of};
 use crate::stock::redis_py;
 use crate::support::{Ebb, Outcome, PATIENCE, eventually, gateways, items, log_in, text};
 
@@ -39,7 +39,7 @@ fn scans_that_a_shrink_interrupts_miss_no_key() {
     ebb.break_at("drained");
     ebb.ok("scale db --members 3");
     ebb.await_break();
-    assert_eq!(BTreeSet::from_iter(at_gateways.into_iter().flat_map(Scan::finish)), keys);
+    at_gateways.into_iter().for_each(|scan| assert_eq!(sorted(scan.finish()), Vec::from_iter(keys.clone())));
 
     ebb.ok("chaos thaw operator");
     ebb.wait("db");
@@ -75,12 +75,8 @@ fn scan_with_a_restart_before_the_last_turn(restart: &str) {
 fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys: &BTreeSet<String>) {
     let member = ebb.member_pods().into_iter().find(|pod| pod["zone"] == "a").unwrap();
     let (name, host) = (text(&member["name"]), text(&member["host"]));
-    let (last, others): (Vec<_>, Vec<_>) = gateways(url).into_iter().partition(|at| {
-        let served = std::fs::read_to_string(ebb.home().join(format!("hosts/{host}/gateway/served.json")));
-        served.unwrap().to_lowercase().replace(' ', "").contains(&format!("port\":{},", at.port()))
-    });
-    assert_eq!(last.len(), 1);
-    let mut found = scan_each(&others, url);
+    let mut scans = Vec::from_iter(gateways(url).into_iter().map(|at| Scan::on(log_in(at, url))));
+    scans.iter_mut().for_each(|scan| (0..20).for_each(|_| scan.advance()));
 
     // In maintenance, it doesn't get its shards back.
     ebb.ok(&format!("maintenance {host} --for 10m --force"));
@@ -95,8 +91,7 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     eventually("it to be up", || {
         items(&ebb.status("db")["members"]).iter().all(|member| member["up"] == true).then_some(())
     });
-    found.extend(scan_each(&last, url));
-    assert_eq!(&BTreeSet::from_iter(found), keys);
+    scans.into_iter().for_each(|scan| assert_eq!(sorted(scan.finish()), Vec::from_iter(keys.clone())));
 
     // A lost disk is filled again only once the maintenance is over.
     if restart != "delete pods" {
@@ -114,13 +109,13 @@ fn a_scan_of_each_node_gives_each_key_once_whatever_went_before() {
         ebb.ok(command);
         ebb.wait("db");
     }
-    assert_eq!(sorted(scan_each(&gateways(&url), &url)), Vec::from_iter(keys));
+    assert_eq!(sorted(scan_each(&primaries(&url), &url)), Vec::from_iter(keys));
 }
 
 #[test]
 fn a_map_from_before_a_growth_and_a_restart_misses_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 3");
-    let old_map = gateways(&url);
+    let old_map = primaries(&url);
     // The old members' disks can't have every shard between them.
     ebb.ok("scale db --members 12");
     ebb.wait("db");
@@ -146,10 +141,13 @@ fn a_client_whose_map_lacks_new_members_misses_no_key() {
 #[test]
 fn a_map_from_a_hosts_maintenance_gives_each_key_once_when_its_members_are_gone() {
     let (ebb, url, keys) = filled_cluster("members: 6");
-    let host = text(&ebb.pod("db-2")["host"]).to_owned();
+    let host = host_at(&ebb, map_of(&url)[0]);
     ebb.ok(&format!("maintenance {host} --for 10m"));
-    let old_map =
-        eventually("a map without that host", || Some(gateways(&url)).filter(|nodes| nodes.len() < 6));
+    let member = ebb.member_pods().into_iter().find(|pod| pod["host"] == host).unwrap();
+    eventually("its hand-offs", || {
+        ebb.list("shards db").iter().all(|shard| shard["primary"] != member["name"]).then_some(())
+    });
+    let old_map = primaries(&url);
     ebb.ok(&format!("maintenance {host} --for 0s"));
     for command in ["scale db --members 18", "replace db db-1", "replace db db-2 db-3"] {
         ebb.ok(command);
@@ -161,13 +159,12 @@ fn a_map_from_a_hosts_maintenance_gives_each_key_once_when_its_members_are_gone(
 #[test]
 fn a_hash_tags_scan_at_the_node_of_an_old_map_misses_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 3");
-    let mut entrance = log_in(gateways(&url)[0], &url);
-    let Value::Array(old_map) = entrance.call(&["CLUSTER", "SLOTS"]).unwrap() else { panic!("no map") };
+    let gateway = map_of(&url)[0];
     ebb.ok("scale db --members 9");
     ebb.wait("db");
     let mut found = BTreeSet::new();
     for tag in (0..100).map(|number| format!("{{{number}}}")) {
-        let mut scan = Scan::on(log_in(node_of(&old_map, slot_of(tag.as_bytes())), &url));
+        let mut scan = Scan::on(log_in(gateway, &url));
         scan.pattern = format!("{tag}*");
         found.extend(scan.finish());
     }
@@ -189,7 +186,6 @@ fn a_scan_at_any_listed_url_gives_each_key_once() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
 fn the_async_scan_of_redis_rs_gives_each_key_once_even_after_any_machine_has_died() {
     let (ebb, url, keys) = filled_cluster("members: 3");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -214,18 +210,6 @@ fn the_async_scan_of_redis_rs_gives_each_key_once_even_after_any_machine_has_die
     }
 }
 
-fn node_of(map: &[Value], slot: u16) -> SocketAddr {
-    let node = |range: &Value| {
-        let Value::Array(range) = range else { return None };
-        let [Value::Integer(first), Value::Integer(last), Value::Array(node)] = &range[..] else {
-            return None;
-        };
-        let Value::Integer(port) = node[1] else { return None };
-        (*first..=*last).contains(&slot.into()).then(|| format!("{}:{port}", node[0].text().unwrap()))
-    };
-    map.iter().find_map(node).expect("the map has every slot").parse().unwrap()
-}
-
 fn filled_cluster(size: &str) -> (Ebb, String, BTreeSet<String>) {
     let ebb = Ebb::up_with("a=3,b=3,c=3");
     ebb.create("db", &format!("{size}, coordinators: 3, shards: 36"));
@@ -238,6 +222,10 @@ fn filled_cluster(size: &str) -> (Ebb, String, BTreeSet<String>) {
         assert_eq!(reply, Value::Status("OK".into()));
     }
     (ebb, url, keys)
+}
+
+fn primaries(url: &str) -> Vec<SocketAddr> {
+    map_of(url)[..1].into()
 }
 
 fn scan_each(nodes: &[SocketAddr], url: &str) -> Vec<String> {
@@ -272,7 +260,7 @@ impl Scan {
 }
 
 #[test]
-fn ioredis_with_no_name_is_shown_one_node_which_answers_for_every_tag() {
+fn ioredis_with_no_name_is_shown_one_node_and_any_answers_for_every_tag() {
     let (_ebb, url) = crate::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
@@ -281,9 +269,8 @@ fn ioredis_with_no_name_is_shown_one_node_which_answers_for_every_tag() {
         connection.call(&["auth", &password]).unwrap();
         connection
     };
-    let Value::Array(ranges) = as_ioredis(address).call(&["cluster", "SLOTS"]).unwrap() else { panic!() };
-    assert_eq!(ranges.len(), 1);
-    as_ioredis(all[0]).call(&["set", "{tag}", "v"]).unwrap();
+    assert_eq!(map_at(&mut as_ioredis(address)).len(), 1);
+    log_in(all[0], &url).call(&["set", "{tag}", "v"]).unwrap();
     for address in all {
         let scan = Scan { pattern: "{tag}*".into(), ..Scan::on(as_ioredis(address)) };
         assert_eq!(scan.finish(), ["{tag}"]);

@@ -283,10 +283,11 @@ pub fn log_in_as_proxy(url: &str) -> Connection {
     let mut connection = Connection::open(address, PATIENCE).expect("connect");
     let reply = connection.call(&["AUTH", "proxy", &password]).expect("log in");
     assert_eq!(reply, ebb_check::Value::Status("OK".into()));
+    connection.call(&["CLIENT", "NO-TIMEOUT", "ON"]).expect("log in");
     connection
 }
 
-/// The addresses in the map that a new client gets, in order.
+/// The addresses of the hosts' live gateways, in order.
 #[track_caller]
 pub fn gateways(url: &str) -> Vec<SocketAddr> {
     Endpoint::parse(url).and_then(|endpoint| endpoint.gateways()).expect("a map")

@@ -8,6 +8,8 @@ use super::greeting::Greeting;
 use crate::forward::{PATIENCE, Patience};
 
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
+/// Less than the shortest timeout after which a library sends a request again, which is Jedis's.
+const LEAST_PATIENCE: Duration = Duration::from_millis(1800);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Library {
@@ -22,6 +24,8 @@ pub struct Library {
     pub is_pooled: bool,
     /// It gives up on what it can't send.
     pub is_read_ahead: bool,
+    /// It may read no reply until it has sent a whole pipeline, and never times out, so only the budget bounds that.
+    pub may_block_on_its_send: bool,
     /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
     /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
     pub is_redirected: bool,
@@ -36,6 +40,7 @@ const PATIENT: Library = Library {
     is_gathered: false,
     is_pooled: false,
     is_read_ahead: false,
+    may_block_on_its_send: false,
     is_redirected: false,
     heeds_notices: false,
 };
@@ -50,7 +55,7 @@ const POOLED: Library = Library {
 const KNOWN: [(&str, Library); 6] = [
     ("ioredis", PATIENT),
     ("node-redis", Library { is_read_ahead: true, ..PATIENT }),
-    ("redis-rs", PATIENT),
+    ("redis-rs", Library { may_block_on_its_send: true, ..PATIENT }),
     ("redis-py", Library { sends_in_parts: true, ..POOLED }),
     // It has one deadline for all of a pipeline's replies.
     (
@@ -64,21 +69,24 @@ const KNOWN: [(&str, Library); 6] = [
             ..POOLED
         },
     ),
-    ("jedis", Library { patience: Patience::of(Duration::from_millis(1800)), ..UNKNOWN }),
+    ("jedis", Library { patience: Patience::of(LEAST_PATIENCE), ..UNKNOWN }),
 ];
 
 impl Library {
-    /// For `redis-cli` and others that show no sign of a library. A person may be waiting, so a refusal that will last
-    /// comes as soon as ever.
-    pub const NAMELESS: Self = Self {
-        patience: Patience { without_zones: PATIENCE, ..PATIENT.patience },
-        is_redirected: true,
-        ..PATIENT
-    };
+    /// For `redis-cli`, and for the libraries that pass for it: Jedis 4, go-redis 8 and redis-rb 4.
+    pub const NAMELESS: Self =
+        Self { patience: Patience::of(LEAST_PATIENCE), is_redirected: true, ..PATIENT };
 
     pub fn of(session: &Session, greeting: &Greeting, ignores_redirects: bool) -> Self {
         let Some(name) = session.library() else {
-            return if session.is_proxied() || ignores_redirects { PATIENT } else { Self::NAMELESS };
+            let is_redirected = !session.is_proxied();
+            let patience = match (session.has_no_timeout(), is_redirected) {
+                (false, _) => Self::NAMELESS.patience,
+                // A person may be waiting, so a refusal that will last comes early.
+                (true, true) => Patience { without_zones: PATIENCE, ..PATIENT.patience },
+                (true, false) => PATIENT.patience,
+            };
+            return if ignores_redirects { PATIENT } else { Self { patience, is_redirected, ..PATIENT } };
         };
         let heeds_notices = greeting.is_awaited() && session.speaks_resp3();
         // redis-py's asyncio client with its name turned off. ioredis may seem to await its greeting too.

@@ -199,8 +199,11 @@ impl<S> Connection<S> {
     /// Some clients read nothing until they have sent everything, and some time their sends. Both are read ahead.
     pub fn has_bytes_to_read(&self) -> bool {
         let is_read_ahead = self.is_admitted && (!self.is_writable || self.library.is_read_ahead);
-        let has_backlog_room =
-            is_read_ahead && !self.is_refusing() && (self.input.len() < BACKLOG_BYTES || self.is_gathering());
+        let has_backlog_room = is_read_ahead
+            && !self.is_refusing()
+            && (self.input.len() < BACKLOG_BYTES
+                || self.is_gathering()
+                || self.library.may_block_on_its_send);
         self.is_readable && !self.is_ending && (has_backlog_room || self.needs_bytes && self.has_room())
     }
 

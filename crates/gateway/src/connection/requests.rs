@@ -56,7 +56,7 @@ impl<S: Socket> Connection<S> {
                 }
                 Some(_) if self.is_refusing() => self.push_refusal(backend),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
-                Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now), viewer),
+                Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
                 Some(Step::Run(operation)) => {
                     self.ignores_redirects |= !self.has_been_answered;
                     let may_write = operation.may_write();

@@ -30,7 +30,7 @@ pub trait Backend {
     fn is_elsewhere(&self, slot: u16) -> bool;
     fn kept_replies(&self) -> &KeptReplies;
     fn metrics(&mut self) -> &mut GatewayMetrics;
-    fn count_keys(&mut self, tag: Tag, viewer: Self::Viewer);
+    fn count_keys(&mut self, tag: Tag);
     fn set_patience(&mut self, patience: Patience);
     fn submit(&mut self, burst: &mut Vec<Submission<Request>>, now: Time);
 }

@@ -3,22 +3,19 @@
 use std::net::IpAddr;
 
 use ebb_protocol::Time;
-use ebb_protocol::map::GATEWAY_LISTER;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_resp::{Request, Server, Session};
 use mio::net::TcpStream;
 
 use super::ServiceId;
 use super::service::Service;
-use super::slot_map::{Nodes, Viewer};
+use super::slot_map::Viewer;
 use crate::connection::{Backend, Charge, Connection, KeptReplies};
 use crate::forward::{ClientId, Patience, Submission, Tag};
 
 pub struct Client {
     pub connection: Connection<TcpStream>,
     pub source: IpAddr,
-    /// The gateway's own, at which it came in.
-    port: u16,
     pub service: ServiceId,
     /// Never reused, unlike its key in the event loop.
     pub number: u64,
@@ -34,7 +31,6 @@ pub struct Client {
 impl Client {
     pub fn new(socket: TcpStream, source: IpAddr, service: ServiceId, number: u64, now: Time) -> Self {
         Self {
-            port: socket.local_addr().map_or(0, |address| address.port()),
             connection: Connection::new(socket, number, now),
             source,
             service,
@@ -55,7 +51,7 @@ impl Client {
         most_steps: usize,
         now: Time,
     ) {
-        let mut backend = Served { service, id, port: self.port, number: self.number };
+        let mut backend = Served { service, id, source: self.source };
         self.connection.start_requests(&mut backend, burst, most_steps, now);
     }
 }
@@ -63,26 +59,14 @@ impl Client {
 struct Served<'a> {
     service: &'a mut Service,
     id: ClientId,
-    port: u16,
-    number: u64,
+    source: IpAddr,
 }
 
 impl Backend for Served<'_> {
     type Viewer = Viewer;
 
     fn viewer(&self, session: &Session) -> Viewer {
-        let nodes = match session.library() {
-            _ if session.is_proxied() => Nodes::This,
-            // It forgets a node whose connection closes, and then sends each of that node's commands to any other.
-            Some(library) if library.starts_with(b"ioredis") => Nodes::OneHost(self.number),
-            Some(library) if library == GATEWAY_LISTER.as_bytes() => Nodes::MainPorts,
-            // It may be ioredis with no name. A map of one node gives any other client right answers too.
-            None | Some(b"") if session.logs_in_in_lower_case() => Nodes::OneHost(self.number),
-            // It forgets the address that it was given, and would be lost once the hosts of its map are gone.
-            Some(library) if library.starts_with(b"redis-py") => Nodes::AllAndEndpoint,
-            _ => Nodes::All,
-        };
-        Viewer { port: self.port, nodes }
+        Viewer::of(session, self.source)
     }
 
     fn front(&self, viewer: Viewer) -> impl Server {
@@ -101,8 +85,8 @@ impl Backend for Served<'_> {
         &mut self.service.metrics
     }
 
-    fn count_keys(&mut self, tag: Tag, viewer: Viewer) {
-        self.service.count_keys(self.id, tag, self.service.map.counts_all(viewer));
+    fn count_keys(&mut self, tag: Tag) {
+        self.service.count_keys(self.id, tag);
     }
 
     fn set_patience(&mut self, patience: Patience) {

@@ -17,7 +17,7 @@ use tokio::time::{interval, sleep, timeout};
 
 use super::contacts::{Contacts, Line};
 use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question};
-use super::{Event, Role};
+use super::{Event, Role, probe};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
 const SOURCE_GRACE: Duration = Duration::from_millis(500);
@@ -33,7 +33,11 @@ const VIEW_GAP_PER_SHARD: Duration = Duration::from_micros(10);
 
 pub async fn run(contacts: Arc<Contacts>) {
     let follower = Follower { contacts: &contacts, latest: Mutex::default() };
-    tokio::join!(follower.run(), check_in_with_local_members(&contacts));
+    tokio::join!(
+        follower.run(),
+        probe::run(&contacts, &follower.latest),
+        check_in_with_local_members(&contacts)
+    );
 }
 
 struct Source {
@@ -98,6 +102,7 @@ impl Follower<'_> {
     }
 
     fn pass_on(&self, news: News) {
+        self.latest().is_cut_off = news.is_cut_off;
         self.contacts.tell(Event::News(news));
     }
 
@@ -192,11 +197,13 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
 
 async fn check_in(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::Receiver<GatewayMetrics>) {
     let (mut members, mut pause, mut last_keys) = (contacts.members.clone(), FIRST_PAUSE, 0);
+    let mut leaving = contacts.is_leaving.subscribe();
     loop {
         let address = members.borrow_and_update().addresses.get(&member).copied();
         if let Some(mut line) = contacts.open_line(member, None).await {
             loop {
-                let question = Question::CheckIn(contacts.address, *pulse.borrow_and_update());
+                let (metrics, is_leaving) = (*pulse.borrow_and_update(), *leaving.borrow_and_update());
+                let question = Question::CheckIn { address: contacts.address, metrics, is_leaving };
                 let Ok(keys) = line.ask(&question).await else { break };
                 if std::mem::replace(&mut last_keys, keys) != keys {
                     contacts.tell(Event::Keys(member, keys));
@@ -204,6 +211,7 @@ async fn check_in(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::R
                 pause = FIRST_PAUSE;
                 tokio::select! {
                     Ok(()) = pulse.changed() => {}
+                    Ok(()) = leaving.changed() => {}
                     _ = line.reader.next::<u64>() => break,
                 }
             }

@@ -13,7 +13,7 @@ mod event_loop;
 mod feed;
 mod link;
 mod pacer;
-mod scans;
+mod probe;
 mod service;
 mod slot_map;
 mod tcp;
@@ -40,7 +40,7 @@ const ADOPTIONS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// Clients' maps name it for the slots that its host's members lead.
+    /// Clients' maps may name it.
     Host,
     /// It has no slots in any map, and only leads new clients to the others.
     Endpoint,
@@ -70,16 +70,14 @@ pub struct Members {
 /// Where one cluster's clients come in.
 pub struct Entrance {
     pub address: GatewayAddress,
-    /// One for each port, none of which blocks.
-    pub listeners: Vec<TcpListener>,
-    /// No earlier process has served the cluster here.
-    pub is_new: bool,
+    /// It must not block.
+    pub listener: Option<TcpListener>,
 }
 
 impl Entrance {
     /// For clients that come by [`Service::adopt`].
     pub fn adopting(address: SocketAddr) -> Self {
-        Self { address: address.into(), listeners: Vec::new(), is_new: false }
+        Self { address: GatewayAddress::new(address, ""), listener: None }
     }
 }
 
@@ -91,7 +89,7 @@ pub struct Gateway {
     last_service: ServiceId,
 }
 
-/// One cluster at one entrance. Dropping it closes the ports and their connections.
+/// One cluster at one entrance. Dropping it closes the port and its connections.
 pub struct Service {
     contacts: Arc<Contacts>,
     members: watch::Sender<Members>,
@@ -108,6 +106,9 @@ enum Event {
     Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
     News(News),
     Endpoint(Option<SocketAddr>),
+    /// The gateways that have failed their last probe.
+    Unfit(BTreeSet<SocketAddr>),
+    Leaving(bool),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
     Keys(MemberId, u64),
@@ -171,6 +172,13 @@ impl Service {
     pub fn set_members(&self, members: Members) {
         self.contacts.tell(Event::Endpoint(members.endpoint));
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
+    }
+
+    /// Takes this gateway out of every map, or puts it back.
+    pub fn set_leaving(&self, is_leaving: bool) {
+        if self.contacts.is_leaving.send_if_modified(|was| std::mem::replace(was, is_leaving) != is_leaving) {
+            self.contacts.tell(Event::Leaving(is_leaving));
+        }
     }
 
     /// Takes a connection from this peer, of which nothing has been read. It waits while the event loop is behind.

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::{Outcome, Session};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{MemberId, Time};
-use ebb_resp::{Duty, Protocol, Request, Server, Topology};
+use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 
@@ -23,7 +24,7 @@ use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 
 pub struct Service {
     pub contacts: Arc<Contacts>,
-    pub listeners: Vec<TcpListener>,
+    pub listener: Option<TcpListener>,
     pub map: SlotMap,
     pub forwarder: Forwarder<Request>,
     /// The keys of its links in the event loop.
@@ -44,17 +45,16 @@ pub struct Service {
 struct KeyCount {
     client: ClientId,
     tag: Tag,
-    is_whole: bool,
 }
 
 impl Service {
     pub fn new(contacts: Arc<Contacts>, entrance: Entrance) -> Self {
         let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         Self {
-            map: SlotMap::new(contacts.access.cluster, contacts.role, entrance.address, entrance.is_new),
+            map: SlotMap::new(contacts.access.cluster, contacts.role, entrance.address),
             forwarder: Forwarder::new(Session { generation, id: rand::random() }),
             contacts,
-            listeners: entrance.listeners.into_iter().map(TcpListener::from_std).collect(),
+            listener: entrance.listener.map(TcpListener::from_std),
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
@@ -68,13 +68,7 @@ impl Service {
     }
 
     pub fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
-        let is_news =
-            |outcome: &io::Result<_>| !matches!(outcome, Err(error) if error.kind() == ErrorKind::WouldBlock);
-        self.listeners
-            .iter()
-            .map(TcpListener::accept)
-            .find(is_news)
-            .unwrap_or(Err(ErrorKind::WouldBlock.into()))
+        self.listener.as_ref().map_or(Err(ErrorKind::WouldBlock.into()), TcpListener::accept)
     }
 
     /// The forwarder, for a call whose results are to be flushed.
@@ -100,7 +94,7 @@ impl Service {
     pub fn hear(&mut self, news: News, now: Time) {
         self.is_cut_off = news.is_cut_off;
         if let Some(view) = news.view
-            && self.map.update(view)
+            && self.map.update(&view)
         {
             self.feed(now).routes_changed();
         }
@@ -113,14 +107,14 @@ impl Service {
         }
     }
 
-    pub fn count_keys(&mut self, client: ClientId, tag: Tag, is_whole: bool) {
-        self.uncounted.push(KeyCount { client, tag, is_whole });
+    pub fn count_keys(&mut self, client: ClientId, tag: Tag) {
+        self.uncounted.push(KeyCount { client, tag });
         self.start_count();
     }
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            let members = self.map.counted_members(self.uncounted.iter().any(|count| count.is_whole));
+            let members = self.map.primaries();
             self.contacts.count_keys(members.into_iter().map(|id| (id, self.map.address(id))).collect());
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
@@ -132,17 +126,15 @@ impl Service {
 
     /// The replies that waited for the count.
     pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let sums = [false, true].map(|is_whole| self.keys_of(&self.map.counted_members(is_whole)));
-        let reply = |KeyCount { client, tag, is_whole }| {
-            (client, tag, format!(":{}\r\n", sums[usize::from(is_whole)]).into())
-        };
+        let count = Bytes::from(format!(":{}\r\n", self.key_count()));
+        let reply = |KeyCount { client, tag }| (client, tag, count.clone());
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
         self.start_count();
         replies
     }
 
-    fn keys_of(&self, members: &BTreeSet<MemberId>) -> u64 {
-        members.iter().filter_map(|member| self.keys.get(member)).sum()
+    fn key_count(&self) -> u64 {
+        self.map.primaries().iter().filter_map(|member| self.keys.get(member)).sum()
     }
 
     pub fn front(&self, viewer: Viewer) -> impl Server {
@@ -161,24 +153,31 @@ impl Server for Front<'_> {
         &self.service.contacts.access.password
     }
 
-    fn topology(&self) -> Arc<Topology> {
+    fn topology(&self) -> Topology {
         self.service.map.topology(self.viewer)
     }
 
-    fn scan_duty(&self, slot: Option<u16>) -> Duty {
-        self.service.map.scan_duty(self.viewer, slot)
+    fn sharding(&self) -> Sharding {
+        self.service.map.sharding()
     }
 
-    fn is_cut_off(&self) -> bool {
-        self.service.is_cut_off
+    fn gateways(&self) -> Vec<SocketAddr> {
+        self.service.map.gateways().into_iter().collect()
+    }
+
+    fn readiness(&self) -> Readiness {
+        match (self.service.map.is_leaving(), self.service.is_cut_off) {
+            (true, _) => Readiness::Leaving,
+            (false, true) => Readiness::CutOff,
+            (false, false) => Readiness::Ready,
+        }
     }
 
     fn statistics(&self) -> Vec<(&'static str, String)> {
         let GatewayMetrics {
             connections, most_connections, requests, refused, displaced, over_budget, ..
         } = self.service.metrics;
-        let map = &self.service.map;
-        let keys = self.service.keys_of(&map.counted_members(map.counts_all(self.viewer)));
+        let keys = self.service.key_count();
         vec![
             ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),
             (
@@ -194,10 +193,10 @@ impl Server for Front<'_> {
 }
 
 /// Puts the forwarder's reply in a client's terms, and counts it.
-pub fn encode(reply: Reply, map: &SlotMap, metrics: &mut GatewayMetrics) -> Bytes {
+pub fn encode(reply: Reply, source: IpAddr, map: &SlotMap, metrics: &mut GatewayMetrics) -> Bytes {
     let (outcome, count) = match reply {
         Reply::Done(reply) => return reply,
-        Reply::Moved { slot } => (Outcome::Moved { slot, to: map.redirect_for(slot) }, &mut metrics.moved),
+        Reply::Moved { slot } => (Outcome::Moved { slot, to: map.redirect_for(source) }, &mut metrics.moved),
         Reply::NoRoom => (Outcome::NoRoom, &mut metrics.no_room),
         Reply::Uncertain => (Outcome::Uncertain, &mut metrics.uncertain),
         Reply::ClusterDown(reason) => (error(format!("CLUSTERDOWN {reason}")), &mut metrics.cluster_down),

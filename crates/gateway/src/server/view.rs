@@ -1,5 +1,6 @@
 //! What a gateway and a member say on [`Channel::Map`](ebb_net::Channel::Map). Each question gets one answer.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -18,8 +19,8 @@ pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
 pub enum Question {
     /// Answered by [`News`], once the member has any that this connection hasn't been sent.
     Map,
-    /// The gateway of the member's host is alive, at this address. Answered like `Keys`.
-    CheckIn(GatewayAddress, GatewayMetrics),
+    /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered like `Keys`.
+    CheckIn { address: GatewayAddress, metrics: GatewayMetrics, is_leaving: bool },
     /// Answered by a `u64`: about how many keys there are in the shards that the member leads.
     Keys,
 }
@@ -39,6 +40,8 @@ pub struct News {
 pub struct Latest {
     lineage: Lineage,
     pub view: View,
+    /// As the event loop was last told.
+    pub is_cut_off: bool,
 }
 
 impl Latest {
@@ -53,7 +56,15 @@ impl Latest {
             // The primaries that it knew may still serve, and be out of date.
             news.view = Some(View { primaries: vec![None; self.view.primaries.len()], ..self.view.clone() });
         }
-        news.view.iter().for_each(|view| self.view.clone_from(view));
+        if let Some(view) = &mut news.view {
+            // A member that has just started knows of no gateway, which is no news of them.
+            let known =
+                BTreeMap::from_iter(self.view.members.iter().map(|member| (member.id, member.gateway)));
+            for member in view.members.iter_mut().filter(|member| member.gateway == Presence::Unknown) {
+                member.gateway = known.get(&member.id).copied().unwrap_or(Presence::Unknown);
+            }
+            self.view.clone_from(view);
+        }
         news
     }
 }

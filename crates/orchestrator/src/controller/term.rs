@@ -83,7 +83,6 @@ async fn take_over_endpoints(
                     replaces: Some(old),
                     cluster: name.clone(),
                     address: SocketAddr::new(own_ip, old.port()),
-                    quiet_port: None,
                 })
             }));
         futures::future::join_all(moves.into_iter().map(|request| service.request(request))).await;

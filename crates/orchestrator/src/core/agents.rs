@@ -153,12 +153,11 @@ impl Transaction<'_> {
         &mut self,
         cluster: &str,
         address: SocketAddr,
-        quiet_port: Option<u16>,
         replaces: Option<SocketAddr>,
     ) -> Result<()> {
         let mut cluster = lookup::cluster(self.objects(), cluster)?.clone();
-        if cluster.endpoint == replaces && (replaces, cluster.quiet_port) != (Some(address), quiet_port) {
-            (cluster.endpoint, cluster.quiet_port) = (Some(address), quiet_port);
+        if cluster.endpoint == replaces && replaces != Some(address) {
+            cluster.endpoint = Some(address);
             self.put_cluster(cluster);
         }
         Ok(())

@@ -224,8 +224,8 @@ impl Transaction<'_> {
             Request::GatewayStatus { host, ip, status } => {
                 self.note_gateway(&host, ip, status).map(|()| None)?
             }
-            Request::SetEndpoint { cluster, address, quiet_port, replaces } => {
-                self.set_endpoint(&cluster, address, quiet_port, replaces).map(|()| None)?
+            Request::SetEndpoint { cluster, address, replaces } => {
+                self.set_endpoint(&cluster, address, replaces).map(|()| None)?
             }
             Request::Operate(batch) => self.operate(batch).map(|()| None)?,
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,

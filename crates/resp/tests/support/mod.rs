@@ -3,18 +3,17 @@
 #![allow(dead_code, reason = "each test file uses a different part")]
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use ebb_protocol::ClusterId;
 use ebb_protocol::operation::{Keys, Operation, Outcome};
-use ebb_protocol::slots::{rank_of, shard_of, slot_of, slots_of};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::{rank_of, shard_of, slot_of};
 use ebb_protocol::store::{Damage, KeyPage};
 use ebb_protocol::token::Token;
-use ebb_protocol::{ClusterId, ShardId};
-use ebb_resp::{Server, Session, SlotRange, Step, Topology};
+use ebb_resp::{Server, Session, Step, Topology};
 
-/// The primary of each shard. This member is 1.
-pub const PRIMARIES: [u32; 4] = [1, 1, 2, 1];
+const SHARDS: usize = 4;
 
 #[derive(Default)]
 pub struct Connection {
@@ -91,7 +90,7 @@ pub fn readable(replies: &[u8]) -> String {
 }
 
 pub fn shard_of_key(key: &[u8]) -> usize {
-    shard_of(slot_of(key), PRIMARIES.len()).0.into()
+    shard_of(slot_of(key), SHARDS).0.into()
 }
 
 impl Server for Member {
@@ -99,19 +98,13 @@ impl Server for Member {
         "secret"
     }
 
-    fn topology(&self) -> Arc<Topology> {
-        let node = |id| ([127, 0, 0, 1], 7000 + id as u16).into();
-        let range = |(shard, primary)| {
-            let (first, last) = slots_of(ShardId(shard), PRIMARIES.len()).into_inner();
-            SlotRange { first, last, node: node(primary) }
-        };
-        Arc::new(Topology::new(
-            ClusterId(0xabc),
-            9,
-            node(1),
-            ebb_protocol::sharding::Sharding::even(PRIMARIES.len()),
-            (0..).zip(PRIMARIES).map(range),
-        ))
+    fn topology(&self) -> Topology {
+        let [myself, primary, standby] = [7001, 7002, 7003].map(|port| ([127, 0, 0, 1], port).into());
+        Topology { cluster: ClusterId(0xabc), version: 9, myself, primary, standbys: vec![standby] }
+    }
+
+    fn sharding(&self) -> Sharding {
+        Sharding::even(SHARDS)
     }
 }
 
@@ -142,7 +135,7 @@ impl Keys for Shard<'_> {
     }
 
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
-        let shard = usize::from(shard_of(self.slot, PRIMARIES.len()).0);
+        let shard = usize::from(shard_of(self.slot, SHARDS).0);
         let wanted = |key: &&Bytes| shard_of_key(key) == shard && rank_of(key) >= from_rank;
         let mut keys: Vec<_> = self.keys.keys().filter(wanted).cloned().collect();
         keys.sort_by_key(|key| rank_of(key));

@@ -118,7 +118,6 @@ impl Job {
             Task::Write(port) => Some(Request::SetEndpoint {
                 cluster,
                 address: ([10, 0, 0, 1], port).into(),
-                quiet_port: None,
                 replaces: core.objects().clusters[CLUSTER].endpoint,
             }),
             Task::Join(zone) => Some(join(zone)),

@@ -113,10 +113,11 @@ impl Shell<Request> for Outlet<'_> {
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply) {
+        let asker = &mut self.sockets.clients[client as usize];
         if matches!(reply, Reply::Dropped(_) | Reply::Uncertain) {
-            self.sockets.clients[client as usize].connection.note_given_up();
+            asker.connection.note_given_up();
         }
-        let mut reply = service::encode(reply, self.map, self.metrics);
+        let mut reply = service::encode(reply, asker.source, self.map, self.metrics);
         if reply.len() > ALLOWANCE && self.sockets.budget.is_overrun() {
             reply = Bytes::from_static(REPLY_DROPPED);
             self.metrics.uncertain += 1;

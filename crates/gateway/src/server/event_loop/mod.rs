@@ -223,7 +223,7 @@ impl EventLoop {
         if let Event::Open(contacts, entrance) = event {
             let mut service = Service::new(contacts, entrance);
             service.metrics.most_connections = self.limits.logged_in() as u64;
-            for listener in &mut service.listeners {
+            if let Some(listener) = &mut service.listener {
                 let token = token(LISTENER, id as usize);
                 self.poll.registry().register(listener, token, Interest::READABLE).expect("epoll has room");
             }
@@ -260,6 +260,8 @@ impl EventLoop {
                 self.redial_stray_links(id);
             }
             Event::Endpoint(address) => service.map.set_endpoint(address),
+            Event::Unfit(gateways) => service.map.set_unfit(gateways),
+            Event::Leaving(is_leaving) => service.map.set_leaving(is_leaving),
             Event::Keys(member, keys) => service.note_keys(member, keys),
             Event::Counted => {
                 service

@@ -1,18 +1,13 @@
 use super::*;
 
-const MAIN: u16 = 7000;
-const QUIET: u16 = 7001;
+const ZONES: u32 = 5;
+const ENDPOINT: u32 = 999;
 
-fn gateway(host: u32) -> GatewayAddress {
-    GatewayAddress { main: ([10, 0, 0, host as u8], MAIN).into(), quiet_port: Some(QUIET) }
+fn gateway(id: u32) -> GatewayAddress {
+    GatewayAddress::new(([127, 0, 0, 1], 7000 + id as u16).into(), &(id % ZONES).to_string())
 }
 
-fn at(port: u16) -> Viewer {
-    Viewer { port, nodes: Nodes::All }
-}
-
-/// Members 1 to 3, each on the host of its number.
-fn view(primaries: [u32; 2]) -> View {
+fn view(members: u32) -> View {
     let member = |id| MemberView {
         id: MemberId(id),
         address: None,
@@ -20,134 +15,89 @@ fn view(primaries: [u32; 2]) -> View {
         is_leaving: false,
         gateway: Presence::At(gateway(id)),
     };
-    let primaries = primaries.map(|id| Some(MemberId(id))).into();
-    View { sharding: Sharding::even(2), primaries, members: (1..=3).map(member).collect(), ..View::default() }
+    let (primaries, members) = (vec![Some(MemberId(1))], (1..=members).map(member).collect());
+    View { version: 1, sharding: Sharding::even(1), primaries, members }
 }
 
-/// Every choice of primaries, with any one member down, leaving, or without its gateway.
-fn all_views() -> Vec<View> {
-    let troubles: [fn(&mut MemberView); 5] = [
-        |_| {},
-        |member| member.is_up = false,
-        |member| member.is_leaving = true,
-        |member| member.gateway = Presence::Absent,
-        |member| member.gateway = Presence::Unknown,
-    ];
-    let mut views = Vec::new();
-    for number in 0..27 {
-        views.extend(troubles.map(|trouble| {
-            let mut view = view([1 + number % 3, 1 + number / 3 % 3]);
-            trouble(&mut view.members[number as usize / 9]);
-            view
-        }));
-    }
-    views
-}
-
-fn map_at(host: u32, view: View) -> SlotMap {
-    let mut map = SlotMap::new(ClusterId(1), Role::Host, gateway(host), true);
+fn map_at(id: u32, view: &View) -> SlotMap {
+    let role = if id == ENDPOINT { Role::Endpoint } else { Role::Host };
+    let mut map = SlotMap::new(ClusterId(1), role, gateway(id));
+    map.set_endpoint(Some(gateway(ENDPOINT).socket));
     map.update(view);
     map
 }
 
-fn nodes(topology: &Topology) -> BTreeSet<SocketAddr> {
-    [0, 16_000].map(|slot| topology.node_of(slot).unwrap()).into()
+fn viewer(number: u32, fallback: Fallback) -> Viewer {
+    Viewer { source: IpAddr::from((10 << 24 | number).to_be_bytes()), successor: None, fallback }
+}
+
+/// The gateway and the standby of each of 3,000 machines.
+fn shown(map: &SlotMap) -> Vec<(u32, u32)> {
+    let id = |address: SocketAddr| u32::from(address.port()) - 7000;
+    let pair = |number| match map.topology(viewer(number, Fallback::Standby)) {
+        Topology { primary, standbys, .. } if standbys.len() == 1 => (id(primary), id(standbys[0])),
+        other => panic!("{other:?}"),
+    };
+    (0..3000).map(pair).collect()
 }
 
 #[test]
-fn a_dead_gateways_slots_are_shown_at_a_live_one() {
-    let mut view = view([1, 2]);
-    view.members[1].gateway = Presence::Absent;
-    let [one, three] =
-        [1, 3].map(|host| map_at(host, view.clone()).topology(at(MAIN)).node_of(16_000).unwrap());
-    assert!(one == three && [gateway(1).main.ip(), gateway(3).main.ip()].contains(&one.ip()));
-}
-
-#[test]
-fn a_member_that_has_forgotten_the_gateways_changes_nothing() {
-    let (mut map, mut forgetful) = (map_at(1, view([1, 2])), view([1, 2]));
-    forgetful.members.iter_mut().for_each(|member| member.gateway = Presence::Unknown);
-    assert!(!map_at(1, forgetful.clone()).is_ready());
-    map.update(forgetful);
-    assert_eq!(map.topology(at(MAIN)).node_of(16_000), gateway(2).quiet());
-}
-
-#[test]
-fn a_redirect_always_leads_to_a_gateway_that_gives_none() {
-    for view in all_views() {
-        assert!([1, 2, 3].iter().all(|&host| !map_at(host, view.clone()).is_elsewhere(0)));
-        for role in [Role::Endpoint, Role::Member(MemberId(1))] {
-            let mut map = SlotMap::new(ClusterId(1), role, gateway(9).main.into(), true);
-            for view in [view.clone(), View { primaries: vec![None; 2], ..view.clone() }] {
-                map.update(view);
-                assert_ne!(map.redirect_for(0), gateway(9).main);
-            }
-        }
+fn every_node_shows_a_client_the_same_gateway_and_a_standby_in_another_zone() {
+    let view = view(90);
+    let pairs = shown(&map_at(ENDPOINT, &view));
+    [1, 7, 90].into_iter().for_each(|id| assert_eq!(shown(&map_at(id, &view)), pairs));
+    assert!(pairs.iter().all(|(primary, standby)| primary % ZONES != standby % ZONES));
+    for id in 1..=15 {
+        assert!((150..250).contains(&pairs.iter().filter(|(primary, _)| *primary == id).count()));
     }
 }
 
 #[test]
-fn exactly_one_node_of_any_map_answers_a_scan_whatever_the_gateways_know_by_then() {
-    let views = all_views();
-    let maps = views.iter().flat_map(|view| [1, 2, 3].map(|host| map_at(host, view.clone())));
-    let held =
-        BTreeSet::from_iter(maps.flat_map(|map| [MAIN, QUIET].map(|port| nodes(&map.topology(at(port))))));
-    for view in views {
-        let answers = |node: &&SocketAddr| {
-            let host = (1..=3).find(|&host| gateway(host).main.ip() == node.ip()).unwrap();
-            map_at(host, view.clone()).scan_duty(at(node.port()), None) == Duty::Answer
-        };
-        for nodes in &held {
-            assert_eq!(nodes.iter().filter(answers).count(), 1, "{nodes:?} in {view:?}");
-        }
+fn no_map_changes_in_a_shrink_that_keeps_the_first_members_or_while_members_are_down() {
+    let mut changing = view(90);
+    changing.members[54..].iter_mut().for_each(|member| member.is_leaving = true);
+    changing.members.iter_mut().step_by(2).for_each(|member| member.is_up = false);
+    for view in [changing, view(54), view(1000)] {
+        assert_eq!(shown(&map_at(1, &view)), shown(&map_at(1, &self::view(90))));
     }
 }
 
 #[test]
-fn each_listed_address_is_a_main_port_and_is_in_the_map_that_it_shows() {
-    let listed = map_at(3, view([1, 2])).topology(Viewer { port: MAIN, nodes: Nodes::MainPorts });
-    assert_eq!(nodes(&listed), [1, 2].map(|host| gateway(host).main).into());
-    for host in [1, 2] {
-        assert!(nodes(&map_at(host, view([1, 2])).topology(at(MAIN))).contains(&gateway(host).main));
+fn only_the_clients_of_a_gateway_that_is_dead_or_leaving_get_another() {
+    let (whole, mut without) = (view(90), view(90));
+    without.members[2].gateway = Presence::Absent;
+    let (mut probed, mut leaving) = (map_at(1, &whole), map_at(3, &whole));
+    probed.set_unfit([gateway(3).socket].into());
+    leaving.set_leaving(true);
+
+    let after = shown(&map_at(1, &without));
+    assert!(shown(&probed) == after && shown(&leaving) == after);
+    for ((old, _), (new, standby)) in shown(&map_at(1, &whole)).into_iter().zip(after) {
+        assert!(new != 3 && standby != 3 && (old == new || old == 3));
     }
 }
 
 #[test]
-fn no_gateway_skips_a_scan_of_one_slot_by_its_own_knowledge() {
-    let mut map = map_at(3, view([1, 2]));
-    assert_eq!([MAIN, QUIET].map(|port| map.scan_duty(at(port), Some(0))), [Duty::AnswerIfMoved; 2]);
-    map.update(view([3, 2]));
-    assert_eq!(map.scan_duty(at(QUIET), Some(0)), Duty::Answer);
+fn later_members_and_then_leavers_stand_in_when_too_few_gateways_are_left() {
+    let mut view = view(17);
+    view.members[..15].iter_mut().for_each(|member| member.gateway = Presence::Absent);
+    view.members[15].is_leaving = true;
+    assert!(shown(&map_at(1, &view)).iter().all(|&pair| pair == (17, 16)));
+
+    view.members.truncate(15);
+    let endpoint = map_at(ENDPOINT, &view);
+    let map = endpoint.topology(viewer(0, Fallback::StandbyAndEndpoint));
+    assert_eq!((map.primary, map.standbys), (gateway(ENDPOINT).socket, vec![]));
+    assert!(!endpoint.is_elsewhere(0));
 }
 
 #[test]
-fn a_gateway_that_may_have_stood_in_unknown_to_the_primary_answers_for_any_slot() {
-    let mut unknown = view([1, 2]);
-    unknown.members[0].gateway = Presence::Unknown;
-    let mut stand_in = map_at(3, unknown);
-    assert_eq!(stand_in.topology(at(MAIN)).node_of(0), Some(gateway(3).main));
-    for map in [&mut stand_in, &mut SlotMap::new(ClusterId(1), Role::Host, gateway(3), false)] {
-        map.update(view([1, 2]));
-        assert_eq!(map.scan_duty(at(QUIET), Some(0)), Duty::Answer);
-    }
-}
-
-#[test]
-fn clients_of_one_host_are_spread_by_the_endpoint_and_then_stay() {
-    let mut endpoint = SlotMap::new(ClusterId(1), Role::Endpoint, gateway(9).main.into(), true);
-    endpoint.update(view([1, 2]));
-    let shown =
-        |map: &SlotMap, number| nodes(&map.topology(Viewer { port: QUIET, nodes: Nodes::OneHost(number) }));
-    let picked = BTreeSet::from_iter((0..50).map(|number| shown(&endpoint, number)));
-    assert_eq!(picked, [1, 2, 3].map(|host| [gateway(host).main].into()).into());
-    assert_eq!(shown(&map_at(3, view([1, 2])), 0), [gateway(3).main].into());
-}
-
-#[test]
-fn a_stand_in_with_no_quiet_port_is_the_only_scanner_of_its_map() {
-    let mut unknown = view([1, 2]);
-    unknown.members[1].gateway = Presence::Unknown;
-    let mut port = SlotMap::new(ClusterId(1), Role::Member(MemberId(3)), gateway(9).main.into(), true);
-    port.update(unknown);
-    assert_eq!(nodes(&port.topology(at(MAIN))), [gateway(1).quiet().unwrap(), gateway(9).main].into());
+fn each_kind_of_client_gets_its_own_way_back() {
+    let [host, endpoint] = [40, ENDPOINT].map(|id| map_at(id, &view(90)));
+    let standbys = |fallback| [&host, &endpoint].map(|map| map.topology(viewer(0, fallback)).standbys.len());
+    assert_eq!(standbys(Fallback::StandbyAndEndpoint), [2, 2]);
+    assert_eq!(standbys(Fallback::StandbyUnlessFromEndpoint), [1, 0]);
+    assert_eq!(standbys(Fallback::Nothing), [0, 0]);
+    assert_eq!(host.topology(viewer(0, Fallback::Nothing)).primary, gateway(40).socket);
+    assert_eq!([host.is_elsewhere(0), endpoint.is_elsewhere(0)], [false, true]);
 }

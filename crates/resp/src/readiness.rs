@@ -1,0 +1,24 @@
+//! Whether a gateway is fit for new clients. It tells anyone that, in its refusal of a command before a login.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    Ready,
+    /// It hears nothing from the coordinators, so its map may be stale.
+    CutOff,
+    /// It is to be in no client's map.
+    Leaving,
+}
+
+impl Readiness {
+    pub(crate) fn refusal(self) -> &'static str {
+        match self {
+            Self::Ready => "NOAUTH Authentication required.",
+            Self::CutOff => "NOAUTH Authentication required. This gateway is cut off.",
+            Self::Leaving => "NOAUTH Authentication required. This gateway is leaving.",
+        }
+    }
+
+    pub fn of_refusal(text: &str) -> Option<Self> {
+        [Self::Ready, Self::CutOff, Self::Leaving].into_iter().find(|it| it.refusal() == text)
+    }
+}
