@@ -113,9 +113,9 @@ with Lab() as lab:
         if "--control" in sys.argv:
             continue
         if draw.random() < 0.3:
-            lab.ebb("chaos", "pause", *gateways)
+            lab.ebb("chaos", "freeze", *gateways)
             time.sleep(draw.choice([1, 6]))
-            lab.ebb("chaos", draw.choice(["resume", "resume", "kill"]), *gateways)
+            lab.ebb("chaos", *(["heal"] if draw.random() < 0.7 else ["kill", *gateways]))
         else:
             lab.ebb("chaos", "kill", *gateways)
     lab.converges(60, members)
