@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
-"""With default settings each write takes effect once, and only a gateway's death needs care (docs/clients.md).
+"""A write in ONCE takes effect once, though a default client times out and sends it again (docs/clients.md).
 
 Nothing fails. Ten tasks of a default asyncio redis-py client each take a value of 1 MB with GETDEL, over a link of 10 Mbit/s.
 Each must get its value or an error. --control leaves the link wide. Needs a network namespace of its own.
@@ -11,6 +10,7 @@ import asyncio
 import redis
 import redis.asyncio
 from harness import *
+from tokens import once
 
 KEYS, VALUE = [f"{{a}}job:{n}" for n in range(10)], b"x" * 1_000_000
 
@@ -29,7 +29,9 @@ def narrow(port, rate):
 
 async def take(url):
     async with redis.asyncio.RedisCluster.from_url(url) as client:
-        return await asyncio.gather(*map(client.getdel, KEYS), return_exceptions=True)
+        return await asyncio.gather(
+            *(client.execute_command(*once("GETDEL", key)) for key in KEYS), return_exceptions=True
+        )
 
 
 with Lab() as lab:

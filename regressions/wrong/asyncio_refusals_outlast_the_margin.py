@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
-"""With default settings a write takes effect once through a crash, as a gateway answers in time (docs/clients.md).
+"""A write in ONCE takes effect once through a stall, though a default client misses its answer (docs/clients.md).
 
 No gateway dies or freezes, no link is slow, and the caller never blocks its event loop. Tasks share one asyncio redis-py
 client. One sends a pipeline of 30,000 SETs, and the others one INCR each, while three zones of five are frozen for 8 s.
@@ -14,13 +13,14 @@ import time
 
 import redis.asyncio
 from harness import Client, Lab, free_ports
+from tokens import once
 
 ROWS, TASKS = 30 if "--control" in sys.argv else 30_000, 300
 
 
 async def count(client, key, delay):
     await asyncio.sleep(delay)
-    return await client.incr(key)
+    return await client.execute_command(*once("INCR", key))
 
 
 async def watch(lags):

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
-"""With default settings each write takes effect once, and only a gateway's death needs care (docs/clients.md).
+"""A write in ONCE takes effect once, though a default client times out and sends it again (docs/clients.md).
 
 Nothing fails. Default blocking redis-py sends a pipeline of two commands, an INCR of a new key and a SET of 8 MB, over a
 link of 8 Mbit/s. THREADS clients do so at once, and RATE sets the link. --control leaves the link wide. Needs a network namespace of its own.
@@ -8,6 +7,7 @@ link of 8 Mbit/s. THREADS clients do so at once, and RATE sets the link. --contr
 
 import redis
 from harness import *
+from tokens import once
 
 THREADS, RATE = int(os.environ.get("THREADS", "1")), os.environ.get("RATE", "8mbit")
 VALUE = b"x" * int(os.environ.get("SIZE", "8000000"))
@@ -27,7 +27,8 @@ def narrow(port, rate):
 
 def send(number):
     try:
-        outcomes[number] = client.pipeline().incr(f"{{a}}uploads:{number}").set(f"{{a}}file:{number}", VALUE).execute()
+        pipeline = client.pipeline().execute_command(*once("INCR", f"{{a}}uploads:{number}"))
+        outcomes[number] = pipeline.set(f"{{a}}file:{number}", VALUE).execute()
     except redis.RedisError as error:
         outcomes[number] = str(error)[-60:]
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
-"""A default client's write takes effect once, even if its gateway dies. No server can give that (see the journal).
+"""A default client's write in ONCE takes effect once, even if its gateway dies.
 
 Default redis-py clients raise new keys on slow disks, so that writes are under way when the gateways are killed.
 Needs the `redis` package. With --control no gateway is killed.
@@ -13,6 +12,7 @@ import time
 
 import redis
 from harness import Lab, free_ports
+from tokens import once
 
 with Lab() as lab:
     lab.ebb("up", "--hosts", "a=1,b=1,c=1", "--ports", free_ports(30))
@@ -24,7 +24,7 @@ with Lab() as lab:
         client = redis.RedisCluster.from_url(url)
         for n in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
             try:
-                counts.append(client.incr(f"{number}:{n}"))
+                counts.append(client.execute_command(*once("INCR", f"{number}:{n}")))
             except (redis.RedisError, redis.exceptions.RedisClusterException):
                 time.sleep(0.1)
 
