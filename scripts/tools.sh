@@ -1,7 +1,7 @@
 # Sourced from the repository's root. Puts the stock tools that the tests drive on PATH, and installs those
 # that are missing under target/tools. Only Debian's packages, if any are needed, ask for root.
 tools="$PWD/target/tools"
-export PATH="$tools/python/bin:$tools/conda/bin:$tools/debian/usr/bin:$PATH"
+export PATH="$tools/python/bin:$tools/conda/bin:$tools/cargo/bin:$tools/debian/usr/bin:$PATH"
 export NODE_PATH="$tools/node/node_modules"
 
 # Usage: need PROGRAM CONDA_PACKAGE DEBIAN_PACKAGE. Takes the conda-forge build where micromamba is at hand.
@@ -33,6 +33,12 @@ need kubectl kubernetes-client kubernetes-client
 need chromium - chromium
 need npm nodejs npm
 need python3 python python3-venv
+# Debian has no package of it.
+if command -v micromamba >/dev/null; then
+  need cargo-nextest cargo-nextest -
+elif ! command -v cargo-nextest >/dev/null; then
+  cargo install --locked --root "$tools/cargo" cargo-nextest@0.9.143
+fi
 
 # Unpacked, not installed, because the package would also start a Prometheus server. Debian 13 has promtool apart.
 for program in prometheus promtool; do
