@@ -9,8 +9,8 @@
 **Fix.** The check of a suspect table walks its blocks from the start, and keeps that list in memory in place of the index. Reads, mends and salvages use it.
 A file whose rows are all sound but aren't those that the log counts gets no such list, since it may be another table.
 
-**What is left.** The walk ends at the first bad header. It can't look for the next, since a value may hold bytes that pass for a block. Rows after
-that need a sound index. A table that can't be opened has no filter, so older values from its last sound key on get an error too.
+**Since then.** The walk ends at the first bad header. It can't look for the next, since a value may hold bytes that pass for a block. So a bad header
+beside a bad index still hid the later rows. [Parity](../table-format.md) now repairs both before any walk.
 
 **Cost.** A third reading of such a table at each check.
 

@@ -44,8 +44,7 @@ with Lab() as lab:
     lab.ebb("down")
     for path in [path for host in hosts for path in tables(host)]:
         data = path.read_bytes()
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([data[-200] ^ 1]), len(data) - 200)
+        spoil_table(path, len(data) - 20)
     lab.ebb("up")
 
     def read(seconds):

@@ -36,8 +36,7 @@ with Lab() as lab:
     lab.ebb("chaos", "down", *away)
     for path in tables(last) if "--control" not in sys.argv else []:
         at = path.read_bytes().index(value) + 100
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([value[100] ^ 1]), at)
+        spoil_table(path, at)
     get(victim)
     client, deadline, mib = Client(lab.url, 10), time.monotonic() + 30, 0
     while mib < (8 if "--few-writes" in sys.argv else 300) and time.monotonic() < deadline:

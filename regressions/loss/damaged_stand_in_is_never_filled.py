@@ -45,8 +45,7 @@ with Lab() as lab:
         for path in spills():
             data = path.read_bytes()
             at = data.index(last)
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+            spoil_table(path, at)
         assert lab.until(lambda: "found damage" in lab.ebb("logs", stand_in).stdout, 150, 1), "the scrub found nothing"
         lab.expect(lab.until(lambda: all(it["full"] for it in replicas()), 20), "the shard has three full copies")
     lab.ebb("chaos", "down", *full)

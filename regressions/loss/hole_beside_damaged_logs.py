@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: now and then the members flush so that a damaged entry is left in no log, and that case is open.
 """A bad block in one member's table must be mended though the two other members' logs are damaged elsewhere.
 
 Small keys are written, then enough to cause flushes, and the shards split. The cluster is stopped, and the coordinators' logs are

@@ -25,8 +25,7 @@ with Lab() as lab:
     last, *lost = holders()
     for path in tables(last) if is_damaged else []:
         at = path.read_bytes().index(value) + 100
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([value[100] ^ 1]), at)
+        spoil_table(path, at)
 
     def check(when):
         time.sleep(10)

@@ -50,8 +50,7 @@ with Lab() as lab:
         for path in tables(name, key):
             data = path.read_bytes()
             at = data.index(value_of(key, 8192)) + 100
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+            spoil_table(path, at)
             lab.say(f"{name}: flipped a bit in {key}, in a table of {len(data)} bytes")
 
     def read(keys):

@@ -51,8 +51,7 @@ with Lab() as lab:
         for path in tables(name):
             data = path.read_bytes()
             at = end_of_rows(data) + (50 if "--control" in sys.argv else 10)
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+            spoil_table(path, at)
             lab.say(f"{name}: flipped a bit at byte {at} of {len(data)}; the rows end at {end_of_rows(data)}")
     lab.ebb("chaos", "revive", *names)
 

@@ -26,8 +26,7 @@ with Lab() as lab:
         for path in tables(name, key):
             data = path.read_bytes()
             at = data.index(value_of(key, 8192)) + 100
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+            spoil_table(path, at)
 
     def read(keys):
         seen = Client(lab.url, 6).insist([("GET", key) for key in keys], time.monotonic() + 5)

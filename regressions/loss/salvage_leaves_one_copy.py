@@ -33,8 +33,7 @@ with Lab() as lab:
     time.sleep(3)
     for path in tables():
         at = path.read_bytes().index(value[:64]) + 100
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([value[100] ^ 1]), at)
+        spoil_table(path, at)
     Client(lab.url, 10).insist([("GET", victim)], time.monotonic() + 5)
     shown = lambda: re.search(
         r"copy on (db-\d+).*are deleted", lab.ebb("recover", "db", "--dry-run", check=False).stdout

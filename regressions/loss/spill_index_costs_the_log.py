@@ -52,8 +52,7 @@ with Lab() as lab:
     for path in spills() * ("--control" not in sys.argv):
         data = path.read_bytes()
         at = end_of_rows(data) + 50
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+        spoil_table(path, at)
         lab.say(f"{stand_in}: flipped a bit at byte {at} of {len(data)}; the entries end at {end_of_rows(data)}")
     if "--noticed" in sys.argv:
         found = lambda: "found damage" in lab.ebb("logs", stand_in).stdout

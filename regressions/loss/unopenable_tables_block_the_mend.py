@@ -42,12 +42,11 @@ with Lab() as lab:
     for name, key in zip(names, [keys[0], *keys[-2:]]):
         for path in tables(name, key):
             data = path.read_bytes()
-            at = data.index(value_of(key, 8192)) + 100 if "--control" in sys.argv else len(data) - 200
+            at = data.index(value_of(key, 8192)) + 100 if "--control" in sys.argv else len(data) - 20
             if "--missing" in sys.argv and "--control" not in sys.argv:
                 path.unlink()
                 continue
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+            spoil_table(path, at)
             lab.say(f"{name}: flipped a bit at {at} of {len(data)}, in the table with {key}")
     lab.ebb("chaos", "revive", *names)
 

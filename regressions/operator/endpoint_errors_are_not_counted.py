@@ -39,7 +39,7 @@ with Lab() as lab:
     url = urllib.parse.urlparse(urls[1 if "--control" in sys.argv else 0])
     link = Link((url.hostname, url.port), url.password, 35)
     assert link.call("AUTH", "proxy", url.password) == "OK"
-    refused = sum(isinstance(link.call("SET", f"k{n}", "x" * 9000), Refusal) for n in range(200))
+    refused = sum(isinstance(link.call("SET", f"k{n}", os.urandom(9000)), Refusal) for n in range(200))
     lab.until(lambda: errors(lab) - before >= refused, 10, 0.5)
     counted = errors(lab) - before
     lab.expect(refused > 0 and counted >= refused, "every error that reached the client is counted")

@@ -27,8 +27,7 @@ with Lab() as lab:
     assert lab.until(lambda: len({path.parent for path in tables()}) == 3, 70, 1), "no flush came"
     for path in tables() if "--control" not in sys.argv else []:
         at = path.read_bytes().index(value) + 100
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([value[100] ^ 1]), at)
+        spoil_table(path, at)
     Client(lab.url, 10).insist([("GET", victim)], time.monotonic() + 5)
     time.sleep(5)
     done = lab.ebb("recover", "db", "--accept-data-loss", "db", check=False)

@@ -12,7 +12,9 @@ from harness import *
 
 
 def flip(path, key):
-    if (at := path.read_bytes().find(value_of(key, 128))) >= 0:
+    if (at := path.read_bytes().find(value_of(key, 128))) >= 0 and path.suffix == ".table":
+        spoil_table(path, at)
+    elif at >= 0:
         with path.open("r+b") as file:
             os.pwrite(file.fileno(), bytes([value_of(key, 128)[0] ^ 1]), at)
     return at >= 0

@@ -26,8 +26,7 @@ with Lab() as lab:
     key = next(key for key in keys if value_of(key, 8192) in start)
     if "--control" not in sys.argv:
         at = start.index(value_of(key, 8192)) + 100
-        with table.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([start[at] ^ 1]), at)
+        spoil_table(table, at, nearby=True)
     Client(lab.url, 1).insist([("GET", key)], time.monotonic() + 1)
     time.sleep(1)
     if not lab.converges(60):

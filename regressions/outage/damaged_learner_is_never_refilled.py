@@ -23,8 +23,7 @@ with Lab() as lab:
     time.sleep(2)
     if "--control" not in sys.argv:
         for path in tables():
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 5000)[0] ^ 1]), 5000)
+            spoil_table(path, 5000)
         assert lab.until(lambda: "found damage" in log.read_text(), 30), "the scrub finds it"
     lab.ebb("chaos", "heal")
     lab.until(lambda: "sidelined" not in lab.complaints(), 20)

@@ -18,7 +18,7 @@ with Lab() as lab:
     for at in range(0, len(small), 2000):
         client.insist([("SET", key, "x" * 100) for key in small[at : at + 2000]], soon())
     large = []
-    while len(large) < 100 and client.call("SET", key := f"large:{len(large)}", b"x" * 4 * MIB) == "OK":
+    while len(large) < 100 and client.call("SET", key := f"large:{len(large)}", value_of(key, 4 * MIB)) == "OK":
         large.append(key)
         time.sleep(0.05)
     stored = lambda: max(member["bytes"] for member in lab.members().values()) // MIB

@@ -19,8 +19,7 @@ with Lab() as lab:
     time.sleep(2)
     last, *lost = [replica["member"] for replica in lab.json("shards", "db")[0]["replicas"]]
     volume = next(it["path"] for it in lab.get("volumes").values() if it["member"] == last)
-    with max(pathlib.Path(volume, "data").glob("*.table"), key=lambda it: it.stat().st_size).open("r+b") as table:
-        os.pwrite(table.fileno(), bytes([os.pread(table.fileno(), 1, 100_000)[0] ^ 1]), 100_000)
+    spoil_table(max(pathlib.Path(volume, "data").glob("*.table"), key=lambda it: it.stat().st_size), 100_000)
     for fault in ("down", "wipe"):
         lab.ebb("chaos", fault, *lost, *[last] * CONTROL)
     lab.ebb("chaos", "heal")

@@ -49,9 +49,8 @@ with Lab() as lab:
     lab.ebb("chaos", "down", last)
     for path in [] if "--control" in sys.argv else tables(victim, last):
         data = path.read_bytes()
-        at = len(data) - 200 if "--end" in sys.argv else data.index(value_of(victim, 128)) + 10
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+        at = len(data) - 20 if "--end" in sys.argv else data.index(value_of(victim, 128)) + 10
+        spoil_table(path, at)
         lab.say(f"{last}: flipped a bit at {at} of {len(data)}")
     lab.ebb("chaos", "revive", last)
     lab.until(lambda: not lab.short_without([]), 5)

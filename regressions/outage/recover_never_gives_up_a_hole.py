@@ -43,8 +43,7 @@ with Lab() as lab:
     time.sleep(1)
     for path in tables():
         data = path.read_bytes()
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), bytes([value[10] ^ 1]), data.index(value) + 10)
+        spoil_table(path, data.index(value) + 10)
         lab.say(f"flipped a bit on {path.parent.parent.name}")
     Client(lab.url, 10).insist([("GET", victim)], time.monotonic() + 5)
     lab.ebb("chaos", "revive", away)

@@ -150,7 +150,19 @@ class Client:
 
 
 def value_of(key, size):
-    return hashlib.shake_128(key.encode()).digest(32) * (size // 32)
+    return hashlib.shake_128(key.encode()).digest(size // 32 * 32)
+
+
+def spoil_table(path: pathlib.Path, at: int, nearby: bool = False) -> None:
+    """Flips a bit of a table, and another that keeps it from being repaired: in its parity, or the stripe's next page."""
+    size, stripes = path.stat().st_size, lambda pages: max(1, pages // 64)
+    pages = next(n for n in range(size // 4096, 0, -1) if (n + stripes(n)) * 4096 + n * 8 + 62 == size)
+    # What follows the body is computed from it again, unless the body's own end is bad too.
+    in_body = min(at, pages * 4096 - 1)
+    in_parity = (pages + in_body // 4096 % stripes(pages)) * 4096 + in_body % 4096
+    with path.open("r+b") as file:
+        for offset in {in_body + stripes(pages) * 4096 if nearby else in_parity, in_body, at}:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
 class Writer(threading.Thread):

@@ -42,7 +42,7 @@ fn no_view_says_that_all_is_well_while_writes_are_refused() {
     ebb.create("db", "members: 3, coordinators: 3, shards: 1, volumeSize: 64KiB");
     let (mut client, value, mut key) = (
         Client::connect(&ebb.endpoint("db")).unwrap().with_patience(Duration::from_secs(2)),
-        "v".repeat(32 << 10),
+        support::noise(0, 32 << 10),
         0,
     );
     eventually("a refusal", || {

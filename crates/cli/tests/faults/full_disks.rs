@@ -91,7 +91,7 @@ fn clients_are_refused_before_they_fill_the_disks_and_can_delete_their_way_out()
         ebb.create("db", THREE_MEMBERS);
         let connect = |patience| Client::connect(&ebb.endpoint("db")).unwrap().with_patience(patience);
         let (mut hasty, mut patient) = (connect(Duration::from_secs(5)), connect(PATIENCE));
-        let value = |key: &str| key.repeat((64 << 10) / key.len());
+        let value = |key: &str| crate::support::noise(key.parse().unwrap(), 64 << 10);
         let keys = (0..).map(|number: u32| number.to_string());
         let keys = Vec::from_iter(keys.take_while(|key| match hasty.call(&["SET", key, &value(key)]) {
             Err(CallError::Refused(error)) if error.contains("OOM") => false,

@@ -363,3 +363,10 @@ pub fn number(value: &Value) -> u64 {
 pub fn items(value: &Value) -> &[Value] {
     value.as_array().unwrap_or_else(|| panic!("{value} is not a list"))
 }
+
+/// Text that a table can't compress.
+pub fn noise(seed: u64, length: usize) -> String {
+    use rand::SeedableRng;
+    use rand::distr::{Alphanumeric, SampleString};
+    Alphanumeric.sample_string(&mut rand::rngs::SmallRng::seed_from_u64(seed), length)
+}

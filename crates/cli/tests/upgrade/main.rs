@@ -44,6 +44,7 @@ fn open_and_finish(release: &str, members: usize) {
     let saved = |name| fs::read_to_string(ebb.home().join(name)).unwrap();
     let saved_list = |name| items(&serde_json::from_str(&saved(name)).unwrap()).to_vec();
 
+    assert!(!tables_without_parity(&ebb).is_empty());
     ebb.ok("up");
     let status = eventually("every shard to have its 3 copies", || {
         Some(ebb.status("db")).filter(|status| status["shards"]["fullyReplicated"] == 4)
@@ -59,6 +60,10 @@ fn open_and_finish(release: &str, members: usize) {
     assert_begins_with(&ebb.list("ledger db"), &saved_list("ledger.json"), ["member", "stage", "at"]);
     assert_begins_with(&ebb.list("events db"), &saved_list("events.json"), ["reason", "message", "at"]);
     assert_eq!(Vec::from_iter(ebb.stages("db").into_values()), [STAGES; 4]);
+    if release == "02cd9fd" {
+        // The wait is for a tick of the stores, and every earlier release has the same tables.
+        eventually("every table to have parity", || tables_without_parity(&ebb).is_empty().then_some(()));
+    }
 
     ebb.apply("db", "members: 5, shards: auto");
     ebb.wait("db");
@@ -66,6 +71,12 @@ fn open_and_finish(release: &str, members: usize) {
     ebb.ok("delete pods --all");
     check_data(&ebb);
     check_logs(&ebb);
+}
+
+fn tables_without_parity(ebb: &Ebb) -> Vec<u8> {
+    let mut search = Command::new("grep");
+    search.args(["--recursive", "--files-without-match", "--include=*.table", "ebbtbl"]).arg(ebb.home());
+    search.output().unwrap().stdout
 }
 
 /// Other replicas would make up for a disk or a coordinator's log that didn't open, but not silently.

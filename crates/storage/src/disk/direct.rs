@@ -1,12 +1,14 @@
 //! Reads and writes of whole files, which can go to the device past the kernel's cache.
 
+use std::borrow::Borrow;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use aligned_vec::{AVec, ConstAlign};
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, StatFs, StatxFlags};
 
 use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 
@@ -27,6 +29,41 @@ pub fn bypass_cache(file: &File) {
     let _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
 }
 
+/// Opens a synced file so that the device answers its reads, which must be of whole blocks.
+pub fn open_past_cache(path: &Path) -> io::Result<File> {
+    let file = open_for_small_reads(path)?;
+    if rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_err() || !reads_directly(&file) {
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(file)
+}
+
+/// Some file systems take `O_DIRECT` and answer from the cache all the same. Ext4 says when it does, and XFS never does.
+/// Btrfs decides for each extent.
+fn reads_directly(file: &File) -> bool {
+    let says_so = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    let is_known = |found: StatFs| [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&found.f_type);
+    says_so.is_ok_and(|found| found.stx_dio_offset_align > 0) && rustix::fs::fstatfs(file).is_ok_and(is_known)
+}
+
+/// Zeros stand for what lies past the file's end.
+pub fn read_blocks(file: &File, offset: u64, blocks: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = zeroed(blocks * BLOCK_BYTES);
+    fill(file, offset..file.metadata()?.len(), &mut bytes).map(|_| bytes.to_vec())
+}
+
+/// Reads as much of the range as fits. It never asks again at the file's end, where a direct read would be misaligned.
+fn fill(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<usize> {
+    let mut filled = 0;
+    while filled < buffer.len() && range.contains(&(range.start + filled as u64)) {
+        match file.read_at(&mut buffer[filled..], range.start + filled as u64)? {
+            0 => break,
+            read => filled += read,
+        }
+    }
+    Ok(filled)
+}
+
 /// Whether the device answers for the block with this byte.
 pub fn can_read(file: &File, offset: u64) -> bool {
     bypass_cache(file);
@@ -39,14 +76,13 @@ pub fn open_for_small_reads(path: &Path) -> io::Result<File> {
     File::open(path).inspect(|file| _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random))
 }
 
-/// Passes all of a file to `take`, or as much as comes before an error.
-pub fn read(mut file: File, mut take: impl FnMut(&[u8])) -> io::Result<()> {
-    let mut piece = zeroed(READ_BYTES);
-    let mut left = file.metadata()?.len();
-    while left > 0 {
-        let read = file.read(&mut piece)?;
+/// Passes all of a file to `take`, or as much as comes before an error. Only the last piece may end inside a block.
+pub fn read(file: impl Borrow<File>, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    let length = file.borrow().metadata()?.len();
+    let mut piece = zeroed(READ_BYTES.min((length as usize).next_multiple_of(BLOCK_BYTES)));
+    for offset in (0..length).step_by(READ_BYTES) {
+        let read = fill(file.borrow(), offset..length, &mut piece)?;
         take(&piece[..read]);
-        left = if read == 0 { 0 } else { left.saturating_sub(read as u64) };
     }
     Ok(())
 }
@@ -108,6 +144,8 @@ impl<'a> Appender<'a> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+
     use super::*;
 
     #[test]

@@ -204,6 +204,7 @@ impl DiskStore {
             Report::Scrubbed(bad_tables) => bad_tables.iter().for_each(|bad| self.suspect(bad)),
             Report::LogScrubbed(segment, checked) => self.finish_log_scrub(segment, checked),
             Report::ReadBack(findings) => self.finish_reading_back(findings),
+            Report::Upgraded(upgraded) => self.finish_upgrade(upgraded),
             Report::Damaged(bad) => self.suspect(&bad),
             Report::Rechecked(tables) => {
                 tables.into_iter().for_each(|(number, checked)| self.finish_recheck(number, checked))
@@ -311,6 +312,7 @@ impl DiskStore {
             replica.oldest.is_some_and(|oldest| oldest.clock < last_tick) && replica.tree.may_have_shrunk()
         });
         self.flushes.for_garbage.extend(overdue.map(|(shard, _)| *shard));
+        self.upgrade_some();
         self.scrub_some();
         self.scrub_log();
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::thread::JoinHandle;
 
 use ebb_protocol::ShardId;
@@ -20,6 +20,7 @@ use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::suspects::Rechecked;
 use super::table::{BadTable, Fault, Table, TableCache, TableWriter};
 use super::tree::{Rows, Run, memtable_rows, newest_rows};
+use super::upgrade::Upgraded;
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
 
@@ -37,6 +38,8 @@ pub enum Lane {
     /// A merge in its lane would yield to clients, and keep the copy waiting.
     TrimForCopy,
     Scrub,
+    Recheck,
+    Upgrade,
     LogScrub,
     ReadBack,
     /// It has no bound, since a mend may wait for ever.
@@ -101,6 +104,7 @@ pub enum Report {
     Scrubbed(Vec<BadTable>),
     LogScrubbed(u64, std::io::Result<u64>),
     ReadBack(Findings),
+    Upgraded(Upgraded),
     /// By the suspect tables' numbers.
     Rechecked(Vec<(u64, Rechecked)>),
     /// A mend waits for the rows from this place on.
@@ -133,7 +137,7 @@ pub struct Jobs {
     table_cache: Arc<TableCache>,
     pub reporter: Reporter,
     reports: mpsc::Receiver<(Option<Lane>, Report)>,
-    running: [usize; 8],
+    running: [usize; Lane::Mend as usize + 1],
     threads: Vec<JoinHandle<()>>,
     closing: Arc<AtomicBool>,
     merged_bytes: Arc<AtomicU64>,
@@ -148,7 +152,7 @@ impl Jobs {
             table_cache,
             reporter,
             reports,
-            running: [0; 8],
+            running: Default::default(),
             threads: Vec::new(),
             closing: Arc::default(),
             merged_bytes: Arc::default(),
@@ -248,6 +252,22 @@ impl Jobs {
         });
     }
 
+    /// Writes the first of these that is outdated again.
+    pub fn upgrade(&mut self, tables: Vec<Weak<Table>>) {
+        self.start(Lane::Upgrade, "ebb-upgrade", move |mut writer| {
+            give_way();
+            let mut upgrade = |table: Arc<Table>| {
+                if !table.is_outdated().map_err(Fault::Input)? {
+                    return Ok(None);
+                }
+                writer.boundary = Some(table.meta.first_rank);
+                Ok(Some((table.meta.number, writer.write(table.all_rows(), false)?)))
+            };
+            let mut tables = tables.iter().filter_map(Weak::upgrade);
+            Report::Upgraded(tables.find_map(|table| upgrade(table).transpose()).transpose())
+        });
+    }
+
     pub fn scrub_log(&mut self, segment: u64) {
         self.start(Lane::LogScrub, "ebb-scrub", move |writer| {
             give_way();
@@ -267,20 +287,11 @@ impl Jobs {
     }
 
     pub fn recheck(&mut self, tables: Vec<Arc<Table>>) {
-        self.start(Lane::Scrub, "ebb-scrub", move |writer| {
+        self.start(Lane::Recheck, "ebb-scrub", move |writer| {
             let volume = &writer.table_cache.volume;
             // The disk may be failing this too, and then the next check tries again.
             let _ = tables.iter().try_for_each(|table| volume.note_suspicion(table.meta.number));
-            let check = |table: &Arc<Table>| {
-                let verdict = match table.recheck().map_err(|_| table.rebuild(&writer.table_cache)) {
-                    Ok(()) => Rechecked::Sound,
-                    Err(Some(tables)) => Rechecked::Rebuilt(tables),
-                    Err(None) => {
-                        Rechecked::Bad { ranks: table.bad_ranks(), is_unreadable: table.is_unreadable() }
-                    }
-                };
-                (table.meta.number, verdict)
-            };
+            let check = |table: &Arc<Table>| (table.meta.number, Rechecked::of(table, &writer.table_cache));
             Report::Rechecked(tables.iter().map(check).collect())
         });
     }

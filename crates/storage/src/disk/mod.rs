@@ -40,6 +40,7 @@ mod suspects;
 mod table;
 mod trash;
 mod tree;
+mod upgrade;
 mod validate;
 mod volume;
 mod warming;

@@ -1,6 +1,9 @@
-//! Writes a table again from its own rows, when only its index, filter or end is damaged.
+//! Writes a table again from its own rows, when only its index, filter or end is damaged, and parity is no help: the file
+//! was cut short, say, or an earlier release wrote it.
 
 use std::sync::Arc;
+
+use ebb_protocol::ShardId;
 
 use super::DiskStore;
 use super::table::{Table, TableCache, TableMeta, TableWriter};
@@ -35,11 +38,12 @@ impl Table {
 }
 
 impl DiskStore {
-    /// In every tree or log that has the table, since the halves of a split share some.
-    pub(super) fn replace_table(&mut self, number: u64, rebuilt: &[Arc<Table>]) {
+    /// In every tree or log that has the table, since the halves of a split share some. Returns their shards.
+    pub(super) fn replace_table(&mut self, number: u64, rebuilt: &[Arc<Table>]) -> Vec<ShardId> {
         let is_it = |table: &Arc<Table>| table.meta.number == number;
         let users = self.replicas.iter().filter(|(_, it)| it.tables_in_use().any(is_it));
-        for shard in Vec::from_iter(users.map(|(&shard, _)| shard)) {
+        let users = Vec::from_iter(users.map(|(&shard, _)| shard));
+        for &shard in &users {
             let replica = self.replicas.change(shard);
             if let Some(place) = replica.backlog.spills.iter().position(is_it) {
                 replica.backlog.spills.splice(place..=place, rebuilt.iter().cloned());
@@ -54,8 +58,7 @@ impl DiskStore {
             // It reads the old file.
             self.mends.remove(&shard);
             self.log_manifest(shard);
-            self.damage_news.push(shard);
-            tracing::info!(%shard, "wrote table {number:016x} again from its rows, which are sound");
         }
+        users
     }
 }

@@ -1,8 +1,9 @@
 //! Tables that have failed a read or a checksum.
 //!
-//! Nothing tells an error that will pass from one that won't, so no error changes what is stored. A *suspect* table
+//! Nothing tells an error that will pass from one that won't, so no error has anything given up. A *suspect* table
 //! stays in its place, where its sound blocks are read as ever and a read of a bad one fails. It isn't merged, and it
-//! is checked again and again until it passes or is replaced. An empty `*.suspect` file tells the next process of it.
+//! is checked, and repaired from its parity, again and again until it passes or is replaced.
+//! An empty `*.suspect` file tells the next process of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -15,7 +16,7 @@ use ebb_protocol::store::{Damage, Store};
 
 use super::jobs::Lane;
 use super::replica::Replica;
-use super::table::{BadTable, Table};
+use super::table::{BadTable, Table, TableCache};
 use super::tree::Run;
 use super::volume::Kind;
 use super::{DiskStore, backlog};
@@ -30,6 +31,26 @@ pub enum Rechecked {
     Sound,
     Rebuilt(Vec<Arc<Table>>),
     Bad { ranks: Vec<Range<u64>>, is_unreadable: bool },
+}
+
+impl Rechecked {
+    /// Reads the whole table, perhaps several times.
+    pub fn of(table: &Table, table_cache: &Arc<TableCache>) -> Self {
+        let repaired = table.repair();
+        if table.recheck().is_ok() && repaired.is_ok() {
+            return Self::Sound;
+        }
+        if let Some(tables) = table.rebuild(table_cache) {
+            return Self::Rebuilt(tables);
+        }
+        let mut ranks = table.bad_ranks();
+        if let Err(error) = repaired {
+            tracing::error!("{} can be repaired once the disk allows: {error}", table.path().display());
+            // So that nothing in it is given up.
+            ranks.clear();
+        }
+        Self::Bad { ranks, is_unreadable: table.is_unreadable() }
+    }
 }
 
 struct Suspect {
@@ -153,7 +174,7 @@ impl DiskStore {
         let (now, suspects) = (Instant::now(), &mut self.suspects.0);
         let replaced = suspects.extract_if(.., |_, suspect| suspect.table.strong_count() == 0);
         replaced.for_each(|(number, _)| self.table_cache.volume.clear_suspicion(number));
-        if !self.jobs.has_room(Lane::Scrub) {
+        if !self.jobs.has_room(Lane::Recheck) {
             return;
         }
         let mut due = Vec::new();
@@ -179,7 +200,10 @@ impl DiskStore {
                 return;
             }
             Rechecked::Rebuilt(tables) => {
-                self.replace_table(number, &tables);
+                for shard in self.replace_table(number, &tables) {
+                    self.damage_news.push(shard);
+                    tracing::info!(%shard, "wrote table {number:016x} again from its rows, which are sound");
+                }
                 (Vec::new(), false)
             }
             Rechecked::Bad { ranks, is_unreadable } => (ranks, is_unreadable),

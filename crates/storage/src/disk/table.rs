@@ -1,15 +1,20 @@
 //! Immutable files of sorted rows, in `lsm-tree`'s table format. Each is opened when it is first read.
 //!
-//! A table has uncompressed blocks with a checksum each, a two-level index and Bloom filters. A key is stored after
-//! its 8-byte big-endian rank (slot, then hash), which is the order of `SCAN`. A *spill file* is a table of encoded
-//! entries, ranked by index.
+//! A table has LZ4 blocks with a checksum each, a two-level index and Bloom filters, and then a [`footer`] and
+//! [`parity`]. A key is stored after its 8-byte big-endian rank (slot, then hash), which is the order of `SCAN`. A value
+//! is stored after its header in postcard, unless that is the default. A *spill file* is a table of encoded entries,
+//! ranked by index.
 
+mod footer;
+mod parity;
+mod repair;
 pub mod unindexed;
+mod writer;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -22,28 +27,27 @@ use lsm_tree::table::{Block, DataBlock, IndexBlock};
 use lsm_tree::{Checksum, CompressionType, DescriptorTable, InternalValue, SeqNo, Slice, ValueType};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::Xxh3Default;
 
+use self::footer::Tail;
 use self::unindexed::Blocks;
+pub use self::writer::TableWriter;
 use super::direct::{self, open_for_small_reads};
 use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTables};
-use super::volume::{Kind, Volume, WRITE_BEHIND_BYTES, stop, write_behind};
+use super::volume::{Kind, Volume, stop};
 use crate::memtable::Row;
 
 const RANK_BYTES: usize = 8;
 /// A table names each key once, so a row's sequence number is free to say whether a header precedes its value.
 const BARE: SeqNo = 0;
 const WITH_HEADER: SeqNo = 1;
-const TAIL_BYTES: u64 = 1024;
 const BLOCK_BYTES: usize = 4096;
 /// A value of this size gets a block of its own, so that its neighbours are read without it.
 const LARGE_VALUE_BYTES: usize = 64 << 10;
 /// How many evenly spaced bytes of a table stand for it in estimates.
 const SAMPLED_BYTES: u64 = 128;
 const SCAN_BYTES: u64 = 256 << 10;
-/// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
-const MAX_INDEX_BYTES: usize = 6 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableMeta {
@@ -52,7 +56,7 @@ pub struct TableMeta {
     pub bytes: u64,
     /// Of the whole file.
     pub checksum: u128,
-    /// Of the file's last [`TAIL_BYTES`]. `lsm-tree` allocates by a count in them before it checks them.
+    /// Of the file's [`Tail`].
     pub tail_checksum: u64,
     /// No row is below it.
     pub first_rank: u64,
@@ -124,6 +128,7 @@ pub struct Table {
     /// How many shards' manifests name it. After a split, there are several.
     names_in_log: AtomicU32,
     sample: OnceLock<Box<[u64]>>,
+    is_outdated: OnceLock<bool>,
     /// Stands in for a damaged index.
     walked: Mutex<Option<Arc<Blocks>>>,
 }
@@ -157,6 +162,7 @@ impl Table {
             table_cache: table_cache.clone(),
             names_in_log: 0.into(),
             sample: OnceLock::new(),
+            is_outdated: OnceLock::new(),
             walked: Mutex::default(),
         }
     }
@@ -221,8 +227,9 @@ impl Table {
         self.rows(self.open().and_then(|table| {
             let file = open_for_small_reads(&self.path()).map_err(|error| self.bad(error))?;
             let mut reader = BufReader::with_capacity(self.meta.bytes.min(SCAN_BYTES) as usize, file);
+            let compression = table.metadata.data_block_compression;
             let next_block = move |_| {
-                let block = DataBlock::new(Block::from_reader(&mut reader, CompressionType::None)?);
+                let block = DataBlock::new(Block::from_reader(&mut reader, compression)?);
                 let items = block.iter().map(|item| item.materialize(block.as_slice()));
                 let is_large = block.as_slice().len() > LARGE_VALUE_BYTES;
                 Ok(Vec::from_iter(items.map(|item| if is_large { detach_item(item) } else { item })))
@@ -292,12 +299,23 @@ impl Table {
     }
 
     fn file_with_sound_tail(&self) -> Result<File, BadTable> {
-        let file = open_for_small_reads(&self.path()).map_err(|error| self.bad(error))?;
-        if tail_checksum(&file, self.meta.bytes).map_err(|error| self.bad(error))? != self.meta.tail_checksum
-        {
-            return Err(self.bad(io::Error::other("its end fails its checksum")));
-        }
-        Ok(file)
+        let open = || {
+            let file = open_for_small_reads(&self.path())?;
+            let tail = Tail::checked(&file, &self.meta)?;
+            self.is_outdated.get_or_init(|| tail.is_outdated());
+            tail.check_contents(&file).map(|()| file)
+        };
+        open().map_err(|error| self.bad(error))
+    }
+
+    /// Whether an earlier release wrote it.
+    pub fn is_outdated(&self) -> Result<bool, BadTable> {
+        self.file_with_sound_tail().map(|_| self.may_be_outdated())
+    }
+
+    /// The same, as far as is known without reading it.
+    pub fn may_be_outdated(&self) -> bool {
+        self.is_outdated.get() != Some(&false)
     }
 
     fn open_file(&self) -> Result<lsm_tree::Table, BadTable> {
@@ -320,11 +338,11 @@ impl Table {
 
     /// Checks the whole file as the device has it.
     pub fn verify(&self) -> Result<(), BadTable> {
-        self.compare(direct::bypass_cache)
+        self.compare(direct::open_past_cache)
     }
 
     pub fn verify_cached(&self) -> Result<(), BadTable> {
-        self.compare(|_| {})
+        self.compare(open_for_small_reads)
     }
 
     /// Checks a table that has failed. The damage may have been in the kernel's cache, or the file put back since.
@@ -370,9 +388,8 @@ impl Table {
         Ok(part)
     }
 
-    fn compare(&self, prepare: fn(&File)) -> Result<(), BadTable> {
-        let file = open_for_small_reads(&self.path()).inspect(prepare);
-        match file.and_then(|file| checksum(file, || GOVERNOR.wait_for_turn())) {
+    fn compare(&self, open: fn(&Path) -> io::Result<File>) -> Result<(), BadTable> {
+        match open(&self.path()).and_then(|file| checksum(file, || GOVERNOR.wait_for_turn())) {
             Ok(found) if found == self.meta.checksum => Ok(()),
             Ok(_) => Err(self.bad(io::Error::other("it fails its checksum"))),
             Err(error) => Err(self.bad(error)),
@@ -382,11 +399,15 @@ impl Table {
     /// Checks the rows, the index and the filter, each block by its own checksum. Opening checks the rest.
     fn verify_blocks(&self) -> Result<(), BadTable> {
         // They lie end to end, and one byte of version parts them from the metadata.
-        let end = *self.open()?.regions.metadata.offset() - 1;
+        let table = self.open()?;
+        let end = *table.regions.metadata.offset() - 1;
+        let mut compressions =
+            (0..table.metadata.data_block_count).map(|_| table.metadata.data_block_compression);
         let file = File::open(self.path()).map_err(|error| self.bad(error))?;
         let mut blocks = BufReader::new(file).take(end);
         while blocks.limit() > 0 {
-            Block::from_reader(&mut blocks, CompressionType::None).map_err(|error| self.bad(to_io(error)))?;
+            let compression = compressions.next().unwrap_or(CompressionType::None);
+            Block::from_reader(&mut blocks, compression).map_err(|error| self.bad(to_io(error)))?;
         }
         Ok(())
     }
@@ -422,17 +443,11 @@ impl TableKey {
 
 fn checksum(file: File, after_each_piece: impl Fn()) -> io::Result<u128> {
     let mut hasher = Xxh3Default::new();
-    direct::read(file, |piece| {
+    direct::read(&file, |piece| {
         hasher.update(piece);
         after_each_piece();
     })?;
     Ok(hasher.digest128())
-}
-
-fn tail_checksum(file: &File, file_bytes: u64) -> io::Result<u64> {
-    let mut tail = vec![0; file_bytes.min(TAIL_BYTES) as usize];
-    file.read_exact_at(&mut tail, file_bytes.saturating_sub(TAIL_BYTES))?;
-    Ok(xxh3_64(&tail))
 }
 
 fn ranked(rank: u64, key: &[u8]) -> Vec<u8> {
@@ -480,144 +495,5 @@ fn to_io(error: lsm_tree::Error) -> io::Error {
         lsm_tree::Error::Io(error) => error,
         lsm_tree::Error::ChecksumMismatch { .. } => io::Error::other("a block fails its checksum"),
         other => io::Error::other(other),
-    }
-}
-
-/// Writes sorted rows as tables of bounded size, never splitting one rank.
-pub struct TableWriter {
-    table_cache: Arc<TableCache>,
-    finished: Vec<Arc<Table>>,
-    current: Option<Unfinished>,
-    boundary: Option<u64>,
-    has_filled_a_table: bool,
-}
-
-struct Unfinished {
-    writer: lsm_tree::table::Writer,
-    /// The latest row. Whether it ends its block depends on the next.
-    held: Option<InternalValue>,
-    file: File,
-    table: Table,
-    last_rank: u64,
-    written_behind: u64,
-    index_bytes: usize,
-}
-
-impl TableWriter {
-    pub fn new(table_cache: &Arc<TableCache>) -> Self {
-        Self {
-            table_cache: table_cache.clone(),
-            finished: Vec::new(),
-            current: None,
-            boundary: None,
-            has_filled_a_table: false,
-        }
-    }
-
-    /// Starts a new table at this rank.
-    pub fn divided_at(self, boundary: Option<u64>) -> Self {
-        Self { boundary, ..self }
-    }
-
-    pub fn push(&mut self, row: Row) -> io::Result<()> {
-        let is_full = |open: &Unfinished| {
-            open.table.meta.bytes >= self.table_cache.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
-        };
-        if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
-            self.has_filled_a_table = true;
-            self.finish_table()?;
-        }
-        let crossed = self.boundary.take_if(|boundary| row.rank >= *boundary);
-        if crossed.is_some() {
-            self.finish_table()?;
-        }
-        if row.value.as_ref().is_some_and(|value| value.size() >= LARGE_VALUE_BYTES) {
-            self.current = self.current.take().map(Unfinished::end_block).transpose()?;
-        }
-        let open = match &mut self.current {
-            Some(open) => open,
-            none => none.insert(Unfinished::start(&self.table_cache, &row, self.has_filled_a_table)?),
-        };
-        // The table before it is taken to reach this far.
-        open.table.meta.first_rank = crossed.unwrap_or(open.table.meta.first_rank);
-        open.index_bytes += index_bytes(&row);
-        let meta = &mut open.table.meta;
-        if !row.is_receipt() {
-            meta.rows += 1;
-            meta.deletions += u64::from(row.value.is_none());
-        }
-        meta.bytes += RANK_BYTES as u64 + row.bytes();
-        open.last_rank = row.rank;
-        if let Some(previous) = open.held.replace(to_item(row)) {
-            open.writer.write(previous).map_err(to_io)?;
-        }
-        if meta.bytes >= open.written_behind + WRITE_BEHIND_BYTES {
-            open.written_behind = meta.bytes;
-            write_behind(&open.file)?;
-        }
-        Ok(())
-    }
-
-    /// If there are any tables, they and the whole folder have been synced.
-    pub fn finish(mut self) -> io::Result<Vec<Arc<Table>>> {
-        self.finish_table()?;
-        Ok(self.finished)
-    }
-
-    fn finish_table(&mut self) -> io::Result<()> {
-        if let Some(open) = self.current.take() {
-            let Unfinished { writer, file, mut table, .. } = open.end_block()?;
-            let (_, written) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
-            table.meta.bytes = file.metadata()?.len();
-            table.meta.tail_checksum = tail_checksum(&file, table.meta.bytes)?;
-            table.meta.checksum = checksum(file, || {})?;
-            // Either the file is damaged already, and no scrub would ever notice, or the writer's checksum is
-            // wrong: after a short write it has taken in some bytes twice. The blocks' checksums tell which.
-            if table.meta.checksum != written.into_u128() {
-                table.verify_blocks().map_err(|bad| io::Error::new(io::ErrorKind::InvalidData, bad.cause))?;
-            }
-            self.finished.push(Arc::new(table));
-        }
-        Ok(())
-    }
-}
-
-/// About what a row adds to the filter, and to the index, which has a key for each block.
-fn index_bytes(row: &Row) -> usize {
-    1 + (row.key.len() + 24) * (RANK_BYTES + row.bytes() as usize).min(BLOCK_BYTES) / BLOCK_BYTES
-}
-
-/// An open table keeps a key in memory for each part of its index and filter. So the parts are larger in a
-/// run of several tables, and with long keys.
-fn index_part_bytes(first: &Row, is_in_long_run: bool) -> u32 {
-    let blocks = (1 + first.key.len() / 128) * if is_in_long_run { 4 } else { 1 };
-    (blocks.min(64) * BLOCK_BYTES) as u32
-}
-
-impl Unfinished {
-    /// `lsm-tree` ends a block only after a row that fills it.
-    fn end_block(mut self) -> io::Result<Self> {
-        if let Some(last) = self.held.take() {
-            self.writer = self.writer.use_data_block_size(0);
-            self.writer.write(last).map_err(to_io)?;
-            self.writer = self.writer.use_data_block_size(BLOCK_BYTES as u32);
-        }
-        Ok(self)
-    }
-
-    fn start(table_cache: &Arc<TableCache>, first: &Row, is_in_long_run: bool) -> io::Result<Self> {
-        let table = Table::new(table_cache, TableMeta { first_rank: first.rank, ..TableMeta::default() });
-        let writer = lsm_tree::table::Writer::new(table.path(), 0, 0).map_err(to_io)?;
-        let writer = writer.use_partitioned_index().use_partitioned_filter();
-        let writer = writer.use_meta_partition_size(index_part_bytes(first, is_in_long_run));
-        Ok(Self {
-            writer,
-            held: None,
-            file: File::open(table.path())?,
-            table,
-            last_rank: first.rank,
-            written_behind: 0,
-            index_bytes: 0,
-        })
     }
 }

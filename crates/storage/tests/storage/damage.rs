@@ -9,7 +9,7 @@ use ebb_protocol::recovery::SET_ASIDE;
 use ebb_protocol::store::Store;
 use ebb_storage::{DiskStore, Limits, Unlimited};
 
-use crate::support::{Home, Image, Running, SHARD, TINY, at, flip_bit, numbered, transfer};
+use crate::support::{Home, Image, Running, SHARD, TINY, at, flip_bit, numbered, spoil_table, transfer};
 
 /// One segment with no mirror and an entry in each of its last five frames, and the offset at which each of those ends.
 fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
@@ -239,7 +239,7 @@ fn a_flipped_bit_anywhere_in_a_table_is_never_served() {
 fn the_scrub_finds_damage_that_nothing_reads_and_a_restart_remembers_it() {
     let home = Home::new();
     let mut running = flush_one_table(&home, Limits { tick: Duration::from_millis(5), ..TINY });
-    flip_bit(&home.files("table")[0], 100, 0);
+    spoil_table(&home.files("table")[0], 100);
     running.until(|store| store.has_holes(SHARD));
     assert_eq!(running.damaged, [SHARD]);
     running.write(SHARD, 61..=70);
@@ -273,7 +273,7 @@ fn the_scrub_finds_damage_in_the_log_and_has_its_entries_written_again() {
 fn a_damaged_table_is_not_copied_and_the_source_finds_out() {
     let (home, target_home) = (Home::new(), Home::new());
     let (mut source, mut target) = (flush_one_table(&home, TINY), target_home.open(TINY));
-    flip_bit(&home.files("table")[0], 100, 0);
+    spoil_table(&home.files("table")[0], 100);
     let (sent, received) =
         transfer(source.store.export(SHARD, 60).unwrap(), target.store.import(SHARD), Unlimited);
     assert!(sent.unwrap_err().to_string().contains("damaged at the source"));
@@ -286,7 +286,7 @@ fn a_damaged_table_is_not_copied_and_the_source_finds_out() {
 fn a_proof_finds_a_flipped_bit_in_a_table_that_nothing_has_read() {
     let home = Home::new();
     let mut running = flush_one_table(&home, Limits { tick: Duration::from_secs(3600), ..TINY });
-    flip_bit(&home.files("table")[0], 100, 0);
+    spoil_table(&home.files("table")[0], 100);
     assert!(!running.vouches(SHARD));
 }
 
@@ -326,7 +326,7 @@ fn a_stand_in_keeps_a_damaged_spill_file_and_takes_it_back_if_it_passes() {
     running.until(|store| store.back_pressure() == 0.0);
     running.sync();
     drop(running);
-    let flip = || home.files("table").iter().for_each(|file| flip_bit(file, 50, 0));
+    let flip = || home.files("table").iter().for_each(|file| spoil_table(file, 50));
     let mut running = home.open(Limits::default());
     flip();
     assert!(running.store.entries(SHARD, 1, 1).is_err());
@@ -336,6 +336,12 @@ fn a_stand_in_keeps_a_damaged_spill_file_and_takes_it_back_if_it_passes() {
     flip();
     running.until(|store| store.last_unreadable_entry(SHARD) == 0);
     running.assert_logs(SHARD, 1..=600);
+}
+
+/// With the tag and the length that an entry puts before it. Compression leaves that much as it is.
+fn stored_value_of_the_first_entry() -> Vec<u8> {
+    let value = numbered(1).effects().find_map(|effect| effect.value).unwrap();
+    [&[1, value.size() as u8], &value.bytes[..]].concat()
 }
 
 #[test]
@@ -349,10 +355,10 @@ fn a_spill_file_whose_entries_are_sound_is_written_again_from_them() {
         running.sync();
         drop(running);
         let mut running = home.open(Limits::default());
-        let first = numbered(1);
-        let has_it = |bytes: Vec<u8>| memchr::memmem::find(&bytes, first.encoded()).is_some();
+        let first = stored_value_of_the_first_entry();
+        let has_it = |bytes: Vec<u8>| memchr::memmem::find(&bytes, &first).is_some();
         let spill = home.files("table").into_iter().find(|file| has_it(fs::read(file).unwrap())).unwrap();
-        flip_bit(&spill, crate::support::end_of_rows(&spill) + past_the_rows, 0);
+        spoil_table(&spill, crate::support::end_of_rows(&spill) + past_the_rows);
         assert!(running.store.entries(SHARD, 1, 1).is_err());
         running
             .until(|store| store.last_unreadable_entry(SHARD) == 0 && store.synced() == store.pending_sync());
@@ -371,11 +377,11 @@ fn a_full_replica_gives_up_its_log_as_far_as_a_damaged_spill_file() {
     running.sync();
     drop(running);
     let mut running = home.open(Limits::default());
-    let first = numbered(1);
-    let find = |file: &std::path::PathBuf| memchr::memmem::find(&fs::read(file).unwrap(), first.encoded());
+    let first = stored_value_of_the_first_entry();
+    let find = |file: &std::path::PathBuf| memchr::memmem::find(&fs::read(file).unwrap(), &first);
     let (spill, offset) =
         home.files("table").into_iter().find_map(|it| find(&it).map(|at| (it, at))).unwrap();
-    flip_bit(&spill, offset, 0);
+    spoil_table(&spill, offset);
     assert!(running.store.entries(SHARD, 1, 1).is_err());
     assert_eq!(running.store.state(SHARD).log.base.index, 0, "a read never moves the base");
     running.until(|store| store.state(SHARD).log.base.index > 0);

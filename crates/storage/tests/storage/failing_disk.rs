@@ -13,7 +13,7 @@ use ebb_protocol::store::Store;
 use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore, Limits};
 
 use crate::device::Device;
-use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, numbered, options, put};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, options, put, spoil_table};
 
 #[test]
 fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
@@ -86,7 +86,7 @@ fn rebuild_a_table_on_a_full_disk(is_flushed: bool) {
     }
     drop(running);
     for table in home.files("table") {
-        flip_bit(&table, table.metadata().unwrap().len() as usize - 200, 0);
+        spoil_table(&table, table.metadata().unwrap().len() as usize - 20);
     }
     let mut running = home.open(TINY);
     device.is_full.store(true, SeqCst);

@@ -10,7 +10,7 @@ use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{Place, Ranks, Salvage, Store, end_rank};
 use ebb_storage::{DiskStore, Limits};
 
-use crate::support::{Home, Running, SHARD, TINY, at, copy, end_of_rows, flip_bit, put};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, end_of_rows, noise, put, spoil_table};
 
 const KEYS: u64 = 40;
 const LIMITS: Limits = Limits { table_bytes: 1 << 20, ..TINY };
@@ -21,7 +21,7 @@ fn key(number: u64) -> String {
 
 /// It fills a block.
 fn value(number: u64, version: u8) -> Bytes {
-    format!("<{number} v{version}>{:4100}", "").into()
+    [format!("<{number} v{version}>").into(), noise(number, 4100)].concat().into()
 }
 
 /// Returns once all of it is in tables.
@@ -62,7 +62,7 @@ fn place_of(home: &Home, number: u64) -> (PathBuf, usize) {
 fn damaged(home: &Home, shard: ShardId, number: u64) -> Running {
     drop(filled(home, shard));
     let (table, offset) = place_of(home, number);
-    flip_bit(&table, offset, 0);
+    spoil_table(&table, offset);
     let mut running = home.open(LIMITS);
     assert!(running.store.get(shard, key(number).as_bytes()).is_err());
     running
@@ -137,7 +137,7 @@ fn only_a_table_that_is_there_and_gives_nothing_is_unreadable() {
     let home = Home::in_memory();
     drop(filled(&home, SHARD));
     let (table, offset) = place_of(&home, 7);
-    flip_bit(&table, offset, 0);
+    spoil_table(&table, offset);
     let mut running = home.open(LIMITS);
     assert_eq!(unreadable(&mut running.store, |_| SHARD), [7]);
     running.until(|store| !store.holes(SHARD).is_empty());
@@ -229,7 +229,7 @@ fn round_of_rows(round: u64) -> Vec<(String, Option<Bytes>)> {
 
 /// Has a run for each of three rounds, and a flipped bit in one of them.
 fn damaged_in_round(home: &Home, bad_round: u64) -> Running {
-    spoilt_in_round(home, bad_round, |table, offset| flip_bit(table, offset, 0))
+    spoilt_in_round(home, bad_round, spoil_table)
 }
 
 fn spoilt_in_round(home: &Home, bad_round: u64, spoil: fn(&Path, usize)) -> Running {
@@ -256,8 +256,7 @@ fn spoilt_in_round(home: &Home, bad_round: u64, spoil: fn(&Path, usize)) -> Runn
 #[test]
 fn a_tree_is_mended_from_one_whose_hole_spans_the_same_keys_in_another_run() {
     let expected = std::collections::BTreeMap::from_iter((0..3).flat_map(round_of_rows));
-    let spoilers: [fn(&Path, usize); 2] =
-        [|table, offset| flip_bit(table, offset, 0), |table, _| fs::remove_file(table).unwrap()];
+    let spoilers: [fn(&Path, usize); 2] = [spoil_table, |table, _| fs::remove_file(table).unwrap()];
     for (mine, theirs, spoil) in itertools::iproduct!(0..3, 0..3, spoilers) {
         let (home, other_home) = (Home::in_memory(), Home::in_memory());
         let (mut running, mut other) =
@@ -396,11 +395,11 @@ fn a_table_with_a_bad_index_and_a_bad_block_loses_only_that_block() {
         },
         |table| {
             let end = end_of_rows(table);
-            [end - 9, end + 10].into_iter().for_each(|offset| flip_bit(table, offset, 0));
+            [end - 9, end + 10].into_iter().for_each(|offset| spoil_table(table, offset));
         },
         |table| {
-            flip_bit(table, table.metadata().unwrap().len() as usize - 200, 0);
-            flip_bit(table, 100, 0);
+            spoil_table(table, table.metadata().unwrap().len() as usize - 20);
+            spoil_table(table, 100);
         },
     ];
     let check = |spoil: fn(&Path)| {
@@ -450,8 +449,8 @@ fn a_table_that_was_swapped_for_another_gives_none_of_that_ones_rows() {
 #[test]
 fn a_table_whose_rows_are_sound_is_written_again_from_them() {
     let expected = std::collections::BTreeMap::from_iter((0..3).flat_map(round_of_rows));
-    let flip_in_end = |table: &Path, _| flip_bit(table, table.metadata().unwrap().len() as usize - 200, 0);
-    let flip_after_rows = |table: &Path, _| flip_bit(table, end_of_rows(table) + 10, 0);
+    let flip_in_end = |table: &Path, _| spoil_table(table, table.metadata().unwrap().len() as usize - 20);
+    let flip_after_rows = |table: &Path, _| spoil_table(table, end_of_rows(table) + 10);
     let spoilers: [fn(&Path, usize); 2] = [flip_in_end, flip_after_rows];
     for (round, spoil) in itertools::iproduct!(0..3, spoilers) {
         let home = Home::in_memory();

@@ -9,6 +9,7 @@ mod failing_disk;
 mod gaps;
 mod holes;
 mod mirrors;
+mod parity;
 mod receipts;
 mod restarts;
 mod space;

@@ -7,7 +7,7 @@ use ebb_protocol::log::{Effect, Entry};
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
-use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, put};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, noise, numbered, put};
 
 const SLOTS: u64 = 300;
 
@@ -96,7 +96,7 @@ fn a_large_receipt_among_many_keys_gives_its_space_back_once_it_is_dropped() {
     let mut running = home.open(Limits { tick: Duration::from_millis(20), ..TINY });
     running.store.hold_log(SHARD, false);
     let row = |slot, value: Option<Vec<u8>>| Effect { key: receipt_key(slot), value: value.map(Into::into) };
-    let large = Entry::with_receipts(at(1, 1), &[], None, &[row(1, Some(vec![7; 1 << 20]))]);
+    let large = Entry::with_receipts(at(1, 1), &[], None, &[row(1, Some(noise(7, 1 << 20)))]);
     write(&mut running, [large].into_iter().chain((2..=2000).map(numbered)));
     running.until(|store| store.state(SHARD).log.base.index > 1000);
     let before = running.store.usage(SHARD).bytes;

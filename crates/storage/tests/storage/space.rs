@@ -8,7 +8,7 @@ use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
 use crate::device::Device;
-use crate::support::{Home, Running, SHARD, TINY, at, numbered, put};
+use crate::support::{Home, Running, SHARD, TINY, at, noise, numbered, put};
 
 fn bytes_in(home: &Home, extension: &str) -> u64 {
     home.files(extension).iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
@@ -68,7 +68,7 @@ fn overwrites_and_deletions_give_their_space_back() {
     let mut running = home.open(Limits { table_bytes: 32 << 10, tick: Duration::from_millis(20), ..TINY });
     running.store.hold_log(SHARD, false);
     for index in 0..KEYS * 11 {
-        let value = (index < KEYS * 10 || index % KEYS < 50).then(|| vec![0; 1000].into());
+        let value = (index < KEYS * 10 || index % KEYS < 50).then(|| noise(index, 1000).into());
         running.store.append(SHARD, &[put(at(1, index + 1), format!("key {}", index % KEYS), value)]);
         running.store.commit(SHARD, index + 1);
         running.sync();
@@ -90,7 +90,7 @@ fn is_held_back_with_merges_stalled(keys: u64) -> bool {
     running.store.hold_log(SHARD, false);
     let write = |running: &mut Running, indexes: std::ops::Range<u64>| {
         let entry =
-            |index| put(at(1, index + 1), format!("key {}", index % keys), Some(vec![0; 1000].into()));
+            |index| put(at(1, index + 1), format!("key {}", index % keys), Some(noise(index, 1000).into()));
         running.store.append(SHARD, &indexes.map(entry).collect::<Vec<_>>());
         running.store.commit(SHARD, u64::MAX);
         running.until(|store| store.usage(SHARD).backlog_bytes == 0);
@@ -116,7 +116,8 @@ fn a_little_garbage_is_merged_only_once_writes_pause() {
     let limits = Limits { window_bytes: 128 << 10, segment_bytes: 1 << 20, table_bytes: 1 << 20, ..TINY };
     let mut running = home.open(limits);
     running.store.hold_log(SHARD, false);
-    let entry = |index| put(at(1, index + 1), format!("key {}", index % KEYS), Some(vec![0; 1000].into()));
+    let entry =
+        |index| put(at(1, index + 1), format!("key {}", index % KEYS), Some(noise(index, 1000).into()));
     for first in (0..200).step_by(50) {
         running.store.append(SHARD, &(first..first + 50).map(entry).collect::<Vec<_>>());
         running.store.commit(SHARD, u64::MAX);
@@ -189,7 +190,7 @@ fn deleted_data_stops_counting_while_small_writes_go_on() {
             running.store.commit(SHARD, index);
             running.sync();
         };
-        (0..KEYS).for_each(|key| write(&mut running, key, Some(vec![0; 8 << 10].into())));
+        (0..KEYS).for_each(|key| write(&mut running, key, Some(noise(key, 8 << 10).into())));
         let full = running.store.usage(SHARD).bytes;
         (0..KEYS * 9 / 10).for_each(|key| write(&mut running, key, replacement.clone()));
         // All of these together are far too little to fill the window.
@@ -214,7 +215,7 @@ fn a_few_large_values_among_many_small_ones_stop_counting_once_they_are_replaced
     let mut write = |running: &mut Running, keys: std::ops::Range<u64>, bytes: &dyn Fn(u64) -> usize| {
         let entry = |key| {
             index += 1;
-            put(at(1, index), format!("key {key}"), Some(vec![0; bytes(key)].into()))
+            put(at(1, index), format!("key {key}"), Some(noise(index, bytes(key)).into()))
         };
         running.store.append(SHARD, &keys.map(entry).collect::<Vec<_>>());
         running.store.commit(SHARD, u64::MAX);
@@ -238,7 +239,7 @@ fn a_store_that_is_short_of_room_frees_the_log_of_what_it_flushes() {
     let limits = Limits { segment_bytes: 1 << 20, tick: TINY.tick, ..Limits::default() };
     let mut running = home.open(limits);
     running.store.hold_log(SHARD, false);
-    let value = |index: u64| bytes::Bytes::from(vec![index as u8; 1000]);
+    let value = |index: u64| bytes::Bytes::from(noise(index, 1000));
     for first in (1..=DATA / 1000).step_by(50) {
         let entry = |index| put(at(1, index), format!("key {index}"), Some(value(index)));
         running.store.append(SHARD, &Vec::from_iter((first..first + 50).map(entry)));
@@ -264,7 +265,7 @@ fn a_store_that_is_short_of_room_frees_the_log_of_what_it_flushes() {
 fn write_and_flush(running: &mut Running, rows: impl Iterator<Item = (String, Option<usize>)>) {
     let first = running.store.state(SHARD).log.last().index + 1;
     let entry = |((key, bytes), index): ((String, Option<usize>), u64)| {
-        put(at(1, index), key, bytes.map(|bytes| vec![7; bytes].into()))
+        put(at(1, index), key, bytes.map(|bytes| noise(index, bytes).into()))
     };
     running.store.hold_log(SHARD, false);
     running.store.append(SHARD, &rows.zip(first..).map(entry).collect::<Vec<_>>());
@@ -351,7 +352,7 @@ fn a_member_with_many_replicas_keeps_less_unflushed() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { window_bytes: 32 << 20, ..Limits::default() });
     (0..16_384).for_each(|shard| running.store.hold_log(ShardId(shard), false));
-    running.store.append(SHARD, &[put(at(1, 1), "key", Some(vec![0; 3 << 20].into()))]);
+    running.store.append(SHARD, &[put(at(1, 1), "key", Some(noise(0, 3 << 20).into()))]);
     running.store.commit(SHARD, 1);
     running.store.maintain();
     assert!(running.store.is_flushing(SHARD));
@@ -365,7 +366,7 @@ fn a_log_keeps_to_the_room_that_it_is_given() {
     running.store.hold_log(SHARD, false);
     running.store.set_log_room(ROOM);
     for first in (1..=6000).step_by(50) {
-        let entry = |index| put(at(1, index), format!("key {index}"), Some(vec![7; 1000].into()));
+        let entry = |index| put(at(1, index), format!("key {index}"), Some(noise(index, 1000).into()));
         running.store.append(SHARD, &Vec::from_iter((first..first + 50).map(entry)));
         running.sync();
         running.store.commit(SHARD, u64::MAX);

@@ -13,7 +13,7 @@ use ebb_protocol::store::Store;
 use ebb_storage::{DiskStore, Limits};
 
 use crate::device::Device;
-use crate::support::{Home, Running, TINY, at, copy, flip_bit, numbered, put};
+use crate::support::{Home, Running, TINY, at, copy, numbered, put, spoil_table};
 
 const FIRST: ShardId = ShardId(0);
 const SECOND: ShardId = ShardId(1);
@@ -299,7 +299,7 @@ fn damage_to_a_shared_table_leaves_holes_in_both_halves() {
     trim(&mut running, FIRST);
     drop(running);
     for table in home.files("table") {
-        flip_bit(&table, table.metadata().unwrap().len() as usize - 1, 0);
+        spoil_table(&table, table.metadata().unwrap().len() as usize - 1);
     }
     let mut running = home.open(limits);
     // If flushes were behind, the start has a long log to apply first.

@@ -1,5 +1,6 @@
 //! A store in a temporary folder, with limits so small that a few writes reach every path.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::net::{TcpListener, TcpStream};
@@ -13,6 +14,8 @@ use ebb_protocol::log::{Effect, Entry, Position};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, ClusterId, MemberId, ShardId};
 use ebb_storage::{Admission, DiskCopy, DiskStore, Export, Import, Limits, Options, Unlimited};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 
 pub const SHARD: ShardId = ShardId(7);
@@ -210,7 +213,7 @@ pub fn put(position: Position, key: impl Into<Bytes>, value: Option<Bytes>) -> E
 
 /// An entry of epoch 1 that sets a key of its own.
 pub fn numbered(index: u64) -> Entry {
-    put(at(1, index), format!("key {index}"), Some(format!("value {index:0>60}").into()))
+    put(at(1, index), format!("key {index}"), Some(noise(index, 66).into()))
 }
 
 pub fn socket_pair() -> (TcpStream, TcpStream) {
@@ -250,6 +253,23 @@ pub fn end_of_rows(table: &Path) -> usize {
         end += 33 + u32::from_le_bytes(bytes[end + 21..][..4].try_into().unwrap()) as usize;
     }
     end
+}
+
+/// Flips a bit of a table, and the one other that keeps its parity from repairing that.
+pub fn spoil_table(table: &Path, offset: usize) {
+    let (size, stripes) = (table.metadata().unwrap().len() as usize, |pages: usize| (pages / 64).max(1));
+    let pages = (1..size).find(|&pages| (pages + stripes(pages)) * 4096 + pages * 8 + 62 == size).unwrap();
+    // What follows the body is computed from it again, unless the body's own end is bad too.
+    let in_body = offset.min(pages * 4096 - 1);
+    let in_parity = (pages + in_body / 4096 % stripes(pages)) * 4096 + in_body % 4096;
+    BTreeSet::from([offset, in_body, in_parity]).into_iter().for_each(|offset| flip_bit(table, offset, 0));
+}
+
+/// Bytes that don't compress.
+pub fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
 }
 
 pub fn flip_bit(path: &Path, offset: usize, bit: usize) {

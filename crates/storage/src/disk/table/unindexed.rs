@@ -1,4 +1,4 @@
-//! Finds a table's rows without its index, filter or end, for when those are damaged.
+//! Finds a table's rows without its index, filter or end, for when those are damaged beyond its parity, or cut off with it.
 //!
 //! The blocks of rows lie end to end from the file's start, each with its type, length and checksum. So they can be read
 //! though the table can't be opened, as far as the first bad header.
@@ -26,7 +26,12 @@ pub type Blocks = Vec<(Place, Option<BlockHandle>)>;
 pub fn read_block(file: &File, handle: BlockHandle) -> Option<Block> {
     let mut bytes = vec![0; handle.size() as usize];
     file.read_exact_at(&mut bytes, *handle.offset()).ok()?;
-    Block::from_reader(&mut &bytes[..], CompressionType::None).ok()
+    // The table's own word on it may be lost. Uncompressed rows begin with a row's kind, which is 0 or 1. LZ4 begins
+    // with a count of literals in the high four bits, which can't be 0.
+    let has_rows = Header::decode_from(&mut &bytes[..]).ok()?.block_type == BlockType::Data;
+    let is_compressed = has_rows && *bytes.get(Header::serialized_len())? >= 0x10;
+    let compression = if is_compressed { CompressionType::Lz4 } else { CompressionType::None };
+    Block::from_reader(&mut &bytes[..], compression).ok()
 }
 
 fn read_rows(file: &File, handle: BlockHandle) -> Option<Vec<Row>> {

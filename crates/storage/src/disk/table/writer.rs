@@ -1,0 +1,176 @@
+//! Writes tables.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use lsm_tree::{CompressionType, InternalValue};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::footer::Tail;
+use super::{
+    BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, TableMeta, parity, to_io, to_item,
+};
+use crate::disk::volume::{WRITE_BEHIND_BYTES, write_behind};
+use crate::memtable::Row;
+
+/// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
+const MAX_INDEX_BYTES: usize = 6 << 20;
+
+/// Writes sorted rows as tables of bounded size, never splitting one rank.
+pub struct TableWriter {
+    table_cache: Arc<TableCache>,
+    finished: Vec<Arc<Table>>,
+    current: Option<Unfinished>,
+    boundary: Option<u64>,
+    has_filled_a_table: bool,
+}
+
+struct Unfinished {
+    writer: lsm_tree::table::Writer,
+    /// The latest row. Whether it ends its block depends on the next.
+    held: Option<InternalValue>,
+    file: File,
+    table: Table,
+    last_rank: u64,
+    written_behind: u64,
+    index_bytes: usize,
+}
+
+impl TableWriter {
+    pub fn new(table_cache: &Arc<TableCache>) -> Self {
+        Self {
+            table_cache: table_cache.clone(),
+            finished: Vec::new(),
+            current: None,
+            boundary: None,
+            has_filled_a_table: false,
+        }
+    }
+
+    /// Starts a new table at this rank.
+    pub fn divided_at(self, boundary: Option<u64>) -> Self {
+        Self { boundary, ..self }
+    }
+
+    pub fn push(&mut self, row: Row) -> io::Result<()> {
+        let is_full = |open: &Unfinished| {
+            open.table.meta.bytes >= self.table_cache.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
+        };
+        if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
+            self.has_filled_a_table = true;
+            self.finish_table()?;
+        }
+        let crossed = self.boundary.take_if(|boundary| row.rank >= *boundary);
+        if crossed.is_some() {
+            self.finish_table()?;
+        }
+        if row.value.as_ref().is_some_and(|value| value.size() >= LARGE_VALUE_BYTES) {
+            self.current = self.current.take().map(Unfinished::end_block).transpose()?;
+        }
+        let open = match &mut self.current {
+            Some(open) => open,
+            none => none.insert(Unfinished::start(&self.table_cache, &row, self.has_filled_a_table)?),
+        };
+        // The table before it is taken to reach this far.
+        open.table.meta.first_rank = crossed.unwrap_or(open.table.meta.first_rank);
+        open.index_bytes += index_bytes(&row);
+        let meta = &mut open.table.meta;
+        if !row.is_receipt() {
+            meta.rows += 1;
+            meta.deletions += u64::from(row.value.is_none());
+        }
+        meta.bytes += RANK_BYTES as u64 + row.bytes();
+        open.last_rank = row.rank;
+        if let Some(previous) = open.held.replace(to_item(row)) {
+            open.writer.write(previous).map_err(to_io)?;
+        }
+        if meta.bytes >= open.written_behind + WRITE_BEHIND_BYTES {
+            open.written_behind = meta.bytes;
+            write_behind(&open.file)?;
+        }
+        Ok(())
+    }
+
+    /// If there are any tables, they and the whole folder have been synced.
+    pub fn finish(mut self) -> io::Result<Vec<Arc<Table>>> {
+        self.finish_table()?;
+        Ok(self.finished)
+    }
+
+    fn finish_table(&mut self) -> io::Result<()> {
+        if let Some(open) = self.current.take() {
+            let Unfinished { writer, file, mut table, .. } = open.end_block()?;
+            let (_, written) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
+            let found = add_parity(&file, written.into_u128(), &mut table.meta)?;
+            table.is_outdated = false.into();
+            // Either the file is damaged already, and no scrub would ever notice, or the writer's checksum is
+            // wrong: after a short write it has taken in some bytes twice. The blocks' checksums tell which.
+            if found != written.into_u128() {
+                table.verify_blocks().map_err(|bad| io::Error::new(io::ErrorKind::InvalidData, bad.cause))?;
+            }
+            self.finished.push(Arc::new(table));
+        }
+        Ok(())
+    }
+}
+
+/// Finishes and syncs what `lsm-tree` has written. Returns the checksum of that part, as the parity was computed from it.
+fn add_parity(file: &File, hash: u128, meta: &mut TableMeta) -> io::Result<u128> {
+    let written = file.metadata()?.len();
+    let footer = Tail::read(file, written)?.padded_footer(written, hash);
+    file.write_all_at(&footer, written)?;
+    let (mut hasher, mut unhashed) = (Xxh3Default::new(), written as usize);
+    let (parity, checksum) = parity::encode(file, |piece| {
+        hasher.update(&piece[..piece.len().min(unhashed)]);
+        unhashed = unhashed.saturating_sub(piece.len());
+    })?;
+    let body_bytes = written + footer.len() as u64;
+    file.write_all_at(&parity, body_bytes)?;
+    file.sync_all()?;
+    (meta.bytes, meta.checksum) = (body_bytes + parity.len() as u64, checksum);
+    meta.tail_checksum = Tail::read(file, meta.bytes)?.checksum();
+    Ok(hasher.digest128())
+}
+
+/// About what a row adds to the filter, and to the index, which has a key for each block.
+fn index_bytes(row: &Row) -> usize {
+    1 + (row.key.len() + 24) * (RANK_BYTES + row.bytes() as usize).min(BLOCK_BYTES) / BLOCK_BYTES
+}
+
+/// An open table keeps a key in memory for each part of its index and filter. So the parts are larger in a
+/// run of several tables, and with long keys.
+fn index_part_bytes(first: &Row, is_in_long_run: bool) -> u32 {
+    let blocks = (1 + first.key.len() / 128) * if is_in_long_run { 4 } else { 1 };
+    (blocks.min(64) * BLOCK_BYTES) as u32
+}
+
+impl Unfinished {
+    /// `lsm-tree` ends a block only after a row that fills it.
+    fn end_block(mut self) -> io::Result<Self> {
+        if let Some(last) = self.held.take() {
+            self.writer = self.writer.use_data_block_size(0);
+            self.writer.write(last).map_err(to_io)?;
+            self.writer = self.writer.use_data_block_size(BLOCK_BYTES as u32);
+        }
+        Ok(self)
+    }
+
+    fn start(table_cache: &Arc<TableCache>, first: &Row, is_in_long_run: bool) -> io::Result<Self> {
+        let table = Table::new(table_cache, TableMeta { first_rank: first.rank, ..TableMeta::default() });
+        let writer = lsm_tree::table::Writer::new(table.path(), 0, 0).map_err(to_io)?;
+        let writer = writer.use_partitioned_index().use_partitioned_filter();
+        let writer = writer.use_data_block_compression(CompressionType::Lz4);
+        let writer = writer.use_meta_partition_size(index_part_bytes(first, is_in_long_run));
+        Ok(Self {
+            writer,
+            held: None,
+            file: File::options().read(true).write(true).open(table.path())?,
+            table,
+            last_rank: first.rank,
+            written_behind: 0,
+            index_bytes: 0,
+        })
+    }
+}
