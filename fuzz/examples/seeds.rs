@@ -32,8 +32,10 @@ fn main() {
         running.store.start_log(ShardId(1), at(2, 5));
         running.store.append(ShardId(1), &[put(at(3, 6), "gone", None)]);
         running.sync();
-        let segment = fs::read(home.files("log").last().unwrap()).unwrap();
-        save("log", &writes.to_string(), &bodies_of(&segment, 40, usize::MAX));
+        let path = home.files("log").pop().unwrap();
+        let (segment, (frames, _)) = (fs::read(&path).unwrap(), ebb_fuzz::storage::layout(&path));
+        let frames = Vec::from_iter(frames.into_iter().flat_map(|frame| segment[frame].to_vec()));
+        save("log", &writes.to_string(), &bodies_of(&frames, ebb_files::log::HEADER_BYTES, usize::MAX));
 
         let (export, (mut sending, mut receiving)) =
             (running.store.export(SHARD, 0).unwrap(), ebb_fuzz::storage::socket_pair());

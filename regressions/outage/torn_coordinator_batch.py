@@ -2,34 +2,35 @@
 """After a loss of power everywhere, with every disk back and nothing lost that was synced, the cluster must come back by itself.
 
 The power fails during a shrink, while two of five coordinators are syncing one write that holds several records. A disk
-may keep any of the pages of a write that isn't synced. Here it keeps all but the first, which has its old bytes. The script
-finds that instant by comparing each log with its mark, and touches only bytes that lie after the last synced record.
+may keep any of the sectors of a write that isn't synced. Here it keeps all but the first, which has its old bytes. The script
+finds that instant by looking for a frame that has no trailer, and touches only bytes that lie after the last synced record.
 Each sync of those two logs takes 30 ms (strace adds that), so that the instant is easy to catch.
 
---control loses all the pages of those writes, at the same kind of instant. Needs strace.
+--control loses all the sectors of those writes, at the same kind of instant. Needs strace.
 """
+
+import re
 
 from harness import *
 
-PAGE = 4096
+SECTOR, HEADER = 512, 36
 
 
-def unsynced(log, mark):
-    """Where each record after the one that the mark names begins, and where the last ends."""
-    synced, data, at, starts = mark.read_bytes(), log.read_bytes(), 0, None
-    checksum = sum((byte & 127) << 7 * n for n, byte in enumerate(synced[17 : 16 + synced[4]]))
+def unsynced(log):
+    """Where each record of a frame that has no trailer yet begins, and where the last ends."""
+    data, starts = log.read_bytes(), []
+    field = lambda at, size: int.from_bytes(data[at : at + size], "little")
+    headers = [found.start() for found in re.finditer(b"\xebBL\x02", data)]
+    at = max(headers, key=lambda at: (field(at + 8, 8), -field(at + 4, 4))) + HEADER
     while data[at : at + 4] == b"EbbQ":
-        if starts is not None:
-            starts.append(at)
-        elif int.from_bytes(data[at + 8 : at + 16], "little") == checksum:
-            starts = []
-        at += 16 + int.from_bytes(data[at + 4 : at + 8], "little")
-    return starts or [], at
+        starts.append(at)
+        at += 16 + field(at + 4, 4)
+    return starts, at
 
 
-def spans_pages(files):
-    starts, _ = unsynced(*files)
-    return len(starts) > 1 and starts[0] // PAGE < starts[-1] // PAGE
+def spans_sectors(log):
+    starts, _ = unsynced(log)
+    return len(starts) > 1 and starts[0] // SECTOR < starts[-1] // SECTOR
 
 
 with Lab() as lab:
@@ -40,13 +41,7 @@ with Lab() as lab:
         for name, pod in pods.items()
     }
     voters = [name for name, member in lab.members().items() if member["coordinator"]][-2:]
-    files = {
-        name: (
-            pathlib.Path(launch[name]["volume"], "coordinator", "log"),
-            pathlib.Path(launch[name]["marks"], "coordinator"),
-        )
-        for name in voters
-    }
+    files = {name: pathlib.Path(launch[name]["volume"], "coordinator", "log") for name in voters}
     for name in voters:
         lab.children.append(
             subprocess.Popen(
@@ -59,7 +54,7 @@ with Lab() as lab:
                     "-p",
                     str(pods[name]["pid"]),
                     "-P",
-                    files[name][0],
+                    files[name],
                     "-e",
                     "trace=fdatasync",
                     "-e",
@@ -76,18 +71,18 @@ with Lab() as lab:
             os.kill(pods[name]["pid"], number)
 
     def caught():
-        if all(map(spans_pages, files.values())):
+        if all(map(spans_sectors, files.values())):
             signal_all(signal.SIGSTOP)
             time.sleep(0.1)
-            if all(map(spans_pages, files.values())):
+            if all(map(spans_sectors, files.values())):
                 return True
             signal_all(signal.SIGCONT)
 
     assert lab.until(caught, 30, 0.002), "the instant wasn't caught"
     lab.ebb("chaos", "kill", "all")
-    for name, (log, mark) in files.items():
-        starts, end = unsynced(log, mark)
-        lost = (end if "--control" in sys.argv else (starts[0] // PAGE + 1) * PAGE) - starts[0]
+    for name, log in files.items():
+        starts, end = unsynced(log)
+        lost = (end if "--control" in sys.argv else (starts[0] // SECTOR + 1) * SECTOR) - starts[0]
         lab.say(
             f"{name} was syncing {len(starts)} records, bytes {starts[0]} to {end}; the first {lost} didn't reach the disk"
         )

@@ -3,7 +3,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
@@ -12,12 +11,9 @@ use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_files::{open_private, sync_folder_of};
 use ebb_protocol::Lineage;
 
-use crate::log::{Mark, trailer};
+use crate::log::Mark;
+use crate::log_file::{Contents, LogFile};
 use crate::{Recovered, Write, WriteId};
-
-/// The file grows by this many zeros at a time. A sync that only overwrites them needs no commit of
-/// the file system's journal, which waits for other writers.
-const GROWTH: usize = 256 << 10;
 
 pub struct Disk {
     log_path: PathBuf,
@@ -29,16 +25,10 @@ pub struct Disk {
     is_stamp_evidence: bool,
 }
 
-struct LogFile {
-    file: File,
-    used: u64,
-    allocated: u64,
-}
-
 impl Disk {
     /// The log gets a folder of its own, which is made with the first write. The mark must be where a reboot removes it.
     pub fn open(log_path: PathBuf, mark_path: PathBuf) -> io::Result<(Self, Recovered)> {
-        let bytes = unless_missing(fs::read(&log_path))?;
+        let Contents { file, log: bytes, tail } = unless_missing(Contents::read(&log_path))?;
         let stamp = Stamp::read(log_path.parent().expect("the log has a folder of its own"))?;
         let mark = Some(unless_missing(fs::read(&mark_path))?).filter(|mark| !mark.is_empty());
         let mark = mark.unwrap_or_else(|| mark_from(stamp.origin()));
@@ -51,9 +41,10 @@ impl Disk {
         if found.is_damaged {
             let kept = log_path.with_extension("damaged");
             tracing::warn!(?kept, "the Raft log is old or damaged; catching up from the others");
-            fs::copy(&log_path, kept)?;
+            ebb_files::replace_unsynced(&kept, &file)?;
         }
-        let log = found.unproved.clone().map(|unproved| LogFile::reopen(&log_path, unproved));
+        found.unproved.take_if(|_| tail.is_none());
+        let log = found.unproved.as_ref().and(tail).map(|tail| LogFile::reopen(&log_path, tail));
         Ok((Self { log: log.transpose()?, log_path, mark_path, mark: None, stamp, is_stamp_evidence }, found))
     }
 
@@ -65,7 +56,7 @@ impl Disk {
             let path = entry?.path();
             if path.extension().is_some_and(|it| it.to_string_lossy().starts_with("before-")) {
                 let unreadable = |error| io::Error::other(format!("{}: {error}", path.display()));
-                logs.push(Recovered::read(&fs::read(&path)?, &[]).map_err(unreadable)?);
+                logs.push(Recovered::read(&Contents::read(&path)?.log, &[]).map_err(unreadable)?);
             }
         }
         Ok(logs)
@@ -84,18 +75,17 @@ impl Disk {
                 (batch.id, batch.mark) = (next.id, next.mark);
             }
             batch.begins.map(|lineage| self.set_aside(lineage)).transpose()?;
-            let mut log = if batch.replaces_log {
+            let log = if batch.replaces_log {
                 self.clear_stamp()?;
-                LogFile::replace(&self.log_path, batch.bytes)?
+                LogFile::replace(&self.log_path, &batch.bytes)?
             } else {
                 let mut log = self.log.take().expect("a log that isn't open is replaced first");
-                log.append(batch.bytes)?;
-                log.file.sync_data()?;
+                log.append(&batch.bytes)?;
+                log.sync()?;
                 log
             };
             self.set_mark(&batch.mark)?;
             self.set_stamp(&batch.mark)?;
-            log.append(trailer())?;
             self.log = Some(log);
             done(batch.id);
         }
@@ -145,39 +135,6 @@ impl Disk {
     }
 }
 
-impl LogFile {
-    fn reopen(path: &Path, unproved: Range<usize>) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).open(path)?;
-        ebb_files::rewrite(&file, unproved.start as u64..unproved.end as u64)?;
-        let mut log = Self { used: unproved.end as u64, allocated: file.metadata()?.len(), file };
-        log.append(trailer())?;
-        Ok(log)
-    }
-
-    fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<Self> {
-        let folder = path.parent().expect("the log is in a folder");
-        // Only a log in it shows that the folder's own sync succeeded.
-        if !path.exists() {
-            fs::create_dir(folder).or_else(|error| if folder.is_dir() { Ok(()) } else { Err(error) })?;
-            sync_folder_of(folder)?;
-        }
-        let used = bytes.len() as u64;
-        bytes.resize(bytes.len() + GROWTH, 0);
-        ebb_files::replace(path, &bytes)?;
-        Ok(Self { file: open_private(path)?, used, allocated: bytes.len() as u64 })
-    }
-
-    fn append(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
-        let start = self.used;
-        self.used += bytes.len() as u64;
-        if self.used > self.allocated {
-            bytes.resize(bytes.len() + GROWTH, 0);
-            self.allocated = start + bytes.len() as u64;
-        }
-        self.file.write_all_at(&bytes, start)
-    }
-}
-
 /// A stamp's history is the checksum of a record that was synced. So it exposes an older log, but vouches for none.
 fn mark_from(origin: Origin) -> Vec<u8> {
     match origin {
@@ -194,7 +151,10 @@ fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
     use std::sync::mpsc;
+
+    use ebb_files::log::{HEADER_BYTES, Salt, Scan};
 
     use super::*;
     use crate::log::{Checkpoint, Record, checksum_of, encode_block};
@@ -238,17 +198,20 @@ mod tests {
     #[test]
     fn a_hole_in_a_batch_is_a_torn_write_until_its_sync_has_finished() {
         let folder = tempfile::tempdir().unwrap();
-        let (before, after) = (sync(folder.path(), 0..1).len(), sync(folder.path(), 1..4));
-        let during = after.len() - trailer().len();
-        for at in before..during {
-            let mut log = after.clone();
-            log[at] ^= 1;
-            let integrity = |length| Recovered::read(&log[..length], &[]).unwrap().integrity;
-            assert_eq!(
-                [during, after.len()].map(integrity),
-                [Integrity::Unconfirmed, Integrity::Lost],
-                "{at}"
-            );
+        let path = folder.path().join("log");
+        sync(folder.path(), 0..1);
+        let after = [sync(folder.path(), 1..4), vec![0; 100]].concat();
+        let trailer = after.windows(8).rposition(|bytes| bytes == b"\xebBL\x02\0\0\0\0").unwrap();
+        let mut during = after.clone();
+        during[trailer..][..HEADER_BYTES].fill(0);
+        let files = [during, after];
+        for at in Scan::of(Salt(0), &files[1]).frames.pop().unwrap().bytes {
+            let integrity = |mut file: Vec<u8>| {
+                file[at] ^= 3;
+                fs::write(&path, file).unwrap();
+                Recovered::read(&Contents::read(&path).unwrap().log, &[]).unwrap().integrity
+            };
+            assert_eq!(files.clone().map(integrity), [Integrity::Unconfirmed, Integrity::Lost], "{at}");
         }
     }
 }

@@ -21,6 +21,7 @@ mod inbound;
 pub mod io;
 mod leadership;
 mod log;
+mod log_file;
 mod machine;
 mod membership;
 mod message;

@@ -5,7 +5,8 @@
 //!
 //! Several records may share a sync, and a loss of power may keep any of their sectors. So after each sync comes a
 //! *trailer*, a block with only the version, which shows that all before it was once whole. A gap is damage if a trailer
-//! follows it, and otherwise a torn write. A trailer gets no sync of its own.
+//! follows it, and otherwise a torn write. A trailer gets no sync of its own. [A file](crate::log_file) wraps these bytes
+//! in frames, and so loses only whole syncs.
 
 use std::ops::Range;
 
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::{Membership, NodeId};
 
-const BLOCK: BlockFormat = BlockFormat { tag: *b"EbbQ", seed: 0 };
+pub(crate) const BLOCK: BlockFormat = BlockFormat { tag: *b"EbbQ", seed: 0 };
 /// Version 2 added [`Record::has_lost_writes`], and version 3 trailers and [`Mark::is_in_doubt`].
 const VERSION: u8 = 3;
 const TRAILER_BODY: &[u8] = &[VERSION];

@@ -1,10 +1,20 @@
 //! Files that are replaced whole, blocks that show their own damage, and folders that know when they are copies.
 
+mod bad_sectors;
 pub mod block;
+pub mod log;
 mod replace;
 pub mod stamp;
 mod unproved;
 
+pub use bad_sectors::read_past_bad_sectors;
 pub use block::{BlockFormat, Broken};
 pub use replace::{open_private, replace, replace_unsynced, sync_folder_of, unshare};
-pub use unproved::{read_from_device, rewrite};
+pub use unproved::read_from_device;
+
+/// What the kernel reads and writes as one, and a loss of power may spoil as one.
+pub const BLOCK_BYTES: usize = 4096;
+
+pub fn is_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
+}

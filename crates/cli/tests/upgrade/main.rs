@@ -33,6 +33,12 @@ fn a_home_killed_in_mid_shrink_by_the_third_release_opens_and_finishes_it() {
     open_and_finish("02cd9fd", 7);
 }
 
+#[test]
+fn a_home_killed_in_mid_shrink_by_the_fourth_release_opens_and_finishes_it() {
+    // Both leavers were still being drained.
+    open_and_finish("735e710f", 7);
+}
+
 fn open_and_finish(release: &str, members: usize) {
     let _turn = eventually("another run of this test to end", || TcpListener::bind(TURN).ok());
     let ebb = Ebb::new();

@@ -5,17 +5,17 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use ebb_files::log::file_of;
 use ebb_protocol::ShardId;
 use ebb_protocol::log::Position;
 use ebb_protocol::recovery::SET_ASIDE;
 
 use super::DiskStore;
-use super::log::frame::{self, Salt};
+use super::log::frame::{Preface, salt};
 use super::log::record::Record;
 use super::recovery::Recovered;
 use super::replica::Replica;
 use super::volume::{Kind, Volume};
-use crate::mark::Reach;
 
 const SEGMENT: u64 = 1;
 
@@ -71,16 +71,15 @@ impl DiskStore {
             for path in replica.tables().map(|table| table.path()).chain([volume.dir().join("identity")]) {
                 link_into(&unfinished, &path)?;
             }
-            let mut records = Vec::new();
+            let mut records = Preface::default().encode();
             replica
                 .backlog
                 .recent(0, u64::MAX)
                 .for_each(|it| Record::Repeat(shard, &it.0).encode(&mut records));
             Record::Checkpoint(self.mark.disk, self.sharding, vec![(shard, replica.manifest())])
                 .encode(&mut records);
-            let reach = Reach { syncs: 1, ..Reach::default() };
-            let header = frame::header(Salt::new(volume.first_disk_id, SEGMENT), 0, reach, &[&records]);
-            ebb_files::replace(&place(&volume.path(Kind::Segment, SEGMENT)), &[header, records].concat())?;
+            let segment = file_of(salt(volume.first_disk_id, SEGMENT), 1, &[&records]);
+            ebb_files::replace(&place(&volume.path(Kind::Segment, SEGMENT)), &segment)?;
             fs::rename(&unfinished, &folder)?;
         }
         ebb_files::sync_folder_of(&folder)?;

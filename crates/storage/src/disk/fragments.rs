@@ -15,13 +15,12 @@ use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::sharding::Sharding;
 
 use super::block::{self, invalid};
-use super::log::frame::{Salt, sound_frames};
-use super::log::mirror::read_segment;
+use super::log::reading::Reader;
 use super::log::record::{self, Record};
 use super::recovery::Recovered;
 use super::split::first_ranks;
 use super::validate::check_sharding;
-use super::volume::{Kind, Volume};
+use super::volume::Volume;
 use crate::rules;
 
 /// The file is a row of blocks, each with a shard, an entry's predecessor and the entry.
@@ -83,11 +82,10 @@ pub fn recover(volume: &Volume, found: &Recovered) -> io::Result<(Fragments, Sha
 
 fn search_all(volume: &Volume, found: &Recovered, fragments: &mut Fragments) -> io::Result<Sharding> {
     let mut settled = Settled { sharding: found.sharding, commits: BTreeMap::new() };
-    let mut buffer = Vec::new();
-    for number in volume.list(Kind::Segment)? {
-        let salt = Salt::new(volume.first_disk_id, number);
-        let read = read_segment(volume, number, &mut buffer);
-        read.and_then(|_| search(salt, &buffer, found, &mut settled, fragments)).unwrap_or_else(warn);
+    let mut reader = Reader::new(volume)?;
+    for number in reader.numbers.clone() {
+        let read = reader.read(number);
+        read.and_then(|it| search(it.records_after(0), found, &mut settled, fragments)).unwrap_or_else(warn);
     }
     Ok(settled.sharding)
 }
@@ -121,23 +119,21 @@ fn load(volume: &Volume, fragments: &mut Fragments) -> io::Result<()> {
 }
 
 /// Adds the segment's entries that the start has left out of the replicas.
-fn search(
-    salt: Salt,
-    segment: &[u8],
+fn search<'a>(
+    frames: impl Iterator<Item = (&'a [u8], bool)>,
     found: &Recovered,
     settled: &mut Settled,
     fragments: &mut Fragments,
 ) -> io::Result<()> {
     // Each shard's log, as far as the frames since the last gap show it.
     let mut logs = BTreeMap::<ShardId, LogShape>::new();
-    let mut end = 0;
-    for frame in sound_frames(salt, segment) {
-        if std::mem::replace(&mut end, frame.end()) != frame.offset {
+    for (records, follows_a_gap) in frames {
+        if follows_a_gap {
             logs.clear();
         }
         // Entries that are repeated in a row come from one log.
         let mut repeated = None::<(ShardId, Position)>;
-        for record in record::decode(frame.records) {
+        for record in record::decode(records) {
             let just_repeated = repeated.take();
             let (shard, encoded, is_new) = match record.map_err(io::Error::other)? {
                 Record::Append(shard, encoded) => (shard, encoded, true),
@@ -210,12 +206,9 @@ fn in_same_epoch(Position { epoch, index }: Position) -> Position {
 /// These logs are as earlier releases wrote them, with no manifest before an epoch's first entry.
 #[cfg(test)]
 mod tests {
-    use ebb_protocol::DiskId;
     use ebb_protocol::recovery::next_era;
 
     use super::*;
-    use crate::disk::log::frame;
-    use crate::mark::Reach;
 
     const SHARD: ShardId = ShardId(0);
 
@@ -231,7 +224,7 @@ mod tests {
 
     /// Each fragment's base and end.
     fn fragments_in(frames: &[Logged]) -> Vec<(Position, Position)> {
-        let (salt, mut segment) = (Salt::new(DiskId(1), 1), Vec::new());
+        let mut segment = Vec::new();
         for logged in frames {
             let mut records = Vec::new();
             match *logged {
@@ -240,14 +233,19 @@ mod tests {
                         .encode(&mut records)
                 }
                 Logged::Commit(index) => Record::Commit(SHARD, index).encode(&mut records),
-                Logged::Gap => segment.push(0),
+                Logged::Gap => {}
             }
-            segment.extend(frame::header(salt, segment.len() as u64, Reach::default(), &[&records]));
-            segment.extend(records);
+            segment.push((records, matches!(logged, Logged::Gap)));
         }
         let mut settled = Settled { sharding: Sharding::default(), commits: BTreeMap::new() };
         let mut fragments = Fragments::default();
-        search(salt, &segment, &Recovered::default(), &mut settled, &mut fragments).unwrap();
+        search(
+            segment.iter().map(|(records, is_gap)| (&records[..], *is_gap)),
+            &Recovered::default(),
+            &mut settled,
+            &mut fragments,
+        )
+        .unwrap();
         fragments.logs(SHARD).iter().map(|log| (log.base, log.last())).collect()
     }
 

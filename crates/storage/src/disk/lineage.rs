@@ -10,7 +10,6 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{EpochNumber, ShardId};
 
 use super::entry::Head;
-use super::log::frame::Frame;
 use super::log::record::{self, Record};
 
 /// The last epoch that each shard is known to have had while there were so many shards.
@@ -23,13 +22,13 @@ pub struct Heirs(BTreeMap<ShardId, BTreeMap<ShardId, EpochNumber>>);
 
 impl Lineage {
     /// Takes one segment's sound frames. A gap may hide a split, so nothing after one counts until the sharding is shown.
-    pub fn search<'a>(&mut self, frames: impl Iterator<Item = Frame<'a>>) -> postcard::Result<()> {
-        let (mut end, mut known) = (0, None);
-        for frame in frames {
-            if std::mem::replace(&mut end, frame.end()) != frame.offset {
+    pub fn search<'a>(&mut self, frames: impl Iterator<Item = (&'a [u8], bool)>) -> postcard::Result<()> {
+        let mut known = None;
+        for (records, follows_a_gap) in frames {
+            if follows_a_gap {
                 known = None;
             }
-            for record in record::decode(frame.records) {
+            for record in record::decode(records) {
                 match (record?, known) {
                     (Record::Split(sharding), _) => known = Some(sharding),
                     (Record::Checkpoint(_, sharding, all), _) => {

@@ -104,6 +104,8 @@ pub struct DiskStore {
     synced: SyncId,
     /// The cost of every entry and manifest logged so far.
     clock: u64,
+    /// Rises with the length of the log's files, and pushes the clock on if frames leave much of their blocks unused.
+    least_clock: u64,
     oldest_pinned_segment: u64,
     /// The newest segment that is known to have been made, and the sync that makes the one being filled.
     synced_segment: u64,
@@ -150,12 +152,12 @@ impl DiskStore {
     fn recover(options: &Options, limits: Limits) -> io::Result<(Self, Sharding)> {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
-        let found = recovery::recover(&table_cache)?;
+        let mut found = recovery::recover(&table_cache)?;
         let old_mark = MarkFile::read(&options.marks_dir)?;
         let Recovered { disk, reach, damaged, .. } = found;
         let is_copy = options.origin.is_copy_at(Progress { history: disk.0, count: reach.syncs });
         let seen = Found { disk, reach, damaged, is_copy };
-        recovery::make_durable(&volume, &found, Mark::must_rewrite(old_mark.as_ref(), seen))?;
+        found.is_unproved &= Mark::must_rewrite(old_mark.as_ref(), seen);
         let mark = Mark::begin(old_mark, seen, options.boot);
         if mark.disk != disk {
             let why = match options.origin {
@@ -168,12 +170,15 @@ impl DiskStore {
         let (fragments, latest_sharding) = fragments::recover(&volume, &found)?;
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
         let syncs = mark_file.syncs.clone();
-        let segments = Segments::new(volume, Reach { boot: options.boot, ..reach }, mark_file)?;
+        let segments = Segments::new(volume.clone(), Reach { boot: options.boot, ..reach }, mark_file)?;
+        let log = start_log(&volume, segments, &mut found, mark.disk, options)?;
         let mut housekeeping = Housekeeping::default();
+        housekeeping.log_scrub.note_unfit(found.newest_unfit.unwrap_or(0).min(log.segment - 1));
         housekeeping.last_scrubbed = rand::random();
         let store = Self {
             sync_cycle: Default::default(),
-            log: start_log(segments, &found, mark.disk, options)?,
+            last_roll: log.pending(),
+            log,
             mends: Mends::new(),
             jobs: Jobs::new(table_cache.clone(), options.wake.clone()),
             partial_copies: PartialCopies::find(table_cache.volume.clone())?,
@@ -190,9 +195,9 @@ impl DiskStore {
 
             synced: 0,
             clock: found.clock,
+            least_clock: 0,
             oldest_pinned_segment: 0,
             synced_segment: found.highest_segment,
-            last_roll: 0,
             unlogged_commits: BTreeSet::new(),
             replaced_tables: VecDeque::new(),
             suspects: Suspects::default(),
@@ -294,7 +299,17 @@ impl DiskStore {
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
         let delay = self.housekeeping.delay;
         let frees_spares = self.is_short_of_log_room() || !self.housekeeping.kept_compact.is_empty();
-        self.log.submit(Orders { oldest_segment, frees_spares, delay, cycle: self.sync_cycle });
+        let newest_unfit = self.housekeeping.log_scrub.newest_unfit;
+        let (bytes, padding) = self.log.submit(Orders {
+            oldest_segment,
+            newest_unfit,
+            frees_spares,
+            delay,
+            cycle: self.sync_cycle,
+        });
+        let due = self.least_clock + bytes + padding;
+        self.clock = due.clamp(self.clock, self.clock + padding);
+        self.least_clock = due.clamp(self.clock.saturating_sub(self.limits.segment_bytes), self.clock);
     }
 
     /// The replica, for its tree to take entries.
@@ -317,22 +332,31 @@ fn checkpoint(disk: DiskId, sharding: Sharding, replicas: &BTreeMap<ShardId, Rep
     Record::Checkpoint(disk, sharding, known.map(|(&shard, replica)| (shard, replica.manifest())).collect())
 }
 
-/// Syncs a first frame, which names this boot. It goes at the log's end, unless the disk has a new id or a crash
-/// cut the start of a segment.
-fn start_log(mut segments: Segments, found: &Recovered, disk: DiskId, options: &Options) -> io::Result<Log> {
-    let mut records = Vec::new();
+/// Syncs a first frame, which names this boot. It goes at the log's end, unless the disk has a new id, the segment is unfit
+/// or a crash cut the start of the next.
+fn start_log(
+    volume: &Volume,
+    mut segments: Segments,
+    found: &mut Recovered,
+    disk: DiskId,
+    options: &Options,
+) -> io::Result<Log> {
+    let (mut records, highest) = (Vec::new(), found.highest_segment);
+    found.to_repeat.drain(..).for_each(|(shard, it)| Record::Repeat(shard, &it.0).encode(&mut records));
     let is_whole = disk == found.disk;
-    let place = match found.end.clone() {
-        Some((segment, last_frame)) if is_whole && segment == found.highest_segment => {
-            segments.resume(segment, last_frame.end)?;
-            (segment, last_frame.end)
-        }
-        _ => {
-            // No later start sees the damage, so none would look for these under another shard's id.
-            found.inherited.iter().for_each(|(half, it)| Record::Repeat(*half, &it.0).encode(&mut records));
+    let may_wait = is_whole && found.end.is_some() && !found.is_unproved;
+    let place = match found.end.take().unwrap_or_default() {
+        (segment, Some(end)) if is_whole && segment == highest => (segment, segments.resume(segment, end)?),
+        (segment, end) => {
+            end.map(|end| segments.resume(segment, end)).transpose()?;
             checkpoint(disk, found.sharding, &found.replicas).encode(&mut records);
-            (if is_whole { found.highest_segment.max(1) } else { found.highest_segment + 1 }, 0)
+            let is_unused = segment < highest && !found.damaged;
+            if is_unused {
+                // The name of a segment with no frame may not be durable either, so the segment is made again.
+                std::fs::remove_file(volume.path(Kind::Segment, highest))?;
+            }
+            (highest + u64::from(!is_unused), 0)
         }
     };
-    Log::start(segments, place, &records, options.wake.clone())
+    Log::start(segments, place, (records, may_wait), options.wake.clone())
 }

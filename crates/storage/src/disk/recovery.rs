@@ -2,9 +2,7 @@
 //! the contents of recent entries, and since a position names one entry for good, any copy of it will do.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,14 +14,13 @@ use super::backlog;
 use super::block::invalid;
 use super::entry::{Arena, Head, StoredEntry};
 use super::lineage::{Heirs, Lineage};
-use super::log::frame::{Frame, Salt, sound_frames};
-use super::log::mirror::{self, read_segment};
+use super::log::reading::{Reader, Segment, SegmentEnd};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
 use super::split::first_ranks;
 use super::table::TableCache;
 use super::validate;
-use super::volume::{Kind, Volume};
+use super::volume::Kind;
 use crate::mark::Reach;
 use crate::rules;
 
@@ -33,50 +30,44 @@ pub struct Recovered {
     pub sharding: Sharding,
     pub disk: DiskId,
     pub reach: Reach,
-    /// The segment and the frame at which the log ends, if there is a log.
-    pub end: Option<(u64, Range<u64>)>,
-    /// How far that segment's mirror goes.
-    mirrored: u64,
+    /// The segment in which the log ends, if there is a log, and how to go on in it, if it is fit for that.
+    pub end: Option<(u64, Option<SegmentEnd>)>,
+    /// The last frame's sync may have failed, and only a new segment makes up for that.
+    pub is_unproved: bool,
+    pub newest_unfit: Option<u64>,
     pub highest_segment: u64,
     pub clock: u64,
     /// Something that was synced is missing.
     pub damaged: bool,
     /// New halves that lack entries under their own ids.
     pub heirs: Heirs,
-    /// Those entries, as made from their parents'.
-    pub inherited: Vec<(ShardId, StoredEntry)>,
+    /// Entries that no segment is sure to have under their shards' ids.
+    pub to_repeat: Vec<(ShardId, StoredEntry)>,
 }
 
 pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     let volume = &table_cache.volume;
-    mirror::restore_names(volume)?;
-    let segments = volume.list(Kind::Segment)?;
+    let mut reader = Reader::new(volume)?;
+    let segments = reader.numbers.clone();
     let mut recovered = Recovered {
         disk: volume.first_disk_id,
         highest_segment: segments.last().copied().unwrap_or(0),
         ..Recovered::default()
     };
-    // Touching fresh memory is half of a start's cost, so one buffer serves all segments, and never moves.
-    let lengths = segments.iter().filter_map(|&number| volume.path(Kind::Segment, number).metadata().ok());
-    let mut buffer = Vec::with_capacity(lengths.map(|file| file.len() as usize).max().unwrap_or(0));
-    let mut buffered = None;
+    let mut synced = 0;
     for &number in segments.iter().rev() {
-        let reading = read_segment(volume, number, &mut buffer)?;
-        recovered.damaged |= reading.end_is_in_doubt;
-        recovered.mirrored = reading.mirrored;
-        buffered = Some(number);
-        if let Some(mut manifests) =
-            replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
-        {
+        let segment = reader.read(number)?;
+        recovered.damaged |= segment.end_is_in_doubt;
+        synced = synced.max(segment.frames.synced);
+        if let Some(mut manifests) = replay(number, segment, &mut recovered)? {
+            recovered.damaged |= synced > recovered.reach.syncs;
+            recovered.is_unproved = segment.frames.sound.last().is_some_and(|it| segment.is_unproved(it));
+            recovered.end = Some((number, segment.end()));
             let mut past_damage =
                 PastDamage { sharding: &mut recovered.sharding, manifests: &mut manifests, split: None };
-            for &later in segments.range(number..).filter(|_| recovered.damaged) {
-                if buffered.replace(later) != Some(later) {
-                    read_segment(volume, later, &mut buffer)?;
-                }
-                let from = recovered.end.as_ref().filter(|_| later == number).map_or(0, |(_, last)| last.end);
-                let frames = sound_frames(Salt::new(volume.first_disk_id, later), &buffer);
-                past_damage.replay(frames.skip_while(|it| it.offset < from as usize))?;
+            for &later in segments.iter().filter(|&&later| later >= number && recovered.damaged) {
+                let from = if later == number { recovered.reach.syncs } else { 0 };
+                past_damage.replay(reader.read(later)?.records_after(from))?;
             }
             let mut tables = BTreeMap::new();
             let replicas = manifests
@@ -88,42 +79,30 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         // Only the segment that was being started can lack its checkpoint by a crash.
         recovered.damaged |= number != recovered.highest_segment;
     }
-    recovered.damaged |= recovered.end.is_none() && !volume.list(Kind::Table)?.is_empty();
+    recovered.damaged |= recovered.end.is_none() && (synced > 0 || !volume.list(Kind::Table)?.is_empty());
 
     let mut found = Contents::wanted_by(&recovered.replicas);
     for &number in segments.iter().rev() {
         if found.missing == 0 {
             break;
         }
-        if buffered.replace(number) != Some(number) {
-            read_segment(volume, number, &mut buffer)?;
-        }
-        found.search(Salt::new(volume.first_disk_id, number), number, &buffer)?;
+        found.search(number, reader.read(number)?, &mut recovered.to_repeat)?;
     }
     // Even if a half inherits all that it lacks, since only a start that finds damage logs those entries again.
     recovered.damaged |= found.missing > 0;
     let mut lineage = Lineage::default();
     for &number in segments.iter().filter(|_| found.missing > 0 && recovered.sharding.has_split()) {
-        if buffered.replace(number) != Some(number) {
-            read_segment(volume, number, &mut buffer)?;
-        }
-        lineage.search(sound_frames(Salt::new(volume.first_disk_id, number), &buffer)).map_err(unreadable)?;
+        lineage.search(reader.read(number)?.records_after(0)).map_err(unreadable)?;
     }
     let lacks_entries = |half| found.of(half).is_some_and(|it| found.wanted[it].lacks_entries());
     recovered.heirs = lineage.heirs(recovered.sharding, lacks_entries);
     for &number in segments.iter().rev().filter(|_| !recovered.heirs.is_empty()) {
-        if buffered.replace(number) != Some(number) {
-            read_segment(volume, number, &mut buffer)?;
-        }
-        let salt = Salt::new(volume.first_disk_id, number);
-        recovered.inherited.extend(found.inherit(
-            salt,
-            number,
-            &buffer,
-            &recovered.heirs,
-            recovered.sharding,
-        )?);
+        let segment = reader.read(number)?;
+        recovered.to_repeat.extend(found.inherit(number, segment, &recovered.heirs, recovered.sharding)?);
     }
+    // One that wasn't read may have failed under the last process.
+    recovered.newest_unfit =
+        reader.newest_unfit.max(segments.into_iter().rfind(|it| *it < reader.oldest_read));
     recovered.clock = found.clock;
     for ((shard, replica), wanted) in recovered.replicas.iter_mut().zip(found.wanted) {
         if !fill(replica, wanted) {
@@ -138,29 +117,6 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     Ok(recovered)
 }
 
-/// Leaves nothing in the log that only the kernel's cache holds. This takes a sync of its own: a new frame that
-/// shared it would no longer prove that the one before is durable.
-pub fn make_durable(volume: &Volume, found: &Recovered, rewrites_last_frame: bool) -> io::Result<()> {
-    let path = |number| volume.path(Kind::Segment, number);
-    let rewrite = |number, bytes| {
-        ebb_files::rewrite(&File::options().read(true).write(true).open(path(number))?, bytes)
-    };
-    if let Some((number, last_frame)) = found.end.clone() {
-        let is_mirrored = last_frame.end <= found.mirrored;
-        rewrite(number, if rewrites_last_frame && !is_mirrored { last_frame.clone() } else { 0..0 })?;
-        if !is_mirrored {
-            mirror::add_frame(volume, number, last_frame)?;
-        }
-    }
-    // The name of a segment with no frame may not be durable either, so the segment is made again.
-    let is_unused = found.highest_segment > found.end.as_ref().map_or(0, |(number, _)| *number);
-    match is_unused {
-        true if found.damaged => rewrite(found.highest_segment, 0..0),
-        true => std::fs::remove_file(path(found.highest_segment)),
-        false => Ok(()),
-    }
-}
-
 fn unreadable(error: postcard::Error) -> io::Error {
     invalid(format!(
         "the log has a sound record that this build can't read ({error}). Was it written by a later one?"
@@ -169,29 +125,20 @@ fn unreadable(error: postcard::Error) -> io::Error {
 
 /// The replicas at the end of a segment's unbroken frames, or `None` if it lacks even the first.
 fn replay(
-    salt: Salt,
     number: u64,
-    segment: &[u8],
+    segment: &Segment,
     recovered: &mut Recovered,
 ) -> io::Result<Option<BTreeMap<ShardId, Manifest>>> {
     let mut manifests = None;
-    let mut end = 0;
-    for frame in sound_frames(salt, segment) {
+    for frame in &segment.frames.sound {
         // A frame is written only once the one before it is durable, so the gap is not a torn write.
-        if frame.offset != end {
-            tracing::error!(segment = number, offset = end, "the log is damaged before its end");
+        if frame.preface.builds_on > 0 && (manifests.is_none() || frame.number - 1 != recovered.reach.syncs) {
+            tracing::error!(segment = number, frame = frame.number, "the log is damaged before its end");
             recovered.damaged = true;
             break;
         }
-        // An earlier release takes a trailer for a frame, and appends after it.
-        end = frame.end();
-        let is_trailer = frame.reach == recovered.reach;
-        if is_trailer {
-            continue;
-        }
-        recovered.reach = frame.reach;
-        recovered.end = Some((number, frame.offset as u64..end as u64));
-        for record in record::decode(frame.records) {
+        recovered.reach = frame.reach();
+        for record in record::decode(segment.records(frame)) {
             match (record.map_err(unreadable)?, &mut manifests) {
                 (Record::Checkpoint(disk, sharding, all), _) => {
                     all.iter().try_for_each(|(_, manifest)| validate::check_manifest(manifest))?;
@@ -218,14 +165,14 @@ struct PastDamage<'a> {
 }
 
 impl PastDamage<'_> {
-    fn replay<'a>(&mut self, frames: impl Iterator<Item = Frame<'a>>) -> io::Result<()> {
-        let (mut end, mut knows_sharding, mut taken_up) = (0, false, BTreeSet::new());
-        for frame in frames {
-            if std::mem::replace(&mut end, frame.end()) != frame.offset {
+    fn replay<'a>(&mut self, frames: impl Iterator<Item = (&'a [u8], bool)>) -> io::Result<()> {
+        let (mut knows_sharding, mut taken_up) = (false, BTreeSet::new());
+        for (records, follows_a_gap) in frames {
+            if follows_a_gap {
                 (knows_sharding, taken_up) = (false, BTreeSet::new());
             }
             let mut has_manifest = false;
-            for record in record::decode(frame.records) {
+            for record in record::decode(records) {
                 let record = record.map_err(unreadable)?;
                 match record {
                     Record::Split(sharding) => {
@@ -321,10 +268,8 @@ impl Wanted {
     }
 }
 
-/// Each entry in a segment's sound frames.
-fn entries_in(salt: Salt, segment: &[u8]) -> impl Iterator<Item = io::Result<(ShardId, Head, &[u8])>> {
-    let records = sound_frames(salt, segment).flat_map(|frame| record::decode(frame.records));
-    let entries = records.filter_map(|record| match record {
+fn entries_in(records: &[u8]) -> impl Iterator<Item = io::Result<(ShardId, Head, &[u8])>> {
+    let entries = record::decode(records).filter_map(|record| match record {
         Ok(Record::Append(shard, entry) | Record::Repeat(shard, entry)) => {
             Some(Head::of(entry).map(|head| (shard, head, entry)))
         }
@@ -358,15 +303,24 @@ impl Contents {
         Self { missing: wanted.iter().map(Wanted::count).fold(0, u64::saturating_add), wanted, clock: 0 }
     }
 
-    fn search(&mut self, salt: Salt, number: u64, segment: &[u8]) -> io::Result<()> {
+    fn search(
+        &mut self,
+        number: u64,
+        segment: &Segment,
+        to_repeat: &mut Vec<(ShardId, StoredEntry)>,
+    ) -> io::Result<()> {
         let mut clock = 0;
-        for found in entries_in(salt, segment) {
-            let (shard, Head { position, cost }, entry) = found?;
-            if let Some(vacancy) = self.vacancy(shard, position) {
-                validate::check_entry(entry)?;
-                self.take(vacancy, entry, Stamp { segment: number, clock });
+        for frame in &segment.frames.sound {
+            let may_be_lacking = segment.may_lack(frame);
+            for found in entries_in(segment.records(frame)) {
+                let (shard, Head { position, cost }, entry) = found?;
+                if let Some(vacancy) = self.vacancy(shard, position) {
+                    validate::check_entry(entry)?;
+                    let taken = self.take(vacancy, entry, Stamp { segment: number, clock });
+                    to_repeat.extend(may_be_lacking.then(|| (shard, taken.clone())));
+                }
+                clock += cost;
             }
-            clock += cost;
         }
         let stamps = self.wanted.iter_mut().flat_map(|wanted| &mut wanted.oldest);
         stamps.filter(|stamp| stamp.segment > number).for_each(|later| later.clock += clock);
@@ -377,14 +331,13 @@ impl Contents {
     /// Gives new halves their parts of their parents' entries, as the split did, and returns those.
     fn inherit(
         &mut self,
-        salt: Salt,
         number: u64,
-        segment: &[u8],
+        segment: &Segment,
         heirs: &Heirs,
         sharding: Sharding,
     ) -> io::Result<Vec<(ShardId, StoredEntry)>> {
         let mut inherited = Vec::new();
-        for found in entries_in(salt, segment) {
+        for found in segment.records_after(0).flat_map(|(records, _)| entries_in(records)) {
             let (parent, Head { position, .. }, entry) = found?;
             for half in heirs.of(parent, position) {
                 let Some(vacancy) = self.vacancy(half, position) else { continue };
@@ -449,24 +402,4 @@ fn fill(replica: &mut Replica, Wanted { mut entries, oldest, .. }: Wanted) -> bo
     state.log = LogShape { base: state.log.base, ends };
     state.committed = state.committed.min(last);
     false
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::disk::log::frame;
-
-    #[test]
-    fn a_frame_that_an_earlier_release_put_after_a_trailer_is_no_damage() {
-        let (salt, mut checkpoint, mut segment) = (Salt::new(DiskId(1), 1), Vec::new(), Vec::new());
-        Record::Checkpoint(DiskId(1), Sharding::default(), Vec::new()).encode(&mut checkpoint);
-        for (syncs, records) in [(1, &checkpoint[..]), (1, &[]), (2, &checkpoint)] {
-            let header =
-                frame::header(salt, segment.len() as u64, Reach { syncs, ..Reach::default() }, &[records]);
-            segment.extend([&header, records].concat());
-        }
-        let mut recovered = Recovered::default();
-        replay(salt, 1, &segment, &mut recovered).unwrap();
-        assert_eq!((recovered.damaged, recovered.reach.syncs), (false, 2));
-    }
 }

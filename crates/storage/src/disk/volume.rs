@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
+pub use ebb_files::is_full;
 use ebb_files::stamp::{Origin, Stamp};
 use ebb_protocol::{ClusterId, DiskId, MemberId};
 use serde::{Deserialize, Serialize};
@@ -27,10 +28,6 @@ const RESERVE_BYTES: u64 = 32 << 20;
 pub fn stop(what: impl Display, error: impl Display) -> ! {
     eprintln!("storage: stopping, because {what}: {error}");
     std::process::exit(DISK_FAILURE_EXIT_CODE)
-}
-
-pub fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 pub fn in_context(path: &Path) -> impl Fn(io::Error) -> io::Error {

@@ -9,19 +9,23 @@ use ebb_protocol::recovery::SET_ASIDE;
 use ebb_protocol::store::Store;
 use ebb_storage::{DiskStore, Limits, Unlimited};
 
-use crate::support::{Home, Image, Running, SHARD, TINY, at, flip_bit, numbered, spoil_table, transfer};
+use crate::support::{
+    Home, Image, Running, SHARD, TINY, at, flip_bit, flip_two_bits, layout, numbered, spoil_table, transfer,
+    zero,
+};
 
 /// One segment with no mirror and an entry in each of its last five frames, and the offset at which each of those ends.
 fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
+    // An odd number of frames ends in the file's first block.
+    drop(home.open(Limits::default()));
     let mut running = home.open(Limits::default());
-    let ends = (1..=5).map(|index| {
-        running.write(SHARD, index..=index);
-        let log = fs::read(&home.files("log")[0]).unwrap();
-        log.windows(4).rposition(|bytes| bytes == b"\xebBL\x01").expect("a trailer follows the frame")
-    });
-    let ends = ends.collect();
+    (1..=5).for_each(|index| running.write(SHARD, index..=index));
+    let disk = running.store.disk_id();
+    drop(running);
+    let (frames, _) = layout(&home.files("log")[0]);
+    assert_eq!(frames[0].start, 0);
     home.lose_mirrors();
-    (home.image(), running.store.disk_id(), ends)
+    (home.image(), disk, frames[2..].iter().map(|frame| frame.end).collect())
 }
 
 fn is_damaged(store: &DiskStore) -> bool {
@@ -65,12 +69,13 @@ fn an_unsynced_frame_that_keeps_any_of_its_sectors_is_no_damage() {
     running.store.append(SHARD, &(6..=20).map(numbered).collect::<Vec<_>>());
     running.sync();
     drop(running);
-    let mut new = fs::read(path).unwrap();
-    let end = new.windows(4).rposition(|bytes| bytes == b"\xebBL\x01").unwrap();
-    new[end..].fill(0);
+    let (frames, trailer) = layout(path);
+    let (mut new, after_the_sync) =
+        (fs::read(path).unwrap(), trailer.start..trailer.start + ebb_files::BLOCK_BYTES);
+    new[after_the_sync.clone()].copy_from_slice(&old[after_the_sync]);
     let sector = |number: usize| number * SECTOR..(number + 1) * SECTOR;
     let changed =
-        Vec::from_iter((0..=end / SECTOR).map(sector).filter(|it| old[it.clone()] != new[it.clone()]));
+        Vec::from_iter((0..new.len() / SECTOR).map(sector).filter(|it| old[it.clone()] != new[it.clone()]));
     assert!((3..10).contains(&changed.len()), "{changed:?}");
     for subset in 0..1usize << changed.len() {
         let mut torn = old.clone();
@@ -78,9 +83,10 @@ fn an_unsynced_frame_that_keeps_any_of_its_sectors_is_no_damage() {
         kept.for_each(|(_, bytes)| torn[bytes.clone()].copy_from_slice(&new[bytes.clone()]));
         home.restore(&image);
         home.lose_mark();
+        let frame = frames.last().unwrap();
+        let entries = if torn[frame.clone()] == new[frame.clone()] { 20 } else { 5 };
         fs::write(path, torn).unwrap();
         let mut running = home.open(Limits::default());
-        let entries = if subset.count_ones() as usize == changed.len() { 20 } else { 5 };
         assert_eq!((entries_kept(&mut running), running.store.disk_id()), (entries, disk));
     }
 }
@@ -93,6 +99,10 @@ fn a_flipped_bit_in_any_frame_is_damage_and_not_a_torn_tail() {
         home.restore(&image);
         home.lose_mark();
         flip_bit(&home.files("log")[0], offset, offset);
+        // One bit in the last frame would be put right.
+        if offset >= ends[3] {
+            flip_bit(&home.files("log")[0], offset, offset + 1);
+        }
         let mut running = home.open(Limits::default());
         let found = (entries_kept(&mut running), running.store.disk_id());
         assert_eq!(found.0, ends.partition_point(|&end| end <= offset), "flip at {offset}");
@@ -104,33 +114,32 @@ fn a_flipped_bit_in_any_frame_is_damage_and_not_a_torn_tail() {
     }
 }
 
-/// An open bug. The power failed before the trailer, and the mirror's copy of the frame, had reached the disk.
+/// The power failed before the trailer, and the mirror's copy of the frame, had reached the disk.
 #[test]
-#[should_panic(expected = "it passes for a torn write")]
-fn a_flipped_bit_in_a_last_frame_whose_trailer_was_lost_goes_unnoticed() {
+fn a_flipped_bit_in_a_last_frame_whose_trailer_was_lost_is_put_right() {
     let home = Home::in_memory();
     let (image, disk, ends) = short_log(&home);
-    home.restore(&image);
-    home.lose_mark();
     let path = &home.files("log")[0];
-    let mut log = fs::read(path).unwrap();
-    log[ends[4]..].fill(0);
-    log[ends[4] - 1] ^= 1;
-    fs::write(path, log).unwrap();
-    let mut running = home.open(Limits::default());
-    assert_ne!(
-        (entries_kept(&mut running), running.store.disk_id()),
-        (4, disk),
-        "it passes for a torn write"
-    );
+    for offset in ends[3]..ends[4] {
+        home.restore(&image);
+        zero(path, layout(path).1);
+        flip_bit(path, offset, offset);
+        for _ in 0..2 {
+            home.lose_mark();
+            let mut running = home.open(Limits::default());
+            assert_eq!((entries_kept(&mut running), running.store.disk_id()), (5, disk));
+            zero(path, ends[3]..ends[4]);
+        }
+    }
 }
 
 #[test]
 fn the_mark_exposes_damage_in_the_last_frame() {
     let home = Home::new();
     let (_, disk, ends) = short_log(&home);
-    // The second is in the trailer.
-    [ends[4] - 1, ends[4]].into_iter().for_each(|offset| flip_bit(&home.files("log")[0], offset, 0));
+    let path = &home.files("log")[0];
+    zero(path, layout(path).1);
+    flip_two_bits(path, ends[4] - 1);
     assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
 }
 

@@ -157,17 +157,18 @@ fn no_number_of_failed_syncs_leaves_a_hole_before_later_writes() {
         // A failed sync ends the process, so a twin writes the frame of many blocks that meets the fault.
         twin.restore(&home.image());
         let mut running = twin.open(Limits::default());
+        let twins_log = &twin.files("log")[0];
+        let before = std::fs::read(twins_log).unwrap();
         running.store.append(SHARD, &(11..=300).map(numbered).collect::<Vec<_>>());
         running.sync();
         drop(running);
-        let log = std::fs::read(&twin.files("log")[0]).unwrap();
-        let mut frames = memchr::memmem::rfind_iter(&log, b"\xebBL\x01");
         // No trailer follows a failed sync.
-        let (trailer, large_frame) = (frames.next().unwrap(), frames.next().unwrap());
+        let large_frame = crate::support::layout(twins_log).0.pop().unwrap();
         let file = File::options().write(true).open(&home.files("log")[0]).unwrap();
-        file.write_all_at(&log[..large_frame], 0).unwrap();
+        file.write_all_at(&before, 0).unwrap();
         file.sync_data().unwrap();
-        file.write_all_at(&log[large_frame..trailer], large_frame as u64).unwrap();
+        file.write_all_at(&std::fs::read(twins_log).unwrap()[large_frame.clone()], large_frame.start as u64)
+            .unwrap();
         device.fails_syncs.store(true, SeqCst);
         file.sync_data().unwrap_err();
 

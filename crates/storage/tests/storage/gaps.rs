@@ -11,7 +11,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_storage::Limits;
 
-use crate::support::{Home, at, flip_bit, numbered, put};
+use crate::support::{Home, at, flip_two_bits, numbered, put};
 
 fn spoil(home: &Home, index: u64) {
     spoil_frame_with(home, numbered(index).encoded());
@@ -24,7 +24,7 @@ fn spoil_frame_with(home: &Home, bytes: &[u8]) {
 fn spoil_in(files: &[PathBuf], bytes: &[u8]) {
     for file in files {
         let offset = memchr::memmem::find(&fs::read(file).unwrap(), bytes);
-        flip_bit(file, offset.unwrap(), 0);
+        flip_two_bits(file, offset.unwrap());
     }
 }
 

@@ -1,8 +1,6 @@
 //! Damage to the log that its mirror makes good, and the fragments that are left where it can't.
 
 use std::fs;
-use std::ops::Range;
-use std::path::Path;
 
 use ebb_protocol::log::{Entry, LogShape};
 use ebb_protocol::recovery::next_era;
@@ -12,7 +10,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{DiskId, ShardId};
 use ebb_storage::Limits;
 
-use crate::support::{Home, SHARD, TINY, at, copy, flip_bit, numbered, put};
+use crate::support::{Home, SHARD, TINY, at, copy, flip_bit, flip_two_bits, layout, numbered, put, zero};
 
 const SECTOR: usize = 4096;
 
@@ -32,18 +30,8 @@ fn start(home: &Home) -> (u64, DiskId) {
     (last, running.store.disk_id())
 }
 
-fn offset_of(home: &Home, index: u64) -> usize {
-    memchr::memmem::find(&fs::read(&home.files("log")[0]).unwrap(), numbered(index).encoded()).unwrap()
-}
-
-fn end_of_frames(home: &Home) -> usize {
-    memchr::memmem::rfind(&fs::read(&home.files("log")[0]).unwrap(), b"\xebBL\x01").unwrap()
-}
-
-fn zero(path: &Path, range: Range<usize>) {
-    let mut bytes = fs::read(path).unwrap();
-    bytes[range].fill(0);
-    fs::write(path, bytes).unwrap();
+fn offset_of(home: &Home, kind: &str, index: u64) -> usize {
+    memchr::memmem::find(&fs::read(&home.files(kind)[0]).unwrap(), numbered(index).encoded()).unwrap()
 }
 
 #[test]
@@ -51,7 +39,7 @@ fn a_flipped_bit_in_any_frame_costs_nothing_and_is_repaired() {
     let home = Home::new();
     let disk = write_log(&home, 5);
     let image = home.image();
-    for offset in (0..end_of_frames(&home)).step_by(7) {
+    for offset in layout(&home.files("log")[0]).0.into_iter().flatten().step_by(7) {
         home.restore(&image);
         flip_bit(&home.files("log")[0], offset, offset);
         assert_eq!(start(&home), (5, disk), "flip at {offset}");
@@ -67,7 +55,7 @@ fn a_frame_that_is_sound_in_either_file_is_kept() {
     [0, 2].into_iter().for_each(|it| zero(&home.files("log")[0], it * SECTOR..(it + 1) * SECTOR));
     zero(&home.files("mirror")[0], 4 * SECTOR..5 * SECTOR);
     assert_eq!(start(&home), (200, disk));
-    zero(&home.files("log")[0], 4 * SECTOR..5 * SECTOR);
+    home.lose_mirrors();
     assert_eq!(start(&home), (200, disk));
 }
 
@@ -75,9 +63,10 @@ fn a_frame_that_is_sound_in_either_file_is_kept() {
 fn a_frame_that_is_bad_in_both_files_still_cuts_the_log() {
     let home = Home::new();
     let disk = write_log(&home, 10);
-    let (early, late) = (offset_of(&home, 2), offset_of(&home, 6));
-    flip_bit(&home.files("log")[0], early, 0);
-    ["log", "mirror"].into_iter().for_each(|kind| flip_bit(&home.files(kind)[0], late, 0));
+    flip_bit(&home.files("log")[0], offset_of(&home, "log", 2), 0);
+    ["log", "mirror"]
+        .into_iter()
+        .for_each(|kind| flip_bit(&home.files(kind)[0], offset_of(&home, kind, 6), 0));
     let (kept, new_disk) = start(&home);
     assert!(kept == 5 && new_disk != disk);
 }
@@ -86,8 +75,9 @@ fn a_frame_that_is_bad_in_both_files_still_cuts_the_log() {
 fn a_log_that_lost_its_end_keeps_what_is_mirrored_but_is_no_witness() {
     let home = Home::new();
     let disk = write_log(&home, 10);
-    let (image, middle, end) = (home.image(), offset_of(&home, 5), end_of_frames(&home));
-    let late = offset_of(&home, 9);
+    let (image, middle, end) =
+        (home.image(), offset_of(&home, "log", 5), fs::read(&home.files("mirror")[0]).unwrap().len());
+    let late = offset_of(&home, "mirror", 9);
     for (log_length, (mirror_length, entries)) in
         itertools::iproduct!([None, Some(0), Some(middle)], [(end, 10), (late, 8)])
     {
@@ -111,21 +101,23 @@ fn a_log_that_lost_its_end_keeps_what_is_mirrored_but_is_no_witness() {
 fn the_mirror_exposes_damage_to_a_last_frame_that_has_no_trailer() {
     let home = Home::new();
     let disk = write_log(&home, 10);
-    let end = end_of_frames(&home);
-    zero(&home.files("log")[0], end - 10..end + 40);
+    let log = &home.files("log")[0];
+    let (frames, trailer) = layout(log);
+    let end = frames.last().unwrap().end;
+    [end - 10..end, trailer].into_iter().for_each(|bytes| zero(log, bytes));
     let (kept, new_disk) = start(&home);
     assert!(kept == 10 && new_disk != disk);
 }
 
 #[test]
-fn a_start_mirrors_what_an_earlier_release_or_a_power_cut_left_without() {
+fn a_start_mirrors_what_a_power_cut_left_without() {
     let home = Home::new();
     let disk = write_log(&home, 10);
-    let end = end_of_frames(&home);
+    let log = &home.files("log")[0];
     home.lose_mirrors();
-    zero(&home.files("log")[0], end..end + 40);
+    zero(log, layout(log).1);
     assert_eq!(start(&home), (10, disk));
-    zero(&home.files("log")[0], 0..end);
+    layout(log).0.into_iter().rev().skip(1).for_each(|frame| zero(log, frame));
     assert_eq!(start(&home), (10, disk));
 }
 
@@ -169,14 +161,14 @@ fn a_mirror_that_cannot_be_read_stops_only_a_start_that_may_need_it() {
     fs::remove_file(&mirror).unwrap();
     fs::create_dir(&mirror).unwrap();
     assert_eq!(start(&home), (10, disk));
-    flip_bit(&home.files("log")[0], offset_of(&home, 5), 0);
+    flip_bit(&home.files("log")[0], offset_of(&home, "log", 5), 0);
     assert!(ebb_storage::DiskStore::open(home.options()).is_err());
 }
 
 fn spoil_everywhere(home: &Home, entry: &Entry) {
     for file in [home.files("log"), home.files("mirror")].concat() {
         let offset = memchr::memmem::find(&fs::read(&file).unwrap(), entry.encoded());
-        offset.into_iter().for_each(|offset| flip_bit(&file, offset, 0));
+        offset.into_iter().for_each(|offset| flip_two_bits(&file, offset));
     }
 }
 

@@ -116,7 +116,8 @@ fn a_backup_does_not_pass_for_a_disk_that_was_found_damaged() {
     drop(running);
     home.lose_mark();
     home.lose_mirrors();
-    flip_bit(&home.files("log")[0], 100, 0);
+    let log = &home.files("log")[0];
+    flip_bit(log, crate::support::layout(log).0[0].end - 1, 0);
     assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
 
     home.restore(&backup);

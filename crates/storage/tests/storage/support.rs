@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::net::{TcpListener, TcpStream};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -276,4 +277,39 @@ pub fn flip_bit(path: &Path, offset: usize, bit: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1 << (bit % 8);
     fs::write(path, bytes).unwrap();
+}
+
+/// Where a log's frames and trailers are, if their payloads are sound.
+pub fn frames_in(bytes: &[u8]) -> Vec<Range<usize>> {
+    let frame = |start: usize| {
+        let (header, rest) = bytes[start..].split_at_checked(ebb_files::log::HEADER_BYTES)?;
+        let payload = rest.get(..u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize)?;
+        let is_sound = header[16..24] == xxhash_rust::xxh3::xxh3_64(payload).to_le_bytes();
+        is_sound.then_some(start..start + header.len() + payload.len())
+    };
+    memchr::memmem::find_iter(bytes, b"\xebBL").filter_map(frame).collect()
+}
+
+pub fn is_trailer(frame: &Range<usize>) -> bool {
+    frame.len() == ebb_files::log::HEADER_BYTES
+}
+
+/// Where a segment's frames are, by their numbers, and then its last trailer.
+pub fn layout(segment: &Path) -> (Vec<Range<usize>>, Range<usize>) {
+    let bytes = fs::read(segment).unwrap();
+    let mut all = frames_in(&bytes);
+    all.sort_by_key(|frame| u64::from_le_bytes(bytes[frame.start + 8..][..8].try_into().unwrap()));
+    let (mut trailers, frames): (Vec<_>, _) = all.into_iter().partition(is_trailer);
+    (frames, trailers.pop().unwrap())
+}
+
+pub fn zero(path: &Path, range: Range<usize>) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[range].fill(0);
+    fs::write(path, bytes).unwrap();
+}
+
+/// More than a log's last frame puts right by itself.
+pub fn flip_two_bits(path: &Path, offset: usize) {
+    (0..2).for_each(|bit| flip_bit(path, offset, bit));
 }

@@ -1,12 +1,13 @@
 //! The process's one log. The event loop fills batches, and one thread syncs all that are waiting at once.
 
-mod bad_sectors;
+mod file_id;
 pub mod frame;
-pub mod mirror;
+mod mirror;
+pub mod reading;
 pub mod record;
 pub mod scrub;
-mod segment;
 pub mod segments;
+mod version_1;
 
 use std::collections::VecDeque;
 use std::io;
@@ -19,8 +20,8 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::store::SyncId;
 
+use self::file_id::FileId;
 use self::record::Record;
-use self::segment::FileId;
 use self::segments::Segments;
 use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
@@ -41,7 +42,9 @@ struct Batch {
 pub struct Orders {
     /// Segments before this one aren't needed once the batch is durable.
     pub oldest_segment: u64,
-    /// Their space is given back, and none is kept to be written over.
+    /// No file of this segment or an earlier one is written again.
+    pub newest_unfit: u64,
+    /// Old segments' space is given back, and none is kept to be written over.
     pub frees_spares: bool,
     /// Back-pressure: how long to wait before the sync.
     pub delay: Duration,
@@ -63,6 +66,8 @@ struct Shared {
     queue: Mutex<Queue>,
     changed: Condvar,
     synced: AtomicU64,
+    /// What frames have left unused of their blocks, since the event loop last asked.
+    padding: AtomicU64,
     alarm_rang: AtomicBool,
     drag: Mutex<Duration>,
 }
@@ -79,27 +84,36 @@ pub struct Log {
 }
 
 impl Log {
-    /// Syncs `records` to the end of `segment`, which holds `segment_bytes`, and then starts the thread.
+    /// Syncs `records` to the end of `segment`, which holds `segment_bytes`, and then starts the thread. If they `may_wait`
+    /// and the disk is full, they become the first batch instead.
     pub fn start(
         mut segments: Segments,
         (segment, segment_bytes): (u64, u64),
-        records: &[u8],
+        (records, may_wait): (Vec<u8>, bool),
         wake: Arc<dyn Fn() + Send + Sync>,
     ) -> io::Result<Self> {
-        segments.write(segment, &[records])?;
+        let current_file = match segments.write(segment, &[&records]) {
+            Err(error) if is_full(&error) && may_wait => None,
+            written => Some(written.and_then(|_| segments.sync(&[&records]).cloned())?),
+        };
+        let is_waiting = current_file.is_none();
         let shared = Arc::new(Shared::default());
-        shared.queue.lock().unwrap().current_file = Some(segments.sync(&[records])?.clone());
-        let syncer = Syncer { shared: shared.clone(), segments, segment, wake };
-        let thread = Some(spawn("ebb-log", move || syncer.run()));
-        Ok(Self {
+        shared.queue.lock().unwrap().current_file = current_file;
+        let syncer = Syncer { shared: shared.clone(), segments, segment: 0, wake };
+        let mut log = Self {
             shared,
-            thread,
+            thread: Some(spawn("ebb-log", move || syncer.run())),
             pieces: Vec::new(),
             records: Vec::new(),
             submitted: 0,
             segment,
             segment_bytes: Some(segment_bytes),
-        })
+        };
+        if is_waiting {
+            log.records = records;
+            log.submit(Orders::default());
+        }
+        Ok(log)
     }
 
     /// Returns the record's size.
@@ -150,13 +164,15 @@ impl Log {
         self.segment_bytes = None;
     }
 
-    pub fn submit(&mut self, orders: Orders) {
+    /// Returns the batch's size, and what earlier ones have turned out to leave unused of their blocks.
+    pub fn submit(&mut self, orders: Orders) -> (u64, u64) {
         self.submitted += 1;
         let next_records = Vec::with_capacity(self.records.len().min(64 << 10));
         self.pieces.push(std::mem::replace(&mut self.records, next_records).into());
         let pieces = std::mem::take(&mut self.pieces);
-        let bytes = (frame::HEADER_BYTES + pieces.iter().map(Bytes::len).sum::<usize>()) as u64;
-        self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes));
+        let bytes = (frame::OVERHEAD_BYTES + pieces.iter().map(Bytes::len).sum::<usize>()) as u64;
+        let padding = self.shared.padding.swap(0, Ordering::Relaxed);
+        self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes + padding));
         let batch = Batch { sync: self.submitted, segment: self.segment, pieces, orders };
         let mut queue = self.shared.queue.lock().unwrap();
         match queue.batches.back_mut() {
@@ -170,6 +186,7 @@ impl Log {
                 self.shared.changed.notify_one();
             }
         }
+        (bytes, padding)
     }
 
     /// Has the store woken after `wait` at the latest. The sync thread doubles as its only timer.
@@ -231,7 +248,7 @@ impl Syncer {
             self.shared.queue.lock().unwrap().next_sync = Some(next_sync);
             self.shared.synced.store(batch.sync, Ordering::Release);
             (self.wake)();
-            self.segments.retire_below(batch.orders.oldest_segment);
+            self.segments.retire_below(batch.orders.oldest_segment, batch.orders.newest_unfit);
             if batch.orders.frees_spares {
                 self.segments.remove_spares();
             }
@@ -251,7 +268,8 @@ impl Syncer {
     /// Waits for space if there is none. Returns false if the log was closed meanwhile.
     fn write(&mut self, segment: u64, records: &[&[u8]]) -> bool {
         let mut warned = false;
-        while let Err(error) = self.segments.write(segment, records) {
+        let count = |padding| self.shared.padding.fetch_add(padding, Ordering::Relaxed);
+        while let Err(error) = self.segments.write(segment, records).map(count) {
             if !is_full(&error) {
                 stop("the log can't be written", error);
             }

@@ -121,14 +121,14 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
 
 #[cfg(test)]
 mod tests {
+    use ebb_files::log::{Scan, file_of};
     use ebb_protocol::log::{Effect, Entry, Position};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
     use crate::disk::entry::Arena;
-    use crate::disk::log::frame::{self, Salt};
-    use crate::mark::Reach;
+    use crate::disk::log::frame::salt;
 
     fn entries() -> impl Strategy<Value = Vec<Entry>> {
         let bytes = || vec(any::<u8>(), 0..40).prop_map(bytes::Bytes::from);
@@ -172,13 +172,10 @@ mod tests {
         }
 
         #[test]
-        fn a_frame_counts_only_in_its_own_segment_at_its_own_offset(entries in entries(), shift in 1..100usize) {
-            let salt = |segment| Salt::new(DiskId(1), segment);
-            let records = encode(&entries);
-            let bytes = [frame::header(salt(1), 0, Reach::default(), &[&records]), records].concat();
-            prop_assert_eq!(frame::sound_frames(salt(1), &bytes).count(), 1);
-            prop_assert_eq!(frame::sound_frames(salt(2), &bytes).count(), 0);
-            prop_assert_eq!(frame::sound_frames(salt(1), &[vec![0; shift], bytes].concat()).count(), 0);
+        fn a_frame_counts_only_in_its_own_segment_of_its_own_disk(entries in entries()) {
+            let bytes = file_of(salt(DiskId(1), 1), 1, &[b"preface", &encode(&entries)]);
+            let count = |(disk, segment)| Scan::of(salt(DiskId(disk), segment), &bytes).frames.len();
+            prop_assert_eq!([(1, 1), (1, 2), (2, 1)].map(count), [1, 0, 0]);
         }
     }
 }

@@ -5,7 +5,10 @@
 use std::fs::File;
 use std::io;
 
-use super::frame::{Salt, sound_frames};
+use ebb_files::log::Scan;
+
+use super::frame::salt;
+use super::reading::Frames;
 use crate::disk::jobs::Lane;
 use crate::disk::volume::{Kind, Volume};
 use crate::disk::{DiskStore, direct};
@@ -17,34 +20,36 @@ const BYTES_PER_TICK: u64 = 1 << 20;
 pub struct LogScrub {
     last_segment: u64,
     debt: u64,
-    /// The newest segment that failed, until nothing needs it.
-    damaged: Option<u64>,
+    /// The newest segment that failed, or that an earlier release wrote.
+    pub newest_unfit: u64,
+    is_needed: bool,
 }
 
-/// Where the segment's frames break off before its last one, as the device has it.
-fn find_gap(volume: &Volume, number: u64) -> io::Result<Option<usize>> {
+impl LogScrub {
+    pub fn note_unfit(&mut self, segment: u64) {
+        (self.newest_unfit, self.is_needed) = (self.newest_unfit.max(segment), true);
+    }
+}
+
+/// The frame before which one is missing, as the device has the segment.
+fn find_gap(volume: &Volume, number: u64) -> io::Result<Option<u64>> {
     let file = File::open(volume.path(Kind::Segment, number)).inspect(direct::bypass_cache)?;
     let mut bytes = Vec::new();
     direct::read(file, |piece| bytes.extend_from_slice(piece))?;
-    let mut end = 0;
-    for frame in sound_frames(Salt::new(volume.first_disk_id, number), &bytes) {
-        if frame.offset != end {
-            return Ok(Some(end));
-        }
-        end = frame.end();
-    }
-    Ok((end == 0).then_some(0))
+    let frames = Frames::of(volume, number, &Scan::of(salt(volume.first_disk_id, number), &bytes), &bytes);
+    Ok(frames.first_gap().or(frames.sound.is_empty().then_some(0)))
 }
 
 /// Returns the bytes that it has.
 pub fn check(volume: &Volume, number: u64) -> io::Result<u64> {
+    let mut earlier = None;
     // A read that a write overtakes shows a gap too, but not twice in one place.
-    match find_gap(volume, number)? {
-        Some(gap) if find_gap(volume, number)? == Some(gap) => {
-            Err(io::Error::other(format!("the frame at byte {gap} fails its checksum")))
+    while let Some(gap) = find_gap(volume, number)? {
+        if earlier.replace(gap) == Some(gap) {
+            return Err(io::Error::other(format!("the frame before number {gap} fails its checksum")));
         }
-        _ => Ok(volume.path(Kind::Segment, number).metadata()?.len()),
     }
+    Ok(volume.path(Kind::Segment, number).metadata()?.len())
 }
 
 impl DiskStore {
@@ -64,13 +69,15 @@ impl DiskStore {
         match checked {
             Ok(bytes) => housekeeping.log_scrub.debt = bytes,
             // It was retired meanwhile.
-            Err(_) if segment < self.oldest_pinned_segment => {}
+            Err(error) if segment < self.oldest_pinned_segment && error.kind() == io::ErrorKind::NotFound => {
+            }
+            Err(_) if segment < self.oldest_pinned_segment => housekeeping.log_scrub.note_unfit(segment),
             Err(error) => {
                 tracing::error!(
                     segment,
                     "the log is damaged, and what it holds will be written again: {error}"
                 );
-                housekeeping.log_scrub.damaged = housekeeping.log_scrub.damaged.max(Some(segment));
+                housekeeping.log_scrub.note_unfit(segment);
                 // The segment before the newest stands in for its checkpoint.
                 housekeeping.early_rolls = 2;
             }
@@ -79,10 +86,11 @@ impl DiskStore {
 
     /// A replica vouches for nothing until its entries have left a damaged segment.
     pub(in crate::disk) fn flush_from_damaged_log(&mut self) {
-        let Some(damaged) = self.housekeeping.log_scrub.damaged else { return };
-        let in_it = self.replicas.iter().filter(|(_, it)| it.oldest.is_some_and(|it| it.segment <= damaged));
+        let LogScrub { newest_unfit, is_needed: true, .. } = self.housekeeping.log_scrub else { return };
+        let in_it =
+            self.replicas.iter().filter(|(_, it)| it.oldest.is_some_and(|it| it.segment <= newest_unfit));
         let shards = Vec::from_iter(in_it.map(|(&shard, _)| shard));
-        self.housekeeping.log_scrub.damaged.take_if(|_| shards.is_empty());
+        self.housekeeping.log_scrub.is_needed = !shards.is_empty();
         for shard in shards {
             let replica = self.replicas.change(shard);
             (replica.must_flush, replica.repair) = (true, u64::MAX);

@@ -8,11 +8,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use ebb_files::log::{Tail, Writer};
 use serde::de::DeserializeOwned;
 
-use super::frame::{self, Salt};
+use super::file_id::FileId;
+use super::frame::{OVERHEAD_BYTES, Preface, salt};
 use super::mirror::Mirror;
-use super::segment::{FileId, Segment};
+use super::reading::SegmentEnd;
 use crate::disk::block;
 use crate::disk::volume::{Kind, Volume, in_context};
 use crate::mark::{Mark, Reach};
@@ -73,11 +75,18 @@ fn read_block<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     }
 }
 
+struct Current {
+    number: u64,
+    id: FileId,
+    writer: Writer,
+    mirror: Mirror,
+}
+
 pub struct Segments {
     volume: Arc<Volume>,
-    current: Option<(Segment, Mirror)>,
-    /// The offset and the header of the frame that was last written.
-    last_frame: (u64, Vec<u8>),
+    current: Option<Current>,
+    /// What comes before the records in the frame that was last written.
+    last_head: Vec<u8>,
     live: BTreeSet<u64>,
     spares: BTreeSet<u64>,
     reach: Reach,
@@ -87,68 +96,78 @@ pub struct Segments {
 impl Segments {
     pub fn new(volume: Arc<Volume>, reach: Reach, mark: MarkFile) -> io::Result<Self> {
         let (live, spares) = (volume.list(Kind::Segment)?, volume.list(Kind::Spare)?);
-        Ok(Self { volume, current: None, last_frame: Default::default(), live, spares, reach, mark })
+        Ok(Self { volume, current: None, last_head: Vec::new(), live, spares, reach, mark })
     }
 
-    /// Goes on after a segment's last frame.
-    pub fn resume(&mut self, number: u64, end: u64) -> io::Result<()> {
-        let segment = Segment::open(self.volume.path(Kind::Segment, number), number, end)?;
-        self.current = Some((segment, Mirror::open(&self.volume, number)));
-        Ok(())
+    /// Goes on after a segment's last frame, and makes that durable. Returns the bytes that it holds.
+    pub fn resume(&mut self, number: u64, end: SegmentEnd) -> io::Result<u64> {
+        let current = self.current.insert(self.open(number, end.tail)?);
+        current.mirror.write([&end.unmirrored[..]]);
+        Ok(current.writer.used_bytes())
     }
 
-    /// Adds a frame to segment `number`, which is the current one or a new one. If the disk is full,
-    /// nothing has changed and the call can be repeated.
-    pub fn write(&mut self, number: u64, records: &[&[u8]]) -> io::Result<()> {
-        if self.current.as_ref().is_none_or(|(segment, _)| segment.number != number) {
+    fn open(&self, number: u64, tail: Tail) -> io::Result<Current> {
+        let path = self.volume.path(Kind::Segment, number);
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        let id = FileId::of(&file, path)?;
+        let writer = Writer::new(file, salt(self.volume.first_disk_id, number), tail)?;
+        Ok(Current { number, id, writer, mirror: Mirror::open(&self.volume, number) })
+    }
+
+    /// Adds a frame to segment `number`, which is the current one or a new one. Returns how many bytes it left unused
+    /// before the frame. If the disk is full, the call can be repeated.
+    pub fn write(&mut self, number: u64, records: &[&[u8]]) -> io::Result<u64> {
+        if self.current.as_ref().is_none_or(|current| current.number != number) {
             self.start(number)?;
         }
-        let (segment, _) = self.current.as_mut().expect("a segment was started");
-        let reach = Reach { syncs: self.reach.syncs + 1, ..self.reach };
-        let salt = Salt::new(self.volume.first_disk_id, number);
-        self.last_frame = (segment.offset(), frame::header(salt, segment.offset(), reach, records));
-        segment.append(&self.last_frame.1, records)?;
-        self.reach = reach;
-        Ok(())
+        let writer = &mut self.current.as_mut().expect("a segment was started").writer;
+        let used = writer.used_bytes();
+        let preface = Preface { boot: self.reach.boot, builds_on: u32::from(used > 0) }.encode();
+        let header = writer.append(self.reach.syncs + 1, &[&[&preface[..]], records].concat())?;
+        self.last_head = [header, preface].concat();
+        self.reach.syncs += 1;
+        let frame_bytes = OVERHEAD_BYTES + records.iter().map(|piece| piece.len()).sum::<usize>();
+        Ok(writer.used_bytes() - used - frame_bytes as u64)
     }
 
     /// `records` are those of the frame that was just written.
     pub fn sync(&mut self, records: &[&[u8]]) -> io::Result<&FileId> {
-        let (segment, mirror) = self.current.as_mut().expect("a frame was written");
-        segment.sync()?;
-        if !segment.id.is_still_there() {
-            return Err(io::Error::other(format!("{} was removed or replaced", segment.id.path.display())));
+        let Current { id, writer, mirror, .. } = self.current.as_mut().expect("a frame was written");
+        writer.sync()?;
+        if !id.is_still_there() {
+            return Err(io::Error::other(format!("{} was removed or replaced", id.path.display())));
         }
         self.mark.advance(self.reach)?;
-        let salt = Salt::new(self.volume.first_disk_id, segment.number);
-        segment.write_trailer(&frame::header(salt, segment.offset(), self.reach, &[]));
-        let (offset, header) = &self.last_frame;
-        mirror.write(*offset, [&header[..]].into_iter().chain(records.iter().copied()));
-        Ok(&segment.id)
+        mirror.write([&self.last_head[..]].into_iter().chain(records.iter().copied()));
+        Ok(id)
     }
 
     fn start(&mut self, number: u64) -> io::Result<()> {
         // Otherwise a new segment could be started in a folder that has taken the place of ours.
-        if self.current.as_ref().is_some_and(|(segment, _)| !segment.id.is_still_there()) {
+        if self.current.as_ref().is_some_and(|current| !current.id.is_still_there()) {
             return Err(io::Error::other("the log was removed or replaced"));
         }
         if let Some(spare) = self.spares.pop_first() {
             fs::rename(self.volume.path(Kind::Spare, spare), self.volume.path(Kind::Segment, number))?;
         }
-        let segment = Segment::open(self.volume.path(Kind::Segment, number), number, 0)?;
+        let current = self.open(number, Tail::default())?;
         self.volume.sync_folder().map_err(io::Error::other)?;
         self.live.insert(number);
-        self.current = Some((segment, Mirror::open(&self.volume, number)));
+        self.current = Some(current);
         Ok(())
     }
 
-    pub fn retire_below(&mut self, number: u64) {
+    pub fn retire_below(&mut self, number: u64, newest_unfit: u64) {
+        if self.spares.remove(&newest_unfit) {
+            self.volume.remove(self.volume.path(Kind::Spare, newest_unfit));
+        }
         while self.live.first().is_some_and(|&oldest| oldest < number) {
             let oldest = self.live.pop_first().expect("there is a first");
             self.volume.remove(self.volume.path(Kind::Mirror, oldest));
             let path = self.volume.path(Kind::Segment, oldest);
             // One that was set aside has a second name, and mustn't be written over.
-            if self.spares.len() < MAX_SPARES
+            if oldest > newest_unfit
+                && self.spares.len() < MAX_SPARES
                 && path.metadata().is_ok_and(|file| file.nlink() == 1)
                 && fs::rename(&path, self.volume.path(Kind::Spare, oldest)).is_ok()
             {

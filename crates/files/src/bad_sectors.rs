@@ -1,4 +1,4 @@
-//! Reads a segment at a start, and tells a bad sector from a device that is failing as a whole.
+//! Reads a file at a start, and tells a bad sector from a device that is failing as a whole.
 //!
 //! A failed read says nothing of what a file holds, so an outage fails the start, which is tried again. A few blocks
 //! that stay unreadable while the rest can be read would do that for ever, so they count as damage.
@@ -8,17 +8,25 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-const BLOCK: usize = 4096;
+use rustix::fs::{Advice, fadvise};
+use rustix::io::Errno;
+
+use crate::BLOCK_BYTES as BLOCK;
+use crate::unproved::drop_clean_pages;
+
 const MOST_BAD_BLOCKS: usize = 16;
 const SECOND_TRY_AFTER: Duration = Duration::from_secs(5);
 
-/// Returns false if bad blocks were left as zeros.
-pub fn read(file: &File, buffer: &mut Vec<u8>) -> io::Result<bool> {
+/// Returns the numbers of the bad blocks, which are left as zeros.
+pub fn read_past_bad_sectors(file: &File, buffer: &mut Vec<u8>) -> io::Result<Vec<usize>> {
     buffer.clear();
     match io::Read::read_to_end(&mut &*file, buffer) {
         Err(error) if is_device_error(&error) => buffer.resize(file.metadata()?.len() as usize, 0),
-        outcome => return outcome.map(|_| true),
+        outcome => return outcome.map(|_| Vec::new()),
     }
+    // Reading ahead caches a file in pieces of up to megabytes, and one bad sector fails its whole piece.
+    fadvise(file, 0, None, Advice::Random)?;
+    drop_clean_pages(file)?;
     read_by_block(
         buffer,
         |block, at| file.read_exact_at(block, at as u64),
@@ -27,33 +35,33 @@ pub fn read(file: &File, buffer: &mut Vec<u8>) -> io::Result<bool> {
 }
 
 fn is_device_error(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(libc::EIO)
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 fn read_by_block(
     buffer: &mut [u8],
     read_at: impl Fn(&mut [u8], usize) -> io::Result<()>,
     pause: impl FnOnce(),
-) -> io::Result<bool> {
+) -> io::Result<Vec<usize>> {
     let most_bad = MOST_BAD_BLOCKS.min(buffer.len().div_ceil(BLOCK).saturating_sub(1));
-    let mut is_whole = || {
-        let mut bad = 0;
+    let mut bad_blocks = || {
+        let mut bad = Vec::new();
         for (number, block) in buffer.chunks_mut(BLOCK).enumerate() {
             match read_at(block, number * BLOCK) {
-                Err(error) if is_device_error(&error) && bad < most_bad => {
+                Err(error) if is_device_error(&error) && bad.len() < most_bad => {
                     block.fill(0);
-                    bad += 1;
+                    bad.push(number);
                 }
                 outcome => outcome?,
             }
         }
-        Ok(bad == 0)
+        io::Result::Ok(bad)
     };
-    if is_whole()? {
-        return Ok(true);
+    if bad_blocks()?.is_empty() {
+        return Ok(Vec::new());
     }
     pause();
-    is_whole()
+    bad_blocks()
 }
 
 #[cfg(test)]
@@ -67,13 +75,13 @@ mod tests {
     fn outcome(bad: Range<usize>, passes: bool) -> Option<(bool, usize)> {
         let (mut buffer, has_passed) = (vec![0; 100 * BLOCK], Cell::new(false));
         let read_at = |block: &mut [u8], at| match bad.contains(&(at / BLOCK)) && !has_passed.get() {
-            true => Err(io::Error::from_raw_os_error(libc::EIO)),
+            true => Err(Errno::IO.into()),
             false => {
                 block.fill(1);
                 Ok(())
             }
         };
-        let is_whole = read_by_block(&mut buffer, read_at, || has_passed.set(passes)).ok()?;
+        let is_whole = read_by_block(&mut buffer, read_at, || has_passed.set(passes)).ok()?.is_empty();
         Some((is_whole, buffer.chunks(BLOCK).filter(|block| block[0] == 1).count()))
     }
 

@@ -1,0 +1,64 @@
+# The log never rewrites what it has acknowledged
+
+## The problem
+
+Each sync wrote the log's last 4 KiB block again, with the acknowledged frames that it already had. That is safe only on a disk that leaves each sector old or new
+when the power fails. With that block zeroed on three replicas, 32 of 200 writes were gone and `status` said safe. Raft logs did the same, and so did a start,
+which wrote its last frame again in place.
+
+`three_disks.rs` was written first, with a device that leaves any block in flight old, new, empty or scrambled. On the old log, 304 of its first 600 seeds failed:
+
+| Seeds | What went wrong | Fault |
+| --- | --- | --- |
+| 162 | A store kept its disk id and lacked acknowledged entries | A power cut alone |
+| 24 | A store took a new id | A power cut alone |
+| 97 | A store kept its id and lacked acknowledged entries | A power cut and flipped bits |
+| 21 | A recovery left out sound entries, or lost flushed keys | Damage, which [manifest-files.md](manifest-files.md) deals with |
+
+## Four layouts
+
+`experiments/storage/log_tail.py`: 16 logs on one ext4 disk of a virtual machine that was busy with builds, 400 syncs each, over zeros. Times are the median and range
+of five alternating rounds, in microseconds for a sync. The other figures are exact counts for a sync.
+
+| Mean frame | | In place, as before | Each frame padded | Two fixed slots | **Two neighbouring places** |
+| --- | --- | --- | --- | --- | --- |
+| 400 B | Time | 684 (648-721) | 711 (689-783) | 707 (676-727) | 672 (621-727) |
+| | Runs of blocks; bytes written; bytes of file | 1; 4,488; 403 | 1; 4,096; 4,096 | 1.1; 4,488; 413 | 1; 4,096; 495 |
+| 1,500 B | Time | 696 (655-727) | 713 (649-756) | 789 (684-808) | 704 (676-740) |
+| | | 1; 5,586; 1,501 | 1; 4,096; 4,096 | 1.4; 5,587; 1,511 | 1; 4,096; 3,212 |
+| 5,000 B | Time | 730 (666-788) | 754 (568-800) | 914 (644-943) | 712 (672-819) |
+| | | 1; 9,101; 5,016 | 1; 6,884; 6,884 | 1.9; 9,102; 5,027 | 1; 6,884; 6,884 |
+| 50,000 B | Time | 976 (924-1,121) | 928 (888-1,052) | 1,161 (1,001-1,246) | 974 (899-1,172) |
+| | | 1; 53,778; 49,692 | 1; 51,743; 51,743 | 2; 53,778; 49,702 | 1; 51,743; 51,743 |
+
+- **Two fixed slots** at the file's start were the plan. They keep the file dense, but a frame that fills a block needs two requests. That made a sync a fifth to a
+  quarter slower, at the sizes of a busy member.
+- **Padding** is the simplest. A lone client's log would be ten times as long, and a Raft log would use up its 256 KiB of zeros in 64 syncs, which is all that keeps it going on a full disk.
+- **Two neighbouring places** were chosen. A frame begins a fresh block, unless it and one more like it fit in the open block. Then that block goes to the next place, and back
+  with the next frame. A sync is always one run, and writes half a block less than before on average, since it never carries the end of a larger frame.
+
+The price is file space: 37% more at 5,000 B, and about twice as much at 1,500 B. The mirror stays dense. Padding brings flushes forward only where the files would outgrow the
+window, which counts memory and so is usually well ahead of them.
+
+## What came with it
+
+- **Numbers order frames**, where offsets did. A start never writes over one. If the last has no trailer, its block is copied to a fresh one. Frames from a mirror
+  aren't put back in place: their entries are logged again.
+- **A flipped bit in a last frame** looked like a tear if the trailer hadn't reached the disk. Trying every flip against XXH3 is quadratic in the frame's size. So each frame also has a
+  CRC-32, which locates the bit in one pass, and XXH3 confirms it.
+- **A start reads no mirror** unless the segment shows damage or the mirror is longer than its frames. That halves what it reads. It no longer notices rot in a mirror
+  whose segment is sound.
+- **A start on a full disk** used to fit its first frame in the rest of the last block. It may now need a block, so that frame waits for room like any other.
+- **One bad sector** failed up to 256 blocks, because the kernel caches a file in large pieces. After the first error, the file's pages are dropped and reading ahead is
+  turned off. A bad block casts doubt on the log's end only where a next frame could be. The file is never reused.
+
+## Wrong guesses
+
+- Counting all of the files' growth toward the next flush made a loop. A flush logs uncommitted entries again, and one large entry then brought on the next flush. Only padding counts now.
+- Doubt was first cast only by the blocks at which a next frame could begin. A test that made each block unreadable in turn showed that a long frame's later blocks count too.
+
+## What no log can tell apart
+
+The power fails before the trailer or the mirror reaches the disk. In one history the last sync was under way, and its block is left scrambled. In the other it had finished, and the
+block was scrambled later. The disks are the same, byte for byte. A second sync before each answer would only move the question to that sync's block, at twice the wait. So that damage counts as an old disk
+in the fault model, and the other replicas expose it.
