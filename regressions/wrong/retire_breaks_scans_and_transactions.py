@@ -20,7 +20,12 @@ def scan_and_read(client):
 
 
 def advised_transaction(client):
-    return client.pipeline(transaction=True).incr("counter").execute() == [1]
+    """Without retries it follows no redirect, which is all that a sealed gateway can give. The next try must count once."""
+    count = lambda: client.pipeline(transaction=True).incr("counter").execute()
+    try:
+        return count() == [1]
+    except redis.exceptions.MovedError:
+        return count() == [1]
 
 
 def advised_lone(client):

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """retired_hosts_double_writes.py for redis-py's other ways to write: pipelines and transactions, blocking and with asyncio.
 
 Each has a default client of its own, and raises 60 counters in each call. Every host is retired and then switched off.

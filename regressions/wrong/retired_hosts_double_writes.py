@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Hardware is replaced under a running client (B17): each old host is retired, `ebb wait` succeeds, and 5 s later the empty
 hosts are switched off. A default redis-py RedisCluster sends lone INCRs from 8 threads. It must go on, and count each once.
 

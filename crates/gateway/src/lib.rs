@@ -9,5 +9,6 @@
 
 pub mod connection;
 pub mod forward;
+pub mod hand_over;
 pub mod server;
 pub mod wire;

@@ -23,6 +23,7 @@ use crate::memory::Memory;
 use crate::ports::Ports;
 use crate::process::{self, Process};
 use crate::saver::Saver;
+use crate::seal::{self, Sealer};
 use crate::{FORMAT, Settings, Setup, files, off_thread};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -53,6 +54,11 @@ pub fn start(executable: &Path, role: process::Role, path: &Path, folder: &Path)
 
 /// Every local agent does this for the endpoint too, which so comes back as long as any of them runs.
 pub(crate) async fn keep_running(executable: PathBuf, role: process::Role, path: PathBuf, folder: PathBuf) {
+    let wanted = path.clone();
+    let running = off_thread(move || process::find(|found, at| found == role && at == wanted)).await;
+    if running.is_ok_and(|running| running.is_empty()) {
+        seal::note_host_restart(&folder);
+    }
     loop {
         let (began, executable, path, folder) =
             (Instant::now(), executable.clone(), path.clone(), folder.clone());
@@ -96,6 +102,7 @@ struct Front {
     services: BTreeMap<String, Service>,
     meters: watch::Sender<BTreeMap<String, Meter>>,
     saver: Saver<Remembered>,
+    sealer: Sealer,
 }
 
 pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
@@ -198,6 +205,7 @@ impl Front {
         let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
         let front = Self {
+            sealer: Sealer::start(&folder),
             host: host.map(|host| host.name.clone()),
             zone: host.map(|host| host.zone.clone()).unwrap_or_default(),
             has_peers: false,
@@ -216,7 +224,9 @@ impl Front {
     async fn follow(&mut self, client: &Client) -> ! {
         let name = self.host.clone().map_or(GatewayName::Endpoint(self.ports.ip), GatewayName::Host);
         let meters = self.meters.subscribe();
+        let (sealer, host, ip) = (self.sealer.clone(), self.host.clone().unwrap_or_default(), self.ports.ip);
         tokio::select! {
+            never = sealer.keep_reporting(client, (&host, ip), meters.clone()), if self.host.is_some() => never,
             never = self.follow_objects(client) => never,
             never = keep_reporting(client, name, meters) => never,
         }
@@ -253,6 +263,9 @@ impl Front {
     /// A host serves a cluster from its first member there until the cluster is destroyed, since clients keep its
     /// address.
     fn learn(&mut self, objects: &Objects, touched: &Touched) {
+        if let Some(host) = self.host.as_ref().and_then(|name| objects.hosts.get(name)) {
+            self.sealer.obey(&host.gateway, &self.services);
+        }
         let mut has_changed = false;
         for (name, cluster) in &objects.clusters {
             let is_touched = touched.everything || touched.clusters.contains(name);
@@ -346,7 +359,7 @@ impl Front {
         let served = self.clusters.get_mut(cluster).expect("it is served");
         info!("serving {cluster} at {}", address.socket);
         served.port = Some(address.socket.port());
-        let entrance = Entrance { address, listener: Some(listener) };
+        let entrance = Entrance { address, listener: Some(listener), is_sealed: self.sealer.has_a_seal() };
         let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
         self.meters.send_modify(|meters| {
             meters.retain(|name, _| self.services.contains_key(name));

@@ -13,6 +13,7 @@ pub mod memory;
 mod ports;
 pub mod process;
 mod saver;
+mod seal;
 mod settings;
 
 use std::path::Path;

@@ -8,13 +8,13 @@ use ebb_api::words::list;
 use crate::waits::Wait;
 use crate::world::World;
 
-/// A gateway whose agent is silent, and which has not finished a hand-over after this long, went down with its host.
-const LONGEST_HAND_OVER: Duration = Duration::from_secs(15);
+/// A gateway that began a seal, and has not finished after this long, may have lost its disk or its host.
+const LONGEST_SEAL: Duration = Duration::from_secs(8);
 
-/// Retired hosts at which a write can still start. One that is down would hold the cluster up for ever, so it is only
-/// warned of.
+/// Retired hosts at which a write can still start. One that is down, or whose disk takes no seal, would hold the cluster
+/// up for ever, so it is only warned of.
 pub fn unsealed(world: &World) -> Option<Wait> {
-    let hosts = hosts_where(world, |host| is_unsealed(host) && is_up(world, host))?;
+    let hosts = hosts_where(world, |host| is_unsealed(host) && may_yet_seal(world, host))?;
     Some(Wait::on(format!("the gateways of {} to hand their clients over", list(hosts))))
 }
 
@@ -24,7 +24,7 @@ pub fn warnings(world: &World) -> impl Iterator<Item = String> {
     let has_clients = |host: &Host| host.gateway.clients_of(name) > Some(0);
     let emptied =
         hosts_where(world, |it| it.ready && it.gateway.seal.is_none() && has_clients(it) && !is_used(it));
-    let silent = hosts_where(world, |host| is_unsealed(host) && !is_up(world, host));
+    let silent = hosts_where(world, |host| is_unsealed(host) && !may_yet_seal(world, host));
     let overdue = hosts_where(world, |host| {
         host.ready && host.gateway.seal.is_some() && !host.is_leaving() && !host.in_maintenance(world.now)
     });
@@ -37,7 +37,7 @@ pub fn warnings(world: &World) -> impl Iterator<Item = String> {
             )
         }),
         silent.map(|hosts| {
-            format!("retired hosts are out of touch, so their gateways can't be sealed: {}", list(hosts))
+            format!("retired hosts are out of touch or can't write, so their gateways are not sealed: {}", list(hosts))
         }),
         overdue.map(|hosts| {
             format!(
@@ -61,7 +61,7 @@ fn is_unsealed(host: &Host) -> bool {
     host.retiring && !host.is_gone() && !host.gateway.is_sealed()
 }
 
-fn is_up(world: &World, host: &Host) -> bool {
-    let is_recent = host.gateway.seal.is_some_and(|seal| world.since(seal.since) < LONGEST_HAND_OVER);
-    host.ready || host.gateway.has_heard_of_seal() && is_recent
+fn may_yet_seal(world: &World, host: &Host) -> bool {
+    let is_recent = host.gateway.seal.is_some_and(|seal| world.since(seal.since) < LONGEST_SEAL);
+    host.ready && !host.gateway.has_handed_over() || host.gateway.has_heard_of_seal() && is_recent
 }

@@ -75,6 +75,9 @@ pub enum Guard {
     ReadsBeforeWrites,
     LoneRefusals,
     RedirectFence,
+    SealAtPipelinesEnd,
+    RedirectAfterAllSeals,
+    SuccessorWaits,
     ShortEpochsCommitNothing,
     FirstEntryFirst,
     SplitFence,
@@ -91,7 +94,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 85] = [
+    pub const ALL: [Guard; 88] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -164,6 +167,9 @@ impl Guard {
         Guard::ReadsBeforeWrites,
         Guard::LoneRefusals,
         Guard::RedirectFence,
+        Guard::SealAtPipelinesEnd,
+        Guard::RedirectAfterAllSeals,
+        Guard::SuccessorWaits,
         Guard::ShortEpochsCommitNothing,
         Guard::FirstEntryFirst,
         Guard::SplitFence,

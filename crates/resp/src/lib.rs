@@ -7,6 +7,7 @@
 mod command;
 mod discovery;
 mod glob;
+mod hand_over;
 mod inline;
 mod old_receipts;
 mod once;
@@ -24,6 +25,7 @@ use std::net::SocketAddr;
 
 use ebb_protocol::sharding::Sharding;
 
+pub use hand_over::{Introduction, migration_notice};
 pub use old_receipts::old_receipt_key;
 pub use parser::Skimmer;
 pub use readiness::Readiness;
@@ -44,6 +46,10 @@ pub trait Server {
     }
     fn readiness(&self) -> Readiness {
         Readiness::Ready
+    }
+    /// Returns whether a gateway of the cluster has signed it.
+    fn introduce(&self, _introduction: Introduction, _signature: &[u8]) -> bool {
+        false
     }
     /// The sections of `INFO` that the server fills in, each a name and its `field:value` lines.
     fn statistics(&self) -> Vec<(&'static str, String)> {

@@ -7,6 +7,7 @@ use subtle::ConstantTimeEq;
 use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
+use crate::hand_over::Introduction;
 use crate::once::Once;
 use crate::parser::{self, Parsed, Parser, ProtocolError, Sender, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
@@ -82,6 +83,14 @@ impl Session {
     /// Whether it is in the middle of neither a request nor a transaction.
     pub fn is_at_rest(&self) -> bool {
         self.parser.is_between_requests() && self.transaction.is_none()
+    }
+
+    pub fn is_in_a_transaction(&self) -> bool {
+        self.transaction.is_some()
+    }
+
+    pub fn is_between_requests(&self) -> bool {
+        self.parser.is_between_requests()
     }
 
     /// The memory that an unfinished request or transaction holds.
@@ -242,7 +251,7 @@ impl Session {
                 _ => SYNTAX_ERROR,
             },
             Control::Hello => self.hello(arguments, server)?,
-            Control::Client => self.client(&arguments[0], &arguments[1..])?,
+            Control::Client => self.client(&arguments[0], &arguments[1..], server)?,
             Control::DbSize => return Ok(Step::CountKeys),
             Control::Scan => {
                 let page = Page::plan(arguments, server)?;
@@ -313,10 +322,17 @@ impl Session {
         ]))
     }
 
-    fn client(&mut self, subcommand: &[u8], arguments: &[Bytes]) -> Result<Reply, Reply> {
+    fn client(
+        &mut self,
+        subcommand: &[u8],
+        arguments: &[Bytes],
+        server: &dyn Server,
+    ) -> Result<Reply, Reply> {
         if is(subcommand, "setinfo") || is(subcommand, "maint_notifications") {
             self.library.get_or_insert_default();
-            self.has_asked_for_notices |= is(subcommand, "maint_notifications");
+        }
+        if is(subcommand, "maint_notifications") {
+            self.has_asked_for_notices = arguments.first().is_some_and(|state| is(state, "on"));
         }
         Ok(match arguments {
             [] if is(subcommand, "id") => Reply::Integer(self.id as i64),
@@ -339,6 +355,13 @@ impl Session {
                 }
                 self.has_no_timeout = is(state, "on");
                 OK
+            }
+            [_, ..] if is(subcommand, "maint_notifications") => OK,
+            [client, from, is_busy, signature] if is(subcommand, "introduce") => {
+                match Introduction::parse(client, from, is_busy) {
+                    Some(introduction) if server.introduce(introduction, signature) => OK,
+                    _ => Reply::error("ERR only a gateway of this cluster may introduce a client"),
+                }
             }
             [_] if is(subcommand, "no-evict") || is(subcommand, "no-touch") => OK,
             _ => unknown_subcommand("CLIENT", subcommand),

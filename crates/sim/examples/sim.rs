@@ -95,6 +95,9 @@ struct Kind {
     /// Run three or five controllers by themselves
     #[arg(long)]
     controllers: bool,
+    /// Hand clients over between gateways with a toy store
+    #[arg(long)]
+    connections: bool,
 }
 
 fn parse_guard(name: &str) -> Result<Guard, String> {
@@ -143,6 +146,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.lasting_damage => ebb_sim::guards::lasting_damage(seed),
         None if kind.fleet => ebb_sim::fleet::run(seed),
         None if kind.rough => ebb_sim::rough(seed),
+        None if kind.connections => ebb_sim::connections::run(seed),
         None if kind.controllers => ebb_sim::controllers::run(&[], seed).map(Summary::from),
         None => ebb_sim::run(seed),
     }

@@ -39,6 +39,9 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
             return crate::both_sides(seed);
         }
+        Guard::SealAtPipelinesEnd | Guard::RedirectAfterAllSeals | Guard::SuccessorWaits => {
+            return crate::connections::run(seed);
+        }
         _ => return storm(faults_for(guard), seed),
     };
     controllers::run(&faults, seed).map(Summary::from)
@@ -104,6 +107,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             vec![Fault::Crash(Reach::Shard), Fault::Pause(Reach::Member)]
         }
         Guard::ShortEpochsCommitNothing => vec![Fault::PowerLoss(Reach::Shard), Fault::Crash(Reach::Shard)],
+        Guard::SealAtPipelinesEnd | Guard::RedirectAfterAllSeals | Guard::SuccessorWaits => {
+            unreachable!("connections run alone")
+        }
         Guard::RedirectFence => vec![Fault::Gateway(GatewayFault::Flapping)],
         Guard::ReserveAtReceiver => vec![Fault::Request(UserRequest::Scale), Fault::Crash(Reach::Member)],
         Guard::SplitFence => vec![Fault::Split(SplitFault::Unheard)],

@@ -8,6 +8,7 @@ mod aftermath;
 mod agent;
 mod checks;
 mod clients;
+pub mod connections;
 pub mod controllers;
 mod environment;
 mod faults;

@@ -18,7 +18,7 @@ pub struct HostGateway {
     pub status: Option<GatewayStatus>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Seal {
     /// New each time, so that a report about an earlier seal counts for nothing.
@@ -45,8 +45,10 @@ pub struct GatewayStatus {
     pub boot: Uid,
     /// The one that it obeys.
     pub seal: Option<Seal>,
-    /// No request can start there, even after a restart, and no write is under way.
-    pub is_sealed: bool,
+    /// No request can start there, and no write is under way.
+    pub has_handed_over: bool,
+    /// `seal` is on its disk, and so outlasts a restart.
+    pub is_saved: bool,
     /// Its connections, for each cluster that it serves.
     pub clients: BTreeMap<String, u64>,
 }
@@ -54,7 +56,11 @@ pub struct GatewayStatus {
 impl HostGateway {
     /// Once true, it stays so until the seal is lifted, whether or not the host is up.
     pub fn is_sealed(&self) -> bool {
-        self.has_heard_of_seal() && self.status.as_ref().is_some_and(|status| status.is_sealed)
+        self.has_handed_over() && self.status.as_ref().is_some_and(|status| status.is_saved)
+    }
+
+    pub fn has_handed_over(&self) -> bool {
+        self.has_heard_of_seal() && self.status.as_ref().is_some_and(|status| status.has_handed_over)
     }
 
     pub fn has_heard_of_seal(&self) -> bool {

@@ -6,11 +6,14 @@
 //! Replies leave in the order of their requests. A stock client sends a request again if it times out or loses its
 //! connection, so most of what is here sees to it that neither happens to a request that has run.
 
+mod departure;
+mod gate;
 mod gathering;
 mod greeting;
 mod hold;
 mod input;
 mod library;
+mod pauses;
 pub mod replies;
 mod requests;
 mod surroundings;
@@ -22,15 +25,19 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_resp::Session;
 
+use self::departure::Departure;
+pub use self::departure::{Order, Outstanding, Stage};
+use self::gate::Deferred;
 use self::gathering::Gathering;
 use self::greeting::Greeting;
 pub use self::greeting::KeptReplies;
 use self::hold::Hold;
 use self::input::Input;
 use self::library::Library;
+use self::pauses::Pauses;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
 pub use self::surroundings::{Backend, Socket};
-use crate::forward::{PATIENCE, Patience};
+use crate::forward::{PATIENCE, Patience, Tag};
 
 /// What a client may hold, and read at once, whatever the others do.
 pub const ALLOWANCE: usize = 4 << 10;
@@ -89,6 +96,13 @@ pub struct Connection<S> {
     library: Library,
     /// As the forwarder knows it.
     patience: Patience,
+    pauses: Pauses,
+    /// When a read last found nothing.
+    found_empty_at: Time,
+    /// Its latest request on keys that went to the forwarder. Scans don't count.
+    last_run: Option<Tag>,
+    deferred: Option<Box<Deferred>>,
+    departure: Option<Box<Departure>>,
 }
 
 impl<S> Connection<S> {
@@ -121,6 +135,11 @@ impl<S> Connection<S> {
             has_been_answered: false,
             ignores_redirects: false,
             patience: Patience::of(PATIENCE),
+            pauses: Pauses::default(),
+            found_empty_at: now,
+            last_run: None,
+            deferred: None,
+            departure: None,
         }
     }
 
@@ -193,7 +212,20 @@ impl<S> Connection<S> {
     }
 
     pub fn has_requests_to_start(&self) -> bool {
-        !self.needs_bytes && self.has_room() && !self.is_gathering()
+        let has_one = self.deferred.as_ref().map_or(!self.needs_bytes, |deferred| deferred.until.is_none());
+        has_one && self.has_room() && !self.is_gathering()
+    }
+
+    pub fn has_bytes_to_write(&self) -> bool {
+        self.is_writable && self.replies.output.len() > self.kept_bytes()
+    }
+
+    fn has_run_requests(&self) -> bool {
+        self.last_run.is_some()
+    }
+
+    fn has_requests_under_way(&self) -> bool {
+        self.last_run.is_some_and(|tag| self.replies.awaits(tag))
     }
 
     /// Some clients read nothing until they have sent everything, and some time their sends. Both are read ahead.
@@ -212,7 +244,7 @@ impl<S> Connection<S> {
     }
 
     fn has_no_backlog(&self) -> bool {
-        self.session.is_at_rest() && self.input.is_empty()
+        self.session.is_at_rest() && self.input.is_empty() && self.deferred.is_none()
     }
 
     /// Nothing of it is in the gateway.
@@ -228,6 +260,10 @@ impl<S> Connection<S> {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.is_ending && self.needs_bytes && self.replies.awaits_none() && self.replies.output.is_empty()
+        self.is_ending
+            && self.needs_bytes
+            && self.deferred.is_none()
+            && self.replies.awaits_none()
+            && self.replies.output.is_empty()
     }
 }

@@ -148,9 +148,19 @@ impl Replies {
 
     /// Returns its length.
     pub fn push_notice(&mut self) -> usize {
-        self.output.extend_from_slice(NOTICE);
-        self.entered += NOTICE.len();
+        self.push_unasked(NOTICE);
         NOTICE.len()
+    }
+
+    /// For a RESP3 push, which may come between any two replies.
+    pub fn push_unasked(&mut self, push: &[u8]) {
+        self.output.extend_from_slice(push);
+        self.entered += push.len();
+    }
+
+    /// Whether this request's reply, or an earlier one, has yet to enter the output.
+    pub fn awaits(&self, tag: Tag) -> bool {
+        tag >= self.first_tag
     }
 
     pub fn release_refusal(&mut self) {

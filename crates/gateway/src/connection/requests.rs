@@ -4,6 +4,7 @@ use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Step};
 
+use super::gate::{CUT_OFF, Gate};
 use super::hold::Hold;
 use super::input::Input;
 use super::library::Library;
@@ -33,7 +34,10 @@ impl<S: Socket> Connection<S> {
         let mut steps = 0;
         while steps < most_steps && self.has_requests_to_start() && !self.awaits_admission() {
             let (before, viewer) = (self.input.len(), backend.viewer(&self.session));
-            let step = self.session.next(self.input.front(), &backend.front(viewer));
+            let (step, came) = match self.deferred.take() {
+                Some(deferred) => (Some(Step::Run(deferred.request)), deferred.since),
+                None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
+            };
             self.taken += before - self.input.len();
             self.needs_bytes =
                 step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
@@ -57,20 +61,12 @@ impl<S: Socket> Connection<S> {
                 Some(_) if self.is_refusing() => self.push_refusal(backend),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
-                Some(Step::Run(operation)) => {
-                    self.ignores_redirects |= !self.has_been_answered;
-                    let may_write = operation.may_write();
-                    self.has_sent_a_write |= may_write;
-                    self.hold.has_written |= may_write;
-                    let tag = self.replies.reserve(operation.bytes(), operation.may_return_values(), now);
-                    burst.push(Submission {
-                        tag,
-                        operation,
-                        since,
-                        is_elsewhere: false,
-                        is_redirectable: false,
-                    });
-                }
+                Some(Step::Run(request)) => match self.gate(&request, backend, came, now) {
+                    Gate::Open => burst.push(self.submission(request, since, now)),
+                    Gate::Wait => self.defer(request, came, now),
+                    Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
+                    Gate::SendAway(reply) => self.replies.push(reply),
+                },
             }
         }
         if self.input.is_empty() {
@@ -98,6 +94,18 @@ impl<S: Socket> Connection<S> {
             backend.set_patience(patience);
         }
         backend.submit(burst, now);
+    }
+
+    fn submission(&mut self, operation: Request, since: Time, now: Time) -> Submission<Request> {
+        self.ignores_redirects |= !self.has_been_answered;
+        let may_write = operation.may_write();
+        self.has_sent_a_write |= may_write;
+        self.hold.has_written |= may_write;
+        let tag = self.replies.reserve(operation.bytes(), operation.may_return_values(), now);
+        if !operation.is_scan() {
+            self.last_run = Some(tag);
+        }
+        Submission { tag, operation, since, is_elsewhere: false, is_redirectable: false }
     }
 
     /// When the timeout began to run for the requests that start now.

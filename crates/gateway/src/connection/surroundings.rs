@@ -28,6 +28,8 @@ pub trait Backend {
     fn front(&self, viewer: Self::Viewer) -> impl Server;
     /// Whether a client had better be sent to another gateway for the slot.
     fn is_elsewhere(&self, slot: u16) -> bool;
+    /// Whether requests from its address may still run at a gateway that is handing it over to this one.
+    fn is_awaited(&self) -> bool;
     fn kept_replies(&self) -> &KeptReplies;
     fn metrics(&mut self) -> &mut GatewayMetrics;
     fn count_keys(&mut self, tag: Tag);

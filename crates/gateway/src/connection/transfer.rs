@@ -21,6 +21,7 @@ impl<S: Socket> Connection<S> {
         match self.socket.read(scratch) {
             Ok(0) => self.is_ending = true,
             Ok(count) => {
+                self.note_pause(now);
                 if self.library.sends_in_parts {
                     self.hold.note_read(count, now);
                 }
@@ -36,7 +37,9 @@ impl<S: Socket> Connection<S> {
                     self.end_long_hold(now);
                 }
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                (self.is_readable, self.found_empty_at) = (false, now)
+            }
             Err(error) => return Err(error),
         }
         if !self.is_readable {
@@ -45,10 +48,19 @@ impl<S: Socket> Connection<S> {
         Ok(())
     }
 
+    /// Due when bytes come. It learns nothing while earlier ones are still to be parsed.
+    fn note_pause(&mut self, now: Time) {
+        if self.input.is_empty() && self.session.is_between_requests() {
+            self.pauses.note_between_requests();
+        } else if self.needs_bytes {
+            self.pauses.note_inside_a_request(now - self.last_read);
+        }
+    }
+
     pub fn write(&mut self, now: Time) -> io::Result<()> {
-        while self.is_writable && !self.replies.output.is_empty() {
-            let output = &mut self.replies.output;
-            match self.socket.write(output) {
+        while self.has_bytes_to_write() {
+            let (kept, output) = (self.kept_bytes(), &mut self.replies.output);
+            match self.socket.write(&output[..output.len() - kept]) {
                 Ok(count) => {
                     if count > self.notice_bytes {
                         (self.has_been_answered, self.last_written) = (true, now);

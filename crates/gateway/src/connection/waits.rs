@@ -22,6 +22,8 @@ impl<S: Socket> Connection<S> {
             self.review_hold(has_budget, now),
             self.review_refusal(now),
             self.review_notice(now),
+            self.review_deferred(now),
+            self.review_departure(now),
         ];
         ends.into_iter().flatten().min()
     }

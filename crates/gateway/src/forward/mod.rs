@@ -313,6 +313,21 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.replies.retain(|(to, ..)| *to != client);
     }
 
+    /// Refuses those of a client's requests that wait for it to read earlier replies, or for its earlier requests.
+    pub fn drop_unsent(&mut self, client: ClientId, reason: &str) {
+        let Some(client) = self.clients.get(&client) else { return };
+        // Last first, so that none is admitted on the way.
+        for id in client.requests.clone().into_iter().rev() {
+            if self
+                .requests
+                .get(&id)
+                .is_some_and(|it| matches!(it.stage, Stage::Queued | Stage::Parked { .. }))
+            {
+                self.finish(id, dropped(reason));
+            }
+        }
+    }
+
     /// Due whenever [`Shell::primary`] may have changed.
     pub fn routes_changed(&mut self) {
         self.are_routes_stale = true;

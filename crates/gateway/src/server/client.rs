@@ -77,6 +77,10 @@ impl Backend for Served<'_> {
         self.service.map.is_elsewhere(slot)
     }
 
+    fn is_awaited(&self) -> bool {
+        self.service.contacts.introductions.is_awaited(self.source)
+    }
+
     fn kept_replies(&self) -> &KeptReplies {
         &self.service.kept_replies
     }

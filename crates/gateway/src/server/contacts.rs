@@ -17,8 +17,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::introductions::Introductions;
 use super::view::Question;
 use super::{Access, Event, Events, Gateway, Limits, Members, Role, ServiceId};
+use crate::hand_over::{Census, Plan};
 
 /// `DBSIZE` does without a member that takes longer.
 const COUNT_WITHIN: Duration = Duration::from_secs(1);
@@ -51,6 +53,8 @@ pub struct Contacts {
     pub address: GatewayAddress,
     pub members: watch::Receiver<Members>,
     pub is_leaving: watch::Sender<bool>,
+    pub asked: watch::Sender<Asked>,
+    pub introductions: Introductions,
     pub dials: Arc<Dials>,
     service: ServiceId,
     events: Events,
@@ -59,6 +63,17 @@ pub struct Contacts {
     count_turn: Mutex<()>,
     /// Since when each of these members has refused dials, and not been tried through others.
     refusing: Mutex<BTreeMap<MemberId, Instant>>,
+}
+
+/// What a service has been asked about its clients. Each count rises with a request.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Asked {
+    pub is_to_seal: bool,
+    pub is_closed: bool,
+    pub seals: u64,
+    pub spreads: u64,
+    /// The latest of `seals` that is complete.
+    pub sealed: Option<u64>,
 }
 
 /// What becomes a link.
@@ -95,6 +110,8 @@ impl Contacts {
             address,
             members,
             is_leaving: watch::Sender::new(false),
+            asked: watch::Sender::default(),
+            introductions: Introductions::new(),
             dials: gateway.dials.clone(),
             service: gateway.last_service,
             events: gateway.events.clone(),
@@ -106,6 +123,20 @@ impl Contacts {
 
     pub fn tell(&self, event: Event) {
         self.events.send(self.service, event);
+    }
+
+    /// Takes this gateway out of every map, or puts it back.
+    pub fn set_leaving(&self, is_leaving: bool) {
+        if self.is_leaving.send_if_modified(|was| std::mem::replace(was, is_leaving) != is_leaving) {
+            self.tell(Event::Leaving(is_leaving));
+        }
+    }
+
+    /// `None` once the service is closed.
+    pub async fn census(&self, plan: Plan) -> Option<Census> {
+        let (asker, answer) = tokio::sync::oneshot::channel();
+        self.tell(Event::Census(plan, asker));
+        answer.await.ok()
     }
 
     /// The map and the orchestrator may each be the first to know a member's new address, so both are tried.

@@ -11,6 +11,8 @@ mod client;
 mod contacts;
 mod event_loop;
 mod feed;
+mod hand_over;
+mod introductions;
 mod link;
 mod pacer;
 mod probe;
@@ -35,6 +37,7 @@ pub use self::budget::Limits;
 use self::contacts::{Connection, Contacts, Dials};
 use self::event_loop::EventLoop;
 use self::view::News;
+use crate::hand_over::{Census, Plan};
 
 const ADOPTIONS_AT_ONCE: usize = 16;
 
@@ -72,12 +75,14 @@ pub struct Entrance {
     pub address: GatewayAddress,
     /// It must not block.
     pub listener: Option<TcpListener>,
+    /// No request may start, from the first connection on.
+    pub is_sealed: bool,
 }
 
 impl Entrance {
     /// For clients that come by [`Service::adopt`].
     pub fn adopting(address: SocketAddr) -> Self {
-        Self { address: GatewayAddress::new(address, ""), listener: None }
+        Self { address: GatewayAddress::new(address, ""), listener: None, is_sealed: false }
     }
 }
 
@@ -109,6 +114,8 @@ enum Event {
     /// The gateways that have failed their last probe.
     Unfit(BTreeSet<SocketAddr>),
     Leaving(bool),
+    /// Every connection is to obey the plan.
+    Census(Plan, oneshot::Sender<Census>),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
     Keys(MemberId, u64),
@@ -144,9 +151,11 @@ impl Gateway {
         self.last_service += 1;
         let members = watch::Sender::new(members);
         let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
+        let hand_overs = hand_over::start(&contacts, entrance.is_sealed);
         contacts.tell(Event::Open(contacts.clone(), entrance));
         contacts.tell(Event::Endpoint(members.borrow().endpoint));
-        let tasks = tokio::spawn(feed::run(contacts.clone())).abort_handle();
+        let tasks =
+            tokio::spawn(futures::future::join(hand_overs, feed::run(contacts.clone()))).abort_handle();
         Service { contacts, members, tasks, adoptions: Arc::new(Semaphore::new(ADOPTIONS_AT_ONCE)) }
     }
 }
@@ -162,6 +171,12 @@ impl Meter {
         self.0.tell(Event::Measure(asker));
         answer.await.ok()
     }
+
+    /// No request can start, and no write is under way.
+    pub fn is_sealed(&self) -> bool {
+        let asked = *self.0.asked.borrow();
+        asked.is_closed || asked.sealed == Some(asked.seals)
+    }
 }
 
 impl Service {
@@ -174,11 +189,18 @@ impl Service {
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 
-    /// Takes this gateway out of every map, or puts it back.
-    pub fn set_leaving(&self, is_leaving: bool) {
-        if self.contacts.is_leaving.send_if_modified(|was| std::mem::replace(was, is_leaving) != is_leaving) {
-            self.contacts.tell(Event::Leaving(is_leaving));
-        }
+    /// Begins to hand every client over, after which no request starts here. Or takes clients again.
+    pub fn set_sealing(&self, is_to_seal: bool) {
+        self.contacts.asked.send_if_modified(|asked| {
+            let is_news = std::mem::replace(&mut asked.is_to_seal, is_to_seal) != is_to_seal;
+            asked.seals += u64::from(is_news);
+            is_news
+        });
+    }
+
+    /// Hands over the clients whose map would now name another gateway.
+    pub fn spread_clients(&self) {
+        self.contacts.asked.send_modify(|asked| asked.spreads += u64::from(!asked.is_to_seal));
     }
 
     /// Takes a connection from this peer, of which nothing has been read. It waits while the event loop is behind.
@@ -192,6 +214,7 @@ impl Service {
 impl Drop for Service {
     fn drop(&mut self) {
         self.tasks.abort();
+        self.contacts.asked.send_modify(|asked| asked.is_closed = true);
         self.contacts.tell(Event::Close);
     }
 }

@@ -11,7 +11,7 @@ use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::{Outcome, Session};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{MemberId, Time};
-use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
+use ebb_resp::{Introduction, Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 
@@ -21,6 +21,7 @@ use super::slot_map::{SlotMap, Viewer};
 use super::view::News;
 use crate::connection::KeptReplies;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
+use crate::hand_over::Plan;
 
 pub struct Service {
     pub contacts: Arc<Contacts>,
@@ -35,6 +36,8 @@ pub struct Service {
     pub kept_replies: KeptReplies,
     /// When the forwarder is next to be flushed.
     pub due: Option<Time>,
+    /// For the connections that come before the next census.
+    pub plan: Plan,
     is_cut_off: bool,
     keys: FxHashMap<MemberId, u64>,
     /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.
@@ -60,6 +63,7 @@ impl Service {
             metrics: GatewayMetrics::default(),
             kept_replies: KeptReplies::default(),
             due: None,
+            plan: if entrance.is_sealed { Plan::sealed(entrance.address.socket) } else { Plan::default() },
             is_cut_off: false,
             keys: FxHashMap::default(),
             counting: None,
@@ -98,6 +102,11 @@ impl Service {
         {
             self.feed(now).routes_changed();
         }
+    }
+
+    /// For one that is leaving: the cluster serves, and has no other.
+    pub fn is_the_last_gateway(&self) -> bool {
+        self.map.is_ready() && !self.is_cut_off && self.map.gateways().is_empty()
     }
 
     pub fn forget(&mut self, client: ClientId, now: Time) {
@@ -154,7 +163,18 @@ impl Server for Front<'_> {
     }
 
     fn topology(&self) -> Topology {
-        self.service.map.topology(self.viewer)
+        let mut topology = self.service.map.topology(self.viewer);
+        if self.viewer.may_know_spare_nodes() {
+            let mut predecessors = self.service.contacts.introductions.predecessors(self.viewer.source);
+            predecessors.retain(|it| *it != topology.primary && !topology.standbys.contains(it));
+            topology.standbys.extend(predecessors);
+        }
+        topology
+    }
+
+    fn introduce(&self, introduction: Introduction, signature: &[u8]) -> bool {
+        let contacts = &self.service.contacts;
+        contacts.introductions.note(&contacts.access.peer_key, introduction, signature)
     }
 
     fn sharding(&self) -> Sharding {

@@ -52,6 +52,11 @@ impl Viewer {
         };
         Self { source, successor: None, fallback }
     }
+
+    /// The others may send a lost node's commands to any that they know, and so lose their order.
+    pub fn may_know_spare_nodes(self) -> bool {
+        matches!(self.fallback, Fallback::StandbyAndEndpoint | Fallback::StandbyUnlessFromEndpoint)
+    }
 }
 
 pub struct SlotMap {
@@ -175,6 +180,12 @@ impl SlotMap {
         Topology { cluster: self.cluster, version: self.version, myself, primary, standbys }
     }
 
+    /// Every node that a map for this address may name, its gateway first.
+    pub fn next_map(&self, source: IpAddr) -> Vec<SocketAddr> {
+        let shown = self.topology(Viewer { source, successor: None, fallback: Fallback::StandbyAndEndpoint });
+        [shown.primary].into_iter().chain(shown.standbys).collect()
+    }
+
     /// All from which a client can start.
     pub fn gateways(&self) -> BTreeSet<SocketAddr> {
         self.members.values().filter_map(|member| Some(self.live_gateway(member)?.socket)).collect()
@@ -216,7 +227,6 @@ impl SlotMap {
     }
 
     /// Whether the cluster has stopped naming this gateway.
-    #[expect(dead_code, reason = "a hand-over will wait for it")]
     pub fn is_withdrawn(&self) -> bool {
         !self.members.keys().any(|&member| self.is_local(member))
     }

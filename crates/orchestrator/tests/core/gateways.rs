@@ -9,7 +9,8 @@ impl Story {
 
     fn report_gateway(&mut self, host: &str, boot: u64, seal: Option<Seal>, connections: u64) {
         let clients = [("db".into(), connections)].into();
-        let status = GatewayStatus { boot: Uid(boot), seal, is_sealed: seal.is_some(), clients };
+        let status =
+            GatewayStatus { boot: Uid(boot), seal, has_handed_over: seal.is_some(), is_saved: true, clients };
         let ip = self.objects().hosts[host].ip;
         self.send(Request::GatewayStatus { host: host.into(), ip, status }).unwrap();
     }

@@ -57,6 +57,8 @@ impl EventLoop {
             self.last_client,
             self.sockets.now,
         ));
+        let order = self.services[&service].plan.order_for(peer.ip());
+        self.sockets.clients[key].connection.obey(order, self.sockets.now);
         self.metrics_of(key).connections += 1;
         if let Some(other) = self.admission.arrive(key, peer.ip(), |other| self.sockets.clients[other].number)
         {

@@ -3,6 +3,7 @@
 //! Each turn reads once from every socket that has something, lets the forwarders decide, and then writes once to
 //! every socket that is owed something. A client that has more waits for the next turn, so none can hold up the rest.
 
+mod census;
 mod clients;
 mod links;
 mod memory;
@@ -262,6 +263,7 @@ impl EventLoop {
             Event::Endpoint(address) => service.map.set_endpoint(address),
             Event::Unfit(gateways) => service.map.set_unfit(gateways),
             Event::Leaving(is_leaving) => service.map.set_leaving(is_leaving),
+            Event::Census(plan, asker) => drop(asker.send(self.take_census(id, plan))),
             Event::Keys(member, keys) => service.note_keys(member, keys),
             Event::Counted => {
                 service

@@ -51,10 +51,7 @@ impl Sockets {
             client.is_due = true;
             self.due_clients.push(key);
         }
-        if !client.is_unsent
-            && (client.connection.is_writable && !client.connection.replies.output.is_empty()
-                || client.connection.is_finished())
-        {
+        if !client.is_unsent && (client.connection.has_bytes_to_write() || client.connection.is_finished()) {
             client.is_unsent = true;
             self.unsent_clients.push(key);
         }

@@ -1,0 +1,96 @@
+//! `busy_client URL NAME WAYS SEED SCANNED`: a default redis-rs client for `regressions/generators/hand_overs.py`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use redis::cluster::ClusterClient;
+use redis::cluster_async::ClusterConnection;
+use redis::{AsyncCommands, RedisResult};
+use serde_json::json;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let Ok([_, url, name, ways, seed, scanned]) = <[String; 6]>::try_from(Vec::from_iter(std::env::args()))
+    else {
+        anyhow::bail!("usage: busy_client URL NAME WAYS SEED SCANNED");
+    };
+    let (seed, scanned): (u64, u64) = (seed.parse()?, scanned.parse()?);
+    let client = ClusterClient::new([url])?.get_async_connection().await?;
+    let workers = ways.split(',').zip(0..).filter(|(way, _)| *way != "stream").map(|(way, number)| {
+        work(
+            client.clone(),
+            &name,
+            way,
+            format!("{way}.{number}"),
+            StdRng::seed_from_u64(seed + number),
+            scanned,
+        )
+    });
+    futures::future::join_all(workers).await;
+    Ok(())
+}
+
+/// Each `INCR` must give the next number. After one that doesn't, it goes on with new keys.
+async fn work(
+    mut client: ClusterConnection,
+    name: &str,
+    way: &str,
+    worker: String,
+    mut random: StdRng,
+    scanned: u64,
+) {
+    let (size, longest_pause) = match way {
+        "lone" => (1, 20),
+        "pipeline" => (200, 200),
+        "transaction" => (10, 200),
+        _ => (0, 200),
+    };
+    let (mut era, mut calls, mut reported) = (0, BTreeMap::<String, u64>::new(), Instant::now());
+    loop {
+        tokio::time::sleep(Duration::from_millis(random.random_range(0..longest_pause))).await;
+        let keys = Vec::from_iter(
+            (0..size).map(|_| format!("{{{name}:{worker}}}:{era}:{}", random.random_range(0..8))),
+        );
+        let next = |key: &String| *calls.entry(key.clone()).and_modify(|count| *count += 1).or_insert(1);
+        let wanted = if keys.is_empty() { vec![scanned] } else { keys.iter().map(next).collect() };
+        match call(&mut client, way, &keys).await {
+            Ok(got) if got == wanted => {
+                if reported.elapsed() > Duration::from_millis(200) {
+                    reported = Instant::now();
+                    println!("{}", json!({"worker": worker}));
+                }
+                continue;
+            }
+            Ok(got) => {
+                println!("{}", json!({"worker": worker, "got": got[0], "wanted": wanted[0], "calls": calls}))
+            }
+            Err(error) => println!(
+                "{}",
+                json!({"worker": worker, "error": format!("{:.200}", error.to_string()), "calls": calls})
+            ),
+        }
+        (era, calls) = (era + 1, BTreeMap::new());
+    }
+}
+
+async fn call(client: &mut ClusterConnection, way: &str, keys: &[String]) -> RedisResult<Vec<u64>> {
+    match keys {
+        [] => {
+            let (mut scan, mut found) = (client.scan_match::<_, String>("scanned:*").await?, BTreeSet::new());
+            while let Some(key) = scan.next_item().await {
+                found.insert(key?);
+            }
+            Ok(vec![found.len() as u64])
+        }
+        [key] => Ok(vec![client.incr(key, 1).await?]),
+        _ => {
+            let mut pipeline = redis::pipe();
+            if way == "transaction" {
+                pipeline.atomic();
+            }
+            keys.iter().fold(&mut pipeline, |pipeline, key| pipeline.incr(key, 1)).query_async(client).await
+        }
+    }
+}

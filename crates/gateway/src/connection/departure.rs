@@ -1,0 +1,261 @@
+//! One connection's part in a [hand-over](crate::hand_over).
+//!
+//! Some clients send a whole pipeline again if any of it is redirected. So a connection is *sealed* only where a
+//! pipeline ends, and nothing is redirected before that. No byte marks that end. But a client whose replies are kept back
+//! falls silent there, unless it sends a stream of requests that stand alone, and a stream can be cut anywhere.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_protocol::guard::Guard;
+
+use super::gathering::LONGEST_QUIET;
+use super::{Connection, Socket};
+
+/// A client that was told of its successor, and has sent nothing for this long, has gone there.
+const HAS_FOLLOWED: Duration = Duration::from_millis(300);
+/// One that hasn't fallen silent after this long without replies isn't waiting for them.
+const STREAM_AFTER: Duration = Duration::from_millis(750);
+/// Past either of these only the last byte is kept back, so that the client neither times out nor fills the gateway.
+const ALL_KEPT_FOR: Duration = Duration::from_secs(1);
+const MOST_KEPT_BYTES: usize = 128 << 10;
+/// For a client to read its last replies. It may close the connection once another of its own is redirected.
+const TO_READ_REPLIES: Duration = Duration::from_millis(100);
+/// A sealed connection is closed after this long unused. Left open, it would hang once the machine is off.
+const KEPT_IDLE: Duration = Duration::from_secs(1);
+
+/// How far the hand-over of one client address has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Those who asked for notices are told of the successor. All are served.
+    Notify,
+    /// Each connection is sealed at the end of its pipeline, and its later requests wait.
+    Drain,
+    /// Sealed connections answer `MOVED`.
+    Redirect,
+    /// And the others refuse what is left of their pipelines.
+    CutOff,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// Of the hand-over. A client acts once on each.
+    pub number: u32,
+    pub stage: Stage,
+    pub from: SocketAddr,
+    /// `None` while no successor is known.
+    pub to: Option<SocketAddr>,
+}
+
+/// What a hand-over may still have to wait for, of one connection or of any among several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outstanding {
+    /// It was told of its successor, and still sends requests here.
+    pub is_following: bool,
+    /// It was told, so it may send requests there that must not overtake those here.
+    pub may_be_overtaken: bool,
+    /// A request of it has started and not ended, or another may yet start.
+    pub may_write: bool,
+    /// Closing it could make its client send a request again that has run.
+    pub is_unsettled: bool,
+    /// It has not been redirected, so its client may not know that the gateway is going.
+    pub is_unaware: bool,
+}
+
+impl Outstanding {
+    pub fn add(&mut self, other: Self) {
+        self.is_following |= other.is_following;
+        self.may_be_overtaken |= other.may_be_overtaken;
+        self.may_write |= other.may_write;
+        self.is_unsettled |= other.is_unsettled;
+        self.is_unaware |= other.is_unaware;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum State {
+    Serving,
+    /// Since then. Requests run, and their replies are kept back.
+    Draining(Time),
+    /// Part of its pipeline may have run, and the rest can't.
+    Refusing,
+    Sealed,
+}
+
+pub(super) struct Departure {
+    pub order: Order,
+    pub state: State,
+    pub is_redirected: bool,
+    keeps_all_replies: bool,
+    notified_at: Option<Time>,
+    /// When the socket took the last reply to a request that ran.
+    delivered_at: Option<Time>,
+    /// When the hand-over ended, and the gateway went on serving.
+    lifted_at: Option<Time>,
+}
+
+impl<S: Socket> Connection<S> {
+    /// `None` says that it isn't being handed over, or no longer.
+    pub fn obey(&mut self, order: Option<Order>, now: Time) {
+        match (order, &mut self.departure) {
+            (None, None) => {}
+            (None, Some(departure)) => drop(departure.lifted_at.get_or_insert(now)),
+            (Some(order), Some(departure)) => {
+                departure.notified_at.take_if(|_| departure.order.number != order.number);
+                (departure.order, departure.lifted_at) = (order, None);
+            }
+            (Some(order), None) => {
+                self.departure = Some(Box::new(Departure {
+                    order,
+                    state: State::Serving,
+                    is_redirected: false,
+                    keeps_all_replies: true,
+                    notified_at: None,
+                    delivered_at: None,
+                    lifted_at: None,
+                }));
+            }
+        }
+        self.review_departure(now);
+    }
+
+    /// Returns when to look again.
+    pub(super) fn review_departure(&mut self, now: Time) -> Option<Time> {
+        let mut departure = self.departure.take()?;
+        if let Some(lifted_at) = departure.lifted_at {
+            // The rest of a pipeline must not run ahead of the part that was sent away.
+            let end = (self.last_read + self.pauses.closing_silence()).min(lifted_at + STREAM_AFTER);
+            let is_over = departure.state != State::Refusing
+                && (!departure.is_redirected || end <= now && self.has_no_backlog());
+            if is_over {
+                return None;
+            } else if departure.is_redirected {
+                self.departure = Some(departure);
+                return (end > now).then_some(end);
+            }
+        }
+        self.notify(&mut departure, now);
+        let stage = departure.order.stage;
+        if departure.state == State::Serving && stage >= Stage::Drain {
+            departure.state = if self.is_a_stranger() { State::Sealed } else { State::Draining(now) };
+        }
+        let alarm = self.seal_at_pipelines_end(&mut departure, now);
+        if let State::Draining(since) = departure.state {
+            departure.keeps_all_replies = now < since + ALL_KEPT_FOR;
+            if stage == Stage::CutOff {
+                departure.state = State::Refusing;
+            }
+        }
+        if departure.state == State::Sealed
+            && !self.has_requests_under_way()
+            && self.replies.output.is_empty()
+        {
+            departure.delivered_at.get_or_insert(now);
+        }
+        self.departure = Some(departure);
+        alarm
+    }
+
+    fn notify(&mut self, departure: &mut Departure, now: Time) {
+        let Order { number, from, to: Some(to), .. } = departure.order else { return };
+        let is_greeted = self.has_run_requests() || self.is_idle();
+        if departure.notified_at.is_none() && self.takes_notices() && is_greeted {
+            self.replies.push_unasked(&ebb_resp::migration_notice(number, from, to));
+            departure.notified_at = Some(now);
+        }
+    }
+
+    fn seal_at_pipelines_end(&mut self, departure: &mut Departure, now: Time) -> Option<Time> {
+        let needed = match departure.state {
+            State::Serving | State::Sealed => return None,
+            _ if !Guard::SealAtPipelinesEnd.holds() => Duration::ZERO,
+            State::Draining(since) if now >= since + STREAM_AFTER && self.pauses.show_a_stream() => {
+                Duration::ZERO
+            }
+            State::Draining(_) => self.pauses.closing_silence(),
+            State::Refusing => self.pauses.closing_silence().max(LONGEST_QUIET),
+        };
+        if self.is_readable && !self.is_ending || !self.has_no_backlog() {
+            return None;
+        }
+        if !(needed.is_zero() || self.is_ending) {
+            // Only the socket can tell a silent client from a gateway that stood still.
+            let due = self.last_read + needed;
+            if due > now {
+                return Some(due);
+            } else if self.found_empty_at < due {
+                self.is_readable = true;
+                return None;
+            } else if let Some(silence) = self.socket.silence().ok().filter(|silence| *silence < needed) {
+                self.found_empty_at = Time::ZERO;
+                return Some(now + needed - silence);
+            }
+        }
+        departure.state = State::Sealed;
+        self.replies.release_refusal();
+        None
+    }
+}
+
+impl<S> Connection<S> {
+    /// Whether it can be told of its successor. A proxy's client has no map to change.
+    pub(super) fn takes_notices(&self) -> bool {
+        self.session.has_asked_for_notices() && self.session.speaks_resp3() && self.follows_redirects()
+    }
+
+    pub fn stage(&self) -> Option<Stage> {
+        Some(self.departure.as_ref()?.order.stage)
+    }
+
+    pub fn is_a_stranger(&self) -> bool {
+        !self.session.is_authenticated() && !self.has_run_requests()
+    }
+
+    pub fn follows_redirects(&self) -> bool {
+        !self.session.is_proxied()
+    }
+
+    /// How much of the end of its output must not be sent yet.
+    pub(super) fn kept_bytes(&self) -> usize {
+        let Some(departure) = self.departure.as_ref().filter(|_| !self.is_ending) else { return 0 };
+        let all = self.replies.output.len();
+        match departure.state {
+            // It may await each `QUEUED`, and can't be sealed before its `EXEC` anyway.
+            State::Draining(_) if self.session.is_in_a_transaction() && self.needs_bytes => 0,
+            State::Draining(_) if departure.keeps_all_replies && all <= MOST_KEPT_BYTES => all,
+            State::Draining(_) => all.min(1),
+            // A client that has seen one `MOVED` sends new requests to the successor, ahead of those still here.
+            State::Sealed if departure.is_redirected && self.has_requests_to_start() => all,
+            _ => 0,
+        }
+    }
+
+    pub fn outstanding(&self, now: Time) -> Outstanding {
+        let departure = self.departure.as_deref();
+        let (notified_at, delivered_at) =
+            departure.map_or((None, None), |departure| (departure.notified_at, departure.delivered_at));
+        let is_shut = departure.is_some_and(|it| matches!(it.state, State::Refusing | State::Sealed));
+        let may_write = !is_shut || self.has_requests_under_way();
+        let is_read = |at| self.last_read > at || now >= at + TO_READ_REPLIES || !self.has_run_requests();
+        Outstanding {
+            is_following: notified_at.is_some_and(|at| now < at.max(self.last_read) + HAS_FOLLOWED),
+            may_be_overtaken: notified_at.is_some() && may_write,
+            may_write,
+            is_unsettled: !delivered_at.is_some_and(is_read),
+            is_unaware: self.session.is_authenticated() && !departure.is_some_and(|it| it.is_redirected),
+        }
+    }
+
+    /// Whether it is sealed, owed nothing, and to be closed.
+    pub fn has_departed(&self, now: Time) -> bool {
+        self.departure.as_ref().is_some_and(|departure| {
+            // Only a new connection can take a proxy's client elsewhere.
+            let kept =
+                if self.follows_redirects() || !departure.is_redirected { KEPT_IDLE } else { Duration::ZERO };
+            let is_unused = self.is_idle() && !self.is_readable && now >= self.last_heard() + kept;
+            let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
+            departure.state == State::Sealed && is_due && is_unused
+        })
+    }
+}

@@ -1,0 +1,237 @@
+//! How a gateway moves one cluster's clients to other gateways, free of I/O.
+//!
+//! A client that loses a connection sends its open requests again, and one that changes its map sends new requests ahead
+//! of old ones. It also closes its other connections to a node once one is redirected. So all the connections from one
+//! address go through the [`Stage`]s together, and none is redirected until all are sealed and have had their replies.
+//!
+//! This gateway and those of the client's next map are first given an [`Introduction`]. They then keep the old gateway in that
+//! map as a replica, so that a scan can end there, and let no request overtake those that are still at the old one.
+//!
+//! The caller repeats three steps: it has every connection obey the [`Plan`], takes a [`Census`] as it does so, and
+//! passes that to [`HandOver::advance`]. Nothing here goes by a library's name.
+
+mod arrivals;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_resp::Introduction;
+
+pub use self::arrivals::Arrivals;
+use crate::connection::{Connection, Order, Outstanding, Socket, Stage};
+
+/// For other gateways' maps to follow this one's, and for those that are leaving with it to drop out of it.
+const TO_SPREAD_NEWS: Duration = Duration::from_millis(250);
+const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
+/// Some clients ask for notices and ignore them.
+const LONGEST_NOTICE: Duration = Duration::from_millis(1000);
+/// With the withdrawal, this leaves a second of the five that a seal may take.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
+const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Every client leaves, and no request starts afterwards.
+    Seal,
+    /// Those leave whose map would now name another gateway.
+    Spread,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    orders: BTreeMap<IpAddr, Order>,
+    /// For an address that has no order yet. Only a seal has one.
+    others: Option<Order>,
+}
+
+impl Plan {
+    pub fn sealed(from: SocketAddr) -> Self {
+        HandOver::sealed(0, from, Time::ZERO).plan()
+    }
+
+    pub fn order_for(&self, client: IpAddr) -> Option<Order> {
+        self.orders.get(&client).copied().or(self.others)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Census {
+    /// The cluster's map still names this gateway.
+    pub is_in_maps: bool,
+    /// The cluster serves, and has no other gateway to do it through.
+    pub is_needed: bool,
+    pub clients: BTreeMap<IpAddr, Tally>,
+}
+
+/// Of the connections from one address.
+#[derive(Debug, Default)]
+pub struct Tally {
+    /// The gateways of its next map. The first gets its requests.
+    pub next_map: Vec<SocketAddr>,
+    pub outstanding: Outstanding,
+}
+
+impl Census {
+    /// Has a connection obey the plan, and counts it.
+    pub fn count<S: Socket>(
+        &mut self,
+        plan: &Plan,
+        client: IpAddr,
+        connection: &mut Connection<S>,
+        next_map: impl FnOnce() -> Vec<SocketAddr>,
+        now: Time,
+    ) {
+        // A proxy's client stays for as long as the gateway does.
+        let is_concerned = connection.follows_redirects() || plan.others.is_some();
+        connection.obey(plan.order_for(client).filter(|_| is_concerned), now);
+        if is_concerned && !connection.is_a_stranger() {
+            let tally = self
+                .clients
+                .entry(client)
+                .or_insert_with(|| Tally { next_map: next_map(), ..Tally::default() });
+            tally.outstanding.add(connection.outstanding(now));
+        }
+    }
+
+    /// Adds that of another event loop.
+    pub fn add(&mut self, other: Census) {
+        self.is_in_maps |= other.is_in_maps;
+        self.is_needed |= other.is_needed;
+        for (client, tally) in other.clients {
+            let outstanding = tally.outstanding;
+            self.clients.entry(client).or_insert(tally).outstanding.add(outstanding);
+        }
+    }
+}
+
+/// To be sent before the next [`HandOver::plan`] is obeyed.
+pub struct Letter {
+    pub to: SocketAddr,
+    pub introduction: Introduction,
+    /// The plan depends on it, so it is worth a short wait.
+    pub is_first: bool,
+}
+
+struct Progress {
+    stage: Stage,
+    next_map: Vec<SocketAddr>,
+    /// When it was last introduced, and whether as still busy here.
+    introduced: (Time, bool),
+}
+
+pub struct HandOver {
+    purpose: Purpose,
+    number: u32,
+    from: SocketAddr,
+    /// Until it has begun, the earliest that it may.
+    begins: Time,
+    has_begun: bool,
+    clients: BTreeMap<IpAddr, Progress>,
+    is_complete: bool,
+}
+
+impl HandOver {
+    /// `number` must be random.
+    pub fn new(purpose: Purpose, number: u32, from: SocketAddr, now: Time) -> Self {
+        let begins = if purpose == Purpose::Seal { now + LONGEST_WITHDRAWAL } else { now };
+        Self { purpose, number, from, begins, has_begun: false, clients: BTreeMap::new(), is_complete: false }
+    }
+
+    /// For a gateway that is sealed from its start.
+    pub fn sealed(number: u32, from: SocketAddr, now: Time) -> Self {
+        Self {
+            begins: now,
+            has_begun: true,
+            is_complete: true,
+            ..Self::new(Purpose::Seal, number, from, now)
+        }
+    }
+
+    /// No request of the clients concerned is under way here, and none can start. A seal goes on redirecting latecomers.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Some clients load a new map only after several redirects, so a spread goes on for a while.
+    pub fn may_end(&self, now: Time) -> bool {
+        self.is_complete && now >= self.begins + CUT_OFF_AFTER
+    }
+
+    pub fn plan(&self) -> Plan {
+        let order = |stage, to| Order { number: self.number, stage, from: self.from, to };
+        let of_client = |progress: &Progress| order(progress.stage, progress.next_map.first().copied());
+        Plan {
+            orders: self.clients.iter().map(|(client, progress)| (*client, of_client(progress))).collect(),
+            others: (self.purpose == Purpose::Seal && self.has_begun).then(|| order(Stage::Drain, None)),
+        }
+    }
+
+    /// The census must have been taken under the latest plan.
+    pub fn advance(&mut self, mut census: Census, now: Time) -> Vec<Letter> {
+        let is_beginning = !self.has_begun;
+        if is_beginning && !self.begin(&census, now) {
+            return Vec::new();
+        }
+        if self.purpose == Purpose::Spread {
+            census.clients.retain(|client, tally| {
+                (is_beginning || self.clients.contains_key(client))
+                    && tally.next_map.first().is_some_and(|to| *to != self.from)
+            });
+        }
+        self.clients.retain(|client, progress| census.clients.contains_key(client) || progress.introduced.1);
+        for (client, progress) in &self.clients {
+            // It has closed its connections, and its successor still waits for word of that.
+            let gone = || Tally { next_map: progress.next_map.clone(), ..Tally::default() };
+            census.clients.entry(*client).or_insert_with(gone);
+        }
+        let (mut letters, mut all) = (Vec::new(), Outstanding::default());
+        for (client, tally) in census.clients {
+            all.add(tally.outstanding);
+            let stage = match self.clients.get(&client) {
+                None if is_beginning => Stage::Notify,
+                known => self.next_stage(known.map_or(Stage::Drain, |it| it.stage), tally.outstanding, now),
+            };
+            letters.extend(self.record(client, stage, tally, now));
+        }
+        let is_overdue = now >= self.begins + CUT_OFF_AFTER;
+        self.is_complete |=
+            !is_beginning && !all.may_write && (is_overdue || !all.is_unsettled && !all.is_unaware);
+        letters
+    }
+
+    fn begin(&mut self, census: &Census, now: Time) -> bool {
+        if self.purpose == Purpose::Seal && census.is_needed {
+            self.begins = self.begins.max(now + TO_SPREAD_NEWS);
+        } else if !census.is_in_maps {
+            self.begins = self.begins.min(now + TO_SPREAD_NEWS);
+        }
+        (self.has_begun, self.begins) = (now >= self.begins, self.begins.max(now));
+        self.has_begun
+    }
+
+    fn next_stage(&self, stage: Stage, outstanding: Outstanding, now: Time) -> Stage {
+        match stage {
+            Stage::Notify if !outstanding.is_following || now >= self.begins + LONGEST_NOTICE => Stage::Drain,
+            _ if now >= self.begins + CUT_OFF_AFTER => Stage::CutOff,
+            Stage::Drain if !outstanding.is_unsettled => Stage::Redirect,
+            stage => stage,
+        }
+    }
+
+    fn record(&mut self, client: IpAddr, stage: Stage, tally: Tally, now: Time) -> Vec<Letter> {
+        let Tally { mut next_map, outstanding } = tally;
+        next_map.retain(|gateway| *gateway != self.from);
+        let is_busy = stage == Stage::Notify || outstanding.may_be_overtaken;
+        let known =
+            self.clients.get(&client).filter(|known| known.next_map == next_map).map(|it| it.introduced);
+        let current = known.filter(|&(at, was_busy)| was_busy == is_busy && now < at + INTRODUCE_EVERY);
+        let introduction = Introduction { client, from: self.from, is_busy };
+        let letters = next_map.iter().chain([&self.from]).filter(|_| current.is_none());
+        let letters = letters.map(|&to| Letter { to, introduction, is_first: known.is_none() }).collect();
+        self.clients
+            .insert(client, Progress { stage, next_map, introduced: current.unwrap_or((now, is_busy)) });
+        letters
+    }
+}

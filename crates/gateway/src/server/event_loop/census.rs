@@ -1,0 +1,28 @@
+//! One step of a hand-over, for this event loop's connections.
+
+use super::EventLoop;
+use crate::connection::Stage;
+use crate::forward::ClientId;
+use crate::hand_over::{Census, Plan};
+use crate::server::ServiceId;
+
+impl EventLoop {
+    pub(super) fn take_census(&mut self, id: ServiceId, plan: Plan) -> Census {
+        let (now, service) = (self.sockets.now, self.services.get_mut(&id).expect("it had the event"));
+        let (is_in_maps, is_needed) = (!service.map.is_withdrawn(), service.is_the_last_gateway());
+        let mut census = Census { is_in_maps, is_needed, ..Census::default() };
+        let keys = self.sockets.clients.iter().filter(|(_, client)| client.service == id).map(|(key, _)| key);
+        for key in Vec::from_iter(keys) {
+            let client = &mut self.sockets.clients[key];
+            let source = client.source;
+            census.count(&plan, source, &mut client.connection, || service.map.next_map(source), now);
+            if client.connection.stage() == Some(Stage::CutOff) {
+                service.feed(now).drop_unsent(key as ClientId, "the gateway was sealed");
+            }
+            self.sockets.review(key);
+        }
+        service.plan = plan;
+        self.close_clients(|client| client.service == id && client.connection.has_departed(now), None);
+        census
+    }
+}

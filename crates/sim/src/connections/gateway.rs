@@ -1,0 +1,153 @@
+//! Stand-ins for an event loop, and for the forwarder and the shards behind it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+
+use ebb_gateway::connection::{Backend, Connection, KeptReplies};
+use ebb_gateway::forward::{PATIENCE, Patience, Submission, Tag};
+use ebb_gateway::hand_over::{Arrivals, Census, Plan};
+use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::operation::Operation;
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::{ClusterId, Time};
+use ebb_resp::{Request, Server, Session, Topology};
+
+use super::wire::End;
+use super::{NEW, address};
+
+/// Every write raises the counter of its slot.
+pub type Store = BTreeMap<u16, u64>;
+
+pub struct Gateway {
+    number: usize,
+    pub arrivals: Arrivals,
+    clients: Vec<(IpAddr, Connection<End>, Forwarded)>,
+    scratch: Vec<u8>,
+}
+
+struct Forwarded {
+    requests: VecDeque<Submission<Request>>,
+    patience: Patience,
+    metrics: GatewayMetrics,
+    kept_replies: KeptReplies,
+    is_awaited: bool,
+    gateway: usize,
+}
+
+impl Gateway {
+    pub fn new(number: usize) -> Self {
+        Self { number, arrivals: Arrivals::default(), clients: Vec::new(), scratch: vec![0; 16 << 10] }
+    }
+
+    pub fn accept(&mut self, source: IpAddr, socket: End, now: Time) {
+        let (requests, metrics, kept_replies, is_awaited) = Default::default();
+        let (patience, gateway) = (Patience::of(PATIENCE), self.number);
+        let forwarded = Forwarded { requests, patience, metrics, kept_replies, is_awaited, gateway };
+        self.clients.push((source, Connection::new(socket, 1, now), forwarded));
+    }
+
+    /// Returns whether a write ran.
+    pub fn step(&mut self, store: &mut Store, is_stalled: bool, now: Time) -> bool {
+        let mut has_written = false;
+        self.clients.retain_mut(|(source, connection, forwarded)| {
+            connection.is_readable |= connection.socket.has_bytes();
+            if connection.socket.has_ended() {
+                connection.note_hang_up(false, now);
+            }
+            if connection.has_given_up(now) {
+                return false;
+            }
+            while let Some(request) = forwarded
+                .requests
+                .pop_front_if(|it| !is_stalled || now >= it.since + forwarded.patience.usual)
+            {
+                let count = store.entry(request.operation.slot()).or_default();
+                *count += u64::from(!is_stalled);
+                has_written |= !is_stalled;
+                if is_stalled {
+                    connection.note_given_up();
+                }
+                let reply =
+                    if is_stalled { "-UNCERTAIN stalled\r\n".into() } else { format!(":{count}\r\n") };
+                connection.replies.fill(request.tag, reply.into());
+            }
+            forwarded.is_awaited = self.arrivals.is_awaited(*source, now);
+            connection.review_waits(true, now);
+            if connection.has_bytes_to_read() {
+                connection.read(&mut self.scratch, true, now).expect("a wire doesn't fail");
+            }
+            while connection.has_requests_to_start() {
+                connection.start_requests(forwarded, &mut Vec::new(), 256, now);
+                connection.is_admitted |= connection.awaits_admission();
+            }
+            connection.review_waits(true, now);
+            connection.write(now).expect("a wire doesn't fail");
+            !connection.is_finished()
+        });
+        has_written
+    }
+
+    pub fn census(&mut self, plan: &Plan, now: Time) -> Census {
+        let mut census = Census::default();
+        self.clients.retain_mut(|(source, connection, _)| {
+            census.count(plan, *source, connection, || vec![address(NEW)], now);
+            !connection.has_departed(now)
+        });
+        census
+    }
+}
+
+impl Backend for Forwarded {
+    type Viewer = ();
+
+    fn viewer(&self, _: &Session) {}
+
+    fn front(&self, (): ()) -> impl Server {
+        Front(self.gateway)
+    }
+
+    fn is_elsewhere(&self, _: u16) -> bool {
+        false
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.is_awaited
+    }
+
+    fn kept_replies(&self) -> &KeptReplies {
+        &self.kept_replies
+    }
+
+    fn metrics(&mut self) -> &mut GatewayMetrics {
+        &mut self.metrics
+    }
+
+    fn count_keys(&mut self, _: Tag) {
+        unreachable!("no client counts keys");
+    }
+
+    fn set_patience(&mut self, patience: Patience) {
+        self.patience = patience;
+    }
+
+    fn submit(&mut self, burst: &mut Vec<Submission<Request>>, _: Time) {
+        self.requests.extend(burst.drain(..));
+    }
+}
+
+struct Front(usize);
+
+impl Server for Front {
+    fn password(&self) -> &str {
+        "secret"
+    }
+
+    fn topology(&self) -> Topology {
+        let myself = address(self.0);
+        Topology { cluster: ClusterId(1), version: 1, myself, primary: myself, standbys: Vec::new() }
+    }
+
+    fn sharding(&self) -> Sharding {
+        Sharding::default()
+    }
+}

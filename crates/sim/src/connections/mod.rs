@@ -1,0 +1,87 @@
+//! Gateways' connections and hand-overs, against clients that time out, resend and reload their maps.
+//!
+//! The connections, the hand-over and the protocol are the code that ships. Behind them is a toy store of counters,
+//! which stalls at times. The first gateway hands its clients over, and is switched off as soon as it is sealed.
+
+mod client;
+mod gateway;
+mod wire;
+
+use std::net::SocketAddr;
+
+use ebb_gateway::hand_over::{HandOver, Purpose};
+use ebb_protocol::Time;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+use self::client::Client;
+use self::gateway::{Gateway, Store};
+use crate::environment::millis;
+use crate::verdict::{self, require};
+use crate::{Broken, Summary};
+
+/// The gateway that leaves, and its successor.
+const OLD: usize = 0;
+const NEW: usize = 1;
+
+fn address(gateway: usize) -> SocketAddr {
+    ([10, 0, 0, 1], 7000 + gateway as u16).into()
+}
+
+pub fn run(seed: u64) -> Result<Summary, Broken> {
+    verdict::catch(|| play(&mut Random::seed_from_u64(seed)))
+}
+
+fn play(random: &mut Random) -> Summary {
+    let (mut gateways, mut store) = ([OLD, NEW].map(Gateway::new), Store::default());
+    let mut clients =
+        Vec::from_iter((0..random.random_range(1..6)).map(|number| Client::new(number, random)));
+    let purpose = if random.random_bool(0.8) { Purpose::Seal } else { Purpose::Spread };
+    // First a stall that may outlast any timeout. Then a short one in the hand-over, as when primaries move.
+    let outage = millis(200)..millis(200 + random.random_range(0..2) * random.random_range(0..7000));
+    let asked = outage.end + millis(random.random_range(1500..2000));
+    let mut during_hand_over = |longest| {
+        let start = asked + millis(random.random_range(0..1500));
+        start..start + millis(random.random_range(0..longest))
+    };
+    let (hiccup, pause) = (during_hand_over(500), during_hand_over(250));
+    let (last_call, end) = (asked + millis(6000), asked + millis(20_000));
+
+    let (mut now, mut hand_over, mut is_complete) = (Time::ZERO, None, false);
+    while now < last_call || clients.iter().any(Client::is_busy) {
+        now += millis(1);
+        crate::trace::enter(now, None);
+        require!(Convergence, now < end, "a client is stuck");
+        require!(Convergence, is_complete || now < asked + millis(5000), "the hand-over takes over 5 s");
+        let mapped = if now < asked { OLD } else { NEW };
+        clients
+            .iter_mut()
+            .for_each(|client| client.step(&mut gateways, mapped, now < last_call, random, now));
+        gateways[NEW].step(&mut store, outage.contains(&now), now);
+        if now == asked {
+            hand_over = Some(HandOver::new(purpose, 1, address(OLD), now));
+        }
+        if pause.contains(&now) {
+            continue;
+        }
+        let has_written = gateways[OLD].step(&mut store, outage.contains(&now) || hiccup.contains(&now), now);
+        let is_sealed = is_complete && purpose == Purpose::Seal;
+        require!(TrueReports, !(is_sealed && has_written), "a write ran through a sealed gateway");
+        let Some(work) = hand_over.as_mut().filter(|_| now.as_millis() % 10 == 0) else { continue };
+        for letter in work.advance(gateways[OLD].census(&work.plan(), now), now) {
+            gateways[if letter.to == address(OLD) { OLD } else { NEW }]
+                .arrivals
+                .note(letter.introduction, now);
+        }
+        if work.is_complete() && !std::mem::replace(&mut is_complete, true) {
+            if purpose == Purpose::Seal {
+                clients.iter_mut().for_each(|client| client.lose(OLD));
+            } else {
+                gateways[OLD].census(&Default::default(), now);
+                hand_over = None;
+            }
+        }
+    }
+    let acknowledged_writes = clients.iter().map(|client| client.check(&store)).sum();
+    Summary { steps: now.as_millis() as u64, length: now, acknowledged_writes, ..Summary::default() }
+}

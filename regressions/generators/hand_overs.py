@@ -1,0 +1,126 @@
+#!/usr/bin/env python3
+"""Hands busy stock clients over again and again, and counts what doubles, loses its order or fails.
+
+Each client has default settings, and is shared by workers that send lone writes, pipelines, transactions and scans. In Node.js
+one more sends a stream that never waits. Each round seals the clients' gateway, switches its host off, and then has
+`ebb rebalance` bring them back. The seed decides the rounds and the workers' pauses.
+
+SEED, ROUNDS, COPIES (of each client), CLIENTS and WAYS may be set. LINK, such as "delay 1ms rate 100mbit", slows every link.
+"""
+
+import re
+import urllib.request
+
+from harness import *
+
+HERE = pathlib.Path(__file__).resolve().parent
+PROGRAMS = {
+    "redis-py": [sys.executable, HERE / "clients/python.py", "blocking"],
+    "asyncio": [sys.executable, HERE / "clients/python.py", "asyncio"],
+    "ioredis": ["node", HERE / "clients/node.js", "ioredis"],
+    "node-redis": ["node", HERE / "clients/node.js", "redis"],
+    "redis-rs": [pathlib.Path(EBB).parent / "examples/busy_client"],
+    "valkey-glide": [sys.executable, HERE / "clients/python.py", "glide"],
+}
+SEED, ROUNDS, COPIES = (int(os.environ.get(*pair)) for pair in [("SEED", 1), ("ROUNDS", 5), ("COPIES", 1)])
+CLIENTS = os.environ.get("CLIENTS", ",".join(PROGRAMS)).split(",")
+WAYS = os.environ.get("WAYS", "lone,lone,lone,pipeline,pipeline,transaction,scan,stream")
+SCANNED = 1000
+mishaps, heard, hand_overs = [], {}, []
+
+
+def listen(kind, name, child):
+    """A client prints a line for each call that went wrong, and now and then for one that went well."""
+    for line in child.stdout:
+        report = json.loads(line)
+        if "calls" in report:
+            mishaps.append({"kind": kind, "name": name, "hand_over": len(hand_overs), **report})
+            lab.say(f"{name} {line.strip()[:400]}")
+        else:
+            heard[name, report["worker"]] = time.monotonic()
+
+
+def requests_by_host():
+    address, key = ((lab.home / name).read_text().strip() for name in ("orchestrator/address", "viewer-key"))
+    request = urllib.request.Request(f"http://{address}/metrics", headers={"Authorization": f"Bearer {key}"})
+    page = urllib.request.urlopen(request).read().decode()
+    counts = re.findall(r'^ebb_gateway_requests_total\{.*host="([^"]+)".* (\S+)$', page, re.MULTILINE)
+    return collections.Counter({host: int(float(count)) for host, count in counts})
+
+
+def all_go_on():
+    since = time.monotonic()
+    if not lab.until(lambda: min(heard.values()) > since, 20):
+        raise RuntimeError(f"stuck: {[worker for worker, at in heard.items() if at < since]}")
+
+
+def hand_over(*words):
+    hand_overs.append(words[0])
+    lab.say(f"hand-over {len(hand_overs)}: ebb {' '.join(words)}")
+    lab.ebb(*words)
+
+
+def seals():
+    return sum(event["reason"] == "GatewaySealed" for event in lab.json("events"))
+
+
+with Lab() as lab:
+    signal.alarm(60 + 40 * ROUNDS)
+    choices, seal_times = random.Random(SEED), []
+    lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2")
+    lab.create(members=4, coordinators=3)
+    lab.url = lab.json("endpoint", "db")["url"]
+    Client(lab.url).insist([("SET", f"scanned:{n}", n) for n in range(SCANNED)], time.monotonic() + 20)
+    if "LINK" in os.environ:
+        subprocess.run(
+            f"ip link set lo mtu 1500 && tc qdisc add dev lo root netem limit 100000 {os.environ['LINK']}",
+            shell=True,
+            check=True,
+        )
+    for kind in CLIENTS:
+        for name in (f"{kind}.{copy}" for copy in range(COPIES)):
+            words = [*PROGRAMS[kind], lab.url, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
+            lab.children.append(subprocess.Popen(words, stdout=subprocess.PIPE, text=True))
+            threading.Thread(target=listen, args=(kind, name, lab.children[-1]), daemon=True).start()
+    lab.expect(lab.until(lambda: len({name for name, _ in list(heard)}) == len(lab.children), 30), "all have begun")
+    host = None
+    for _ in range(ROUNDS):
+        if host is None:
+            time.sleep(2.5)
+            before = requests_by_host()
+            time.sleep(2.5)
+            host = (requests_by_host() - before).most_common(1)[0][0]
+        time.sleep(choices.random())
+        is_retired, sealed, began = choices.random() < 0.2, seals(), time.monotonic()
+        hand_over(*(["retire", host] if is_retired else ["maintenance", host, "--for", "10m"]))
+        lab.until(lambda sealed=sealed: seals() > sealed, 20)
+        seal_times.append(time.monotonic() - began)
+        if is_retired:
+            lab.ebb("wait", "db", "--timeout", "40s")
+        lab.ebb("chaos", "down", host)
+        all_go_on()
+        lab.ebb("chaos", "revive", host)
+        lab.ebb(*(["retire", host, "--undo"] if is_retired else ["maintenance", host, "--for", "0s"]))
+        lab.ebb("wait", "db", "--timeout", "40s")
+        if is_retired:
+            host = None
+        else:
+            time.sleep(1)
+            hand_over("rebalance", "db")
+            time.sleep(3)
+            all_go_on()
+
+    outcomes, reader = collections.defaultdict(set), Client(lab.url)
+    for mishap in mishaps.copy():
+        calls = mishap["calls"]
+        values = reader.insist([("GET", key) for key in calls], time.monotonic() + 10)
+        is_doubled = any(int(value or 0) > calls[key] for key, value in zip(calls, values))
+        outcome = "doubled" if is_doubled else "failed" if mishap.get("error") else "reordered" if calls else "wrong"
+        outcomes[mishap["kind"], mishap["worker"].split(".")[0], outcome].add((mishap["name"], mishap["hand_over"]))
+    counts = {" ".join(what): len(cases) for what, cases in sorted(outcomes.items())}
+    lab.figure = (
+        f"{len(hand_overs)} hand-overs of {COPIES} x {len(CLIENTS)} clients, sealed in {min(seal_times):.1f} to "
+        f"{max(seal_times):.1f} s: {counts or 'no mishap'}"
+    )
+    # valkey-glide gives up on a request after 250 ms.
+    lab.expect(all((kind, outcome) == ("valkey-glide", "failed") for kind, _, outcome in outcomes), "no client notices")
