@@ -4,11 +4,14 @@ where it was taken. The machine never reboots.
 
 An old copy of a disk is noticed unless its host has rebooted, so it must not call itself safe and serve the old value.
 With `--control` the home isn't moved.
+The backup is put back twice: as files, which must be refused, and as a snapshot of the disk's blocks.
 """
 
-from harness import *
+from backups import *
 
+own_mounts()
 with Lab() as lab:
+    disk = Image(lab, lab.root)
     lab.start("--hosts", "a=1,b=1,c=1", mib=1, members=3, coordinators=3, shards=4)
     for writer in lab.writers:
         writer.stop.set()
@@ -19,6 +22,7 @@ with Lab() as lab:
     assert put("old") == "OK"
     lab.ebb("down")
     copy(first, backup)
+    disk.snapshot()
     if "--control" not in sys.argv:
         lab.home = first.rename(lab.root / "moved")
         lab.homes.append(lab.home)
@@ -30,6 +34,8 @@ with Lab() as lab:
     shutil.rmtree(lab.home)
     lab.home = first
     copy(backup, first)
+    expect_refusal(lab)
+    disk.roll_back()
     lab.ebb("up")
     time.sleep(5)
     lab.show()

@@ -4,27 +4,31 @@ The real home runs on, is lost, and the backup is put back where it was taken. T
 
 An old copy of a disk is noticed unless its host has rebooted (D9), so it must not call itself safe and serve the old value.
 With `--control` the trial's folder is removed without `--destroy-data`.
+The backup is put back twice: as files, which must be refused, and as a snapshot of the disk's blocks.
 """
 
-from harness import *
+from backups import *
 
+own_mounts()
 with Lab() as lab:
+    disk = Image(lab, lab.root)
     lab.start("--hosts", "a=1,b=1,c=1", mib=1, members=3, coordinators=3, shards=4)
     for writer in lab.writers:
         writer.stop.set()
         writer.join()
     copy = lambda source, target: subprocess.run(["cp", "-a", lab.root / source, lab.root / target], check=True)
 
-    def up(name):
+    def up(name, is_copy=False):
         lab.home = lab.root / name
         lab.homes += [lab.home] * (lab.home not in lab.homes)
-        lab.ebb("up")
+        up_from_copy(lab) if is_copy else lab.ebb("up")
         lab.url = lab.json("endpoint", "db")["url"]
 
     put = lambda value: Client(lab.url).insist([("SET", "balance", value)], time.monotonic() + 15)[0]
     assert put("old") == "OK"
     lab.ebb("down")
     copy("home", "backup")
+    disk.snapshot()
     up("home")
     assert put("new") == "OK"
     time.sleep(7)
@@ -35,7 +39,7 @@ with Lab() as lab:
     lab.ebb("down")
 
     copy("backup", "trial")
-    up("trial")
+    up("trial", is_copy=True)
     time.sleep(3)
     if "--control" not in sys.argv:
         lab.ebb("delete", "cluster", "db", "--destroy-data", "db")
@@ -49,6 +53,9 @@ with Lab() as lab:
     lab.ebb("down")
     shutil.rmtree(lab.home)
     copy("backup", "home")
+    lab.home = lab.root / "home"
+    expect_refusal(lab)
+    disk.roll_back()
     up("home")
     time.sleep(5)
     lab.show()

@@ -24,7 +24,7 @@ with Lab() as lab:
     time.sleep(1)
     lab.ebb("down")
     subprocess.run(["cp", "-a", "--remove-destination", f"{lab.root}/backup/.", lab.home], check=True)
-    lab.ebb("up")
+    lab.ebb("up", "--from-copy")
     time.sleep(4)
     left = sum(folder.exists() for folder in folders)
     lab.expect(left == 5, f"{left} of 5 restored volumes are still there")

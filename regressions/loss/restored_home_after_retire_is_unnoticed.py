@@ -4,11 +4,14 @@ the backup. The machine never reboots.
 
 The changelog says that such a home waits for `ebb recover`. It must not call itself safe and serve the old value.
 With `--control` no host is retired.
+The backup is put back twice: as files, which must be refused, and as a snapshot of the disk's blocks.
 """
 
-from harness import *
+from backups import *
 
+own_mounts()
 with Lab() as lab:
+    disk = Image(lab, lab.root)
     lab.start("--hosts", "a=1,b=1,c=1,d=1,e=1", mib=1, members=5)
     for writer in lab.writers:
         writer.stop.set()
@@ -17,6 +20,7 @@ with Lab() as lab:
     assert put("old") == "OK"
     lab.ebb("down")
     subprocess.run(["cp", "-a", lab.home, lab.root / "backup"], check=True)
+    disk.snapshot()
     lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2,e=2")
     if "--control" not in sys.argv:
         lab.ebb("retire", "a-1", "b-1", "c-1", "d-1", "e-1")
@@ -26,6 +30,8 @@ with Lab() as lab:
     lab.ebb("down")
     shutil.rmtree(lab.home)
     subprocess.run(["cp", "-a", lab.root / "backup", lab.home], check=True)
+    expect_refusal(lab)
+    disk.roll_back()
     lab.ebb("up")
     time.sleep(5)
     lab.show()

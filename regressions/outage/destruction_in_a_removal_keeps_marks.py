@@ -5,15 +5,18 @@ A home is backed up. The cluster runs on and shrinks. The leaver's agent stands 
 the cluster is destroyed. The agent goes on and removes the folder. The home is put back, and the cluster must converge.
 
 With `--control` the agent goes on before the cluster is destroyed.
+The backup is a snapshot of the disk's blocks.
 """
 
-from harness import *
+from backups import *
 
+own_mounts()
 with Lab() as lab:
+    disk = Image(lab, lab.root)
     lab.ebb("up", "--hosts", "a=2,b=1,c=1,d=1,e=1")
     lab.create(members=6, shards=8)
     lab.ebb("down")
-    subprocess.run(["cp", "-a", lab.home, lab.root / "backup"], check=True)
+    disk.snapshot()
     lab.ebb("up")
     for _ in range(3):
         lab.converges(20)
@@ -38,8 +41,7 @@ with Lab() as lab:
     assert lab.until(lambda: not list(lab.home.glob("hosts/*/volumes/db-*")), 20)
     time.sleep(2)
     lab.ebb("down")
-    shutil.rmtree(lab.home)
-    subprocess.run(["cp", "-a", lab.root / "backup", lab.home], check=True)
+    disk.roll_back()
     lab.ebb("up")
     time.sleep(2)
     lab.figure = "it runs" if lab.converges(15, 6) else "it waits for `ebb recover`"

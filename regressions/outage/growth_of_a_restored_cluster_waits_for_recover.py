@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A plain `ebb scale` ends without a person (V1), and one crash doesn't stop writes (D20), also in a restored cluster.
 
 A home is backed up. The cluster grows by one member, on a new host, and runs on. The home is put back, and the five hosts that it
@@ -11,7 +10,7 @@ With `--control` that host has rebooted too.
 
 import contextlib
 
-from harness import *
+from backups import *
 
 MARKS = pathlib.Path(f"/dev/shm/ebb-{os.geteuid()}/marks")
 
@@ -39,7 +38,7 @@ with Lab() as lab:
                 shutil.rmtree(owner.parent)
     shutil.rmtree(lab.home)
     subprocess.run(["cp", "-a", lab.root / "backup", lab.home], check=True)
-    lab.ebb("up")
+    up_from_copy(lab)
     lab.converges(20, 5)
     lab.load(1)
     grow()

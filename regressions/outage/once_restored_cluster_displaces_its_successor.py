@@ -24,7 +24,7 @@ with Lab() as lab:
         destroy()
         lab.ebb("down")
         subprocess.run(["cp", "-a", "--remove-destination", f"{lab.root}/backup/.", lab.home], check=True)
-        lab.ebb("up")
+        lab.ebb("up", "--from-copy")
         time.sleep(4)
         if lab.ebb("wait", "db", "--timeout", "8s", check=False).returncode:
             lab.recover()

@@ -26,7 +26,7 @@ with Lab() as lab:
         time.sleep(1)
     lab.ebb("down")
     subprocess.run(["cp", "-a", "--remove-destination", f"{lab.root}/backup/.", lab.home], check=True)
-    lab.ebb("up")
+    lab.ebb("up", "--from-copy")
     if lab.ebb("wait", "db", "--timeout", "8s", check=False).returncode:
         lab.ebb("recover", "db", "--accept-data-loss", "db")
     lab.converges(40, 10)

@@ -4,9 +4,10 @@
 A home is backed up. The cluster runs on, shrinks, and is destroyed by mistake. The home is put back, and the cluster converges as
 `safe`. Every pod is then deleted several times, with no disk touched, and it must come back each time. With `--control` the
 cluster doesn't shrink, so every host hears of the destruction.
+The backup is a snapshot of the disk's blocks.
 """
 
-from harness import *
+from backups import *
 
 
 def restart():
@@ -14,13 +15,15 @@ def restart():
     return lab.ebb("wait", "db", "--timeout", "20s", check=False).returncode == 0
 
 
+own_mounts()
 with Lab() as lab:
+    disk = Image(lab, lab.root)
     lab.start("--hosts", "a=2,b=1,c=1,d=1,e=1", mib=1, members=6, shards=32)
     for writer in lab.writers:
         writer.stop.set()
         writer.join()
     lab.ebb("down")
-    subprocess.run(["cp", "-a", lab.home, lab.root / "backup"], check=True)
+    disk.snapshot()
     lab.ebb("up")
     for _ in range(3):
         assert restart()
@@ -34,8 +37,7 @@ with Lab() as lab:
     assert lab.until(lambda: not list(lab.home.glob("hosts/*/volumes/db-*")), 20)
     time.sleep(1)
     lab.ebb("down")
-    shutil.rmtree(lab.home)
-    subprocess.run(["cp", "-a", lab.root / "backup", lab.home], check=True)
+    disk.roll_back()
     lab.ebb("up")
     lab.converges(20, 6)
     lab.writers.append(Writer(lab.url, "restored"))

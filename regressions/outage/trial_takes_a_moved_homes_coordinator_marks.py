@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A home is backed up and moved. While it is stopped, somebody starts the backup at a third path, and removes it. One of the real home's
 three disks is then lost. The machine never reboots.
 
 Two sound logs of three bring the coordinators back without a person (Z8). With `--control` the backup isn't tried.
 """
 
-from harness import *
+from backups import *
 
 with Lab() as lab:
     lab.start("--hosts", "a=1,b=1,c=1", mib=1, members=3, coordinators=3, shards=4)
@@ -15,10 +14,10 @@ with Lab() as lab:
         writer.join()
     copy = lambda source, target: subprocess.run(["cp", "-a", lab.root / source, lab.root / target], check=True)
 
-    def up(name):
+    def up(name, is_copy=False):
         lab.home = lab.root / name
         lab.homes += [lab.home] * (lab.home not in lab.homes)
-        lab.ebb("up")
+        up_from_copy(lab) if is_copy else lab.ebb("up")
         lab.url = lab.json("endpoint", "db")["url"]
 
     lab.ebb("down")
@@ -29,7 +28,7 @@ with Lab() as lab:
     lab.ebb("down")
     if "--control" not in sys.argv:
         copy("backup", "trial")
-        up("trial")
+        up("trial", is_copy=True)
         time.sleep(4)
         lab.ebb("down")
         shutil.rmtree(lab.home)

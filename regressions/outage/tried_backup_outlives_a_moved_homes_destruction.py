@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A home that is put back after its cluster was destroyed runs again (docs/adoption.md).
 
 A home is backed up, runs on, and is moved. Somebody tries the backup at a third path, and removes it. The real home's cluster is
 destroyed, and the backup is put back where it was taken. With `--control` the backup isn't tried.
 """
 
-from harness import *
+from backups import *
 
 with Lab() as lab:
     lab.start("--hosts", "a=1,b=1,c=1", mib=1, members=3, coordinators=3, shards=4)
@@ -15,10 +14,10 @@ with Lab() as lab:
         writer.join()
     copy = lambda source, target: subprocess.run(["cp", "-a", lab.root / source, lab.root / target], check=True)
 
-    def up(name):
+    def up(name, is_copy=False):
         lab.home = lab.root / name
         lab.homes += [lab.home] * (lab.home not in lab.homes)
-        lab.ebb("up")
+        up_from_copy(lab) if is_copy else lab.ebb("up")
         lab.url = lab.json("endpoint", "db")["url"]
 
     put = lambda value: Client(lab.url).insist([("SET", "balance", value)], time.monotonic() + 15)[0]
@@ -36,7 +35,7 @@ with Lab() as lab:
 
     if "--control" not in sys.argv:
         copy("backup", "trial")
-        up("trial")
+        up("trial", is_copy=True)
         time.sleep(3)
         lab.ebb("down")
         shutil.rmtree(lab.home)
@@ -49,7 +48,7 @@ with Lab() as lab:
     lab.ebb("down")
     shutil.rmtree(lab.home)
     copy("backup", "home")
-    up("home")
+    up("home", is_copy=True)
     runs = lab.converges(15)
     lab.figure = "it runs" if runs else "it needed `ebb recover`"
     if not runs:

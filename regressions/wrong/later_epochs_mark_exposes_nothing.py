@@ -3,11 +3,12 @@
 
 A home is backed up, takes writes in later epochs, and is put back. Every host but one has rebooted, so one member's marks still
 name the lost commits. Its shards must not serve the old values. With `--control` no host reboots.
+The backup is put back twice: as files, which must be refused, and as a snapshot of the disk's blocks.
 """
 
 import contextlib
 
-from harness import *
+from backups import *
 
 MARKS = pathlib.Path(f"/dev/shm/ebb-{os.geteuid()}/marks")
 KEYS = [f"key:{n}" for n in range(500)]
@@ -17,13 +18,16 @@ def set_all(value):
     assert set(Client(lab.url).insist([("SET", key, value) for key in KEYS], time.monotonic() + 20)) == {"OK"}
 
 
+own_mounts()
 with Lab() as lab:
+    disk = Image(lab, lab.root)
     lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=1,e=1")
     lab.create(members=5, shards=8)
     lab.url = lab.json("endpoint", "db")["url"]
     set_all("old")
     lab.ebb("down")
     subprocess.run(["cp", "-a", lab.home, lab.root / "backup"], check=True)
+    disk.snapshot()
     lab.ebb("up")
     for _ in range(3):
         lab.converges(20)
@@ -42,6 +46,8 @@ with Lab() as lab:
                 shutil.rmtree(owner.parent)
     shutil.rmtree(lab.home)
     subprocess.run(["cp", "-a", lab.root / "backup", lab.home], check=True)
+    expect_refusal(lab)
+    disk.roll_back()
     lab.ebb("up")
     lab.ebb("wait", "db", "--timeout", "10s", check=False)
     status = lab.status()

@@ -75,7 +75,7 @@ fn a_copy_runs_no_member_whoever_is_away_until_a_person_says_that_the_original_i
 
     drop(refused);
     original.ok("down");
-    let _heir = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
+    let _successor = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
     eventually("the member to move", || {
         control.pod("db-3")["address"].as_str()?.starts_with("127.0.0.2").then_some(())
     });
@@ -99,7 +99,7 @@ fn a_copy_that_takes_over_from_a_live_original_gets_a_vote_of_its_own() {
     let label = volume.join("label.json");
     let edited = fs::read_to_string(&label).unwrap().replace(from, to);
     fs::write(&label, edited.replacen("checksum", "former checksum", 1)).unwrap();
-    let _heir = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
+    let _successor = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
     let log = copy.home().join("hosts/far/pods/db-3/log");
     eventually("the copy to take a new node id", || {
         fs::read_to_string(&log).ok()?.contains("came from another machine").then_some(())
@@ -143,8 +143,10 @@ fn a_lost_store_takes_no_host_under_another_zone() {
 fn a_copy_of_a_whole_home_does_not_start_beside_the_original() {
     let original = Ebb::with_three_members(4);
     let copy = copy_of(&original);
+    assert!(copy.fails(3, "up --from-copy").contains("is running"));
     fs::remove_file(copy.home().join("orchestrator/address")).unwrap();
-    assert!(copy.fails(1, "up").contains("whose members are running"));
+    assert!(copy.fails(3, "up").contains("--from-copy"));
+    assert!(copy.fails(1, "up --from-copy").contains("whose members are running"));
     assert!(support::processes_under(&copy.home().join("hosts/a-1/pods")).is_empty());
     original.wait("db");
 }

@@ -42,12 +42,25 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Replaces a file atomically, without a sync: for what can be written again after a power cut.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    change_json(path, value, ebb_files::replace_unsynced)
+}
+
+/// Like [`write_json`], but durably.
+pub fn update_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    change_json(path, value, ebb_files::replace)
+}
+
+/// A file that is right already is left alone, so a full disk doesn't matter then.
+fn change_json(
+    path: &Path,
+    value: &impl Serialize,
+    replace: fn(&Path, &[u8]) -> io::Result<()>,
+) -> Result<()> {
     let bytes = serde_json::to_vec(value)?;
     if fs::read(path).is_ok_and(|present| present == bytes) {
         return Ok(());
     }
-    let replaced = ebb_files::replace_unsynced(path, &bytes);
-    replaced.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
+    replace(path, &bytes).map_err(explain).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Replaces a file atomically and durably.
@@ -58,6 +71,12 @@ pub fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
 pub fn save(path: &Path, bytes: &[u8]) -> Result<()> {
     let saved = ebb_files::replace(path, bytes);
     saved.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A file or a folder.
+pub fn sync(path: &Path) -> Result<()> {
+    let synced = File::open(path).and_then(|file| file.sync_all());
+    synced.with_context(|| format!("cannot sync {}", path.display()))
 }
 
 fn open_lock(path: &Path) -> Result<File> {

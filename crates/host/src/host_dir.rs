@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use ebb_files::stamp::{Origin, Stamp};
 use ebb_protocol::ClusterId;
+use ebb_protocol::launch::DATA;
 use ebb_protocol::recovery::SET_ASIDE;
 
 /// ```text
@@ -11,6 +13,7 @@ use ebb_protocol::recovery::SET_ASIDE;
 /// volumes/MEMBER.UID/     a member's state, and label.json, which says whose it is
 /// volumes/.trash-*/       destroyed volumes, while they are being removed
 /// volumes/set-aside/      what is left of destroyed volumes whose copies `ebb recover` passed over
+/// volumes-are-mounted     while it is here, the agent waits for a disk at volumes/
 /// pods/NAME/              pod.json, launch.json, lock and log
 /// clusters/ID.json        where the cluster's members listen
 /// destroyed/ID            a cluster that a person destroyed
@@ -44,6 +47,14 @@ impl HostDir {
 
     pub fn volumes(&self) -> PathBuf {
         self.0.join("volumes")
+    }
+
+    /// Each volume's folder and what its stamp says, where that can be read. None of their members may be running.
+    pub fn origins(&self) -> impl Iterator<Item = (PathBuf, Origin)> + use<> {
+        children(&self.volumes()).filter(|folder| !crate::agent::is_trash(folder)).filter_map(|folder| {
+            let data = folder.join(DATA);
+            Some((folder, ebb_storage::origin_of(&data, &Stamp::read(&data).ok()?)))
+        })
     }
 
     pub fn set_aside(&self) -> PathBuf {

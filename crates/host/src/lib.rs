@@ -10,6 +10,7 @@ pub mod gateway;
 pub mod host_dir;
 pub mod limits;
 pub mod memory;
+mod mount;
 mod ports;
 pub mod process;
 mod saver;

@@ -8,31 +8,28 @@
 //!     marks/HASH/controller  a controller's mark
 //!     marks/HASH/copies      where the host's members share out its copy bandwidth
 //!     marks/HASH/ID.json     where a cluster's members listen
-//!     marks/**/heirs/*.json  the other paths to which the marks beside this folder were passed on
 //! ```
 //!
-//! An entry whose link leads nowhere is swept away, but for its marks: a home that is missing may come back from a
-//! backup, and only they would show that. Each path has marks of its own, since a home and its copy may both run.
+//! `HASH` is the [identity](ebb_files::stamp::identity) of the host's folder. So marks follow a home that is renamed or
+//! mounted elsewhere, and a copy of its files has marks of its own.
+//!
+//! An entry whose link leads nowhere is swept away, but for its marks: a disk that is missing may come back from a
+//! snapshot, and only they would show that.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use ebb_protocol::launch::COORDINATOR_MARK;
 use ebb_protocol::{ClusterId, MemberId};
 use ebb_storage::DISK_USAGE_FILE;
-use serde::{Deserialize, Serialize};
 
-use crate::files::{self, create_private_dir, remove_dir};
+use crate::files::{create_private_dir, remove_dir};
 use crate::host_dir::children;
-use crate::{FORMAT, check_format};
 
 const CONTROLLER_MARK: &str = "controller";
-const HEIRS: &str = "heirs";
 const OWNER: &str = "owner";
 
 #[derive(Clone, Debug)]
@@ -85,10 +82,21 @@ impl Memory {
         }
     }
 
-    /// Creates a host's folder if it is missing.
+    /// The folder that goes with a host's or an orchestrator's own. It is created if it is missing.
     pub fn of_host(&self, host_dir: &Path) -> Result<PathBuf> {
-        let host = self.folder("marks")?.join(hash(host_dir));
-        create_private_dir(&host)?;
+        let identity = ebb_files::stamp::identity(&host_dir.join("lock"));
+        let identity = identity.with_context(|| format!("cannot read {}", host_dir.display()))?;
+        let marks = self.folder("marks")?;
+        let host = marks.join(format!("{identity:016x}"));
+        if !host.exists() {
+            // Releases without stamps filed them by the path.
+            let path = xxhash_rust::xxh3::xxh3_64(host_dir.as_os_str().as_bytes());
+            let _ = fs::rename(marks.join(format!("{path:016x}")), &host);
+            create_private_dir(&host)?;
+        }
+        if fs::read_link(host.join(OWNER)).is_ok_and(|owner| owner != host_dir) {
+            let _ = fs::remove_file(host.join(OWNER));
+        }
         for (target, link) in [(host_dir, OWNER), (&self.root.join(DISK_USAGE_FILE), DISK_USAGE_FILE)] {
             match symlink(target, host.join(link)) {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
@@ -105,57 +113,13 @@ impl Memory {
         Ok(marks)
     }
 
-    /// Brings a folder of marks up to date for a process that is about to start. Its disk last ran with the marks in
-    /// `before`, and may be an old copy of one that has since run elsewhere. The latest of each mark counts.
-    pub fn inherit(&self, before: &Path, now: &Path) -> Result<()> {
-        let (starter, mut sources) = (owner_of(now), BTreeSet::new());
-        let mut waiting = vec![before.to_owned(), now.to_owned()];
-        while let Some(marks) = waiting.pop() {
-            if !marks.starts_with(&self.root) || !marks.is_dir() || !sources.insert(marks.clone()) {
-                continue;
-            }
-            for (file, heir) in heirs(&marks)? {
-                if heir.is_copy_of(&starter) {
-                    // The original goes on, so they are two installations from now on.
-                    fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))?;
-                } else if heir.succeeds(&marks) {
-                    waiting.push(heir.marks);
-                }
-            }
-        }
-        for source in sources.iter().filter(|source| *source != now) {
-            name_heir(source, now)?;
-            for mark in children(source).filter(|it| it.is_file() && !it.is_symlink()) {
-                take(&mark, now).with_context(|| format!("cannot move {}", mark.display()))?;
-            }
-        }
-        remove_dir(&now.join(HEIRS))
-    }
-
-    /// For a cluster whose data is being destroyed. Its marks also go from the paths that the host has left.
+    /// For a cluster whose data is being destroyed.
     pub fn forget_cluster(&self, host_dir: &Path, cluster: ClusterId) -> Result<()> {
         let prefix = format!("{cluster}-");
         let is_its = |marks: &PathBuf| {
             marks.file_name().is_some_and(|it| it.as_bytes().starts_with(prefix.as_bytes()))
         };
-        let mut moves = Vec::new();
-        for host in children(&self.folder("marks")?).filter(|host| owner_of(host).is_none()) {
-            for marks in children(&host).filter(is_its) {
-                moves.extend(heirs(&marks)?.into_iter().map(|(_, heir)| (host.clone(), heir.marks)));
-            }
-        }
-        let mut hosts = vec![self.of_host(host_dir)?];
-        // A path that also leads elsewhere leads to another installation, whose cluster may live.
-        let leads_only_to = |host: &Path, hosts: &[PathBuf]| {
-            let mut heirs = moves.iter().filter(|(from, _)| from == host);
-            heirs.all(|(_, to)| hosts.iter().any(|it| to.starts_with(it)))
-        };
-        while let Some((next, _)) =
-            moves.iter().find(|(it, _)| !hosts.contains(it) && leads_only_to(it, &hosts))
-        {
-            hosts.push(next.clone());
-        }
-        hosts.iter().rev().flat_map(|it| children(it)).filter(is_its).try_for_each(|it| remove_dir(&it))
+        children(&self.of_host(host_dir)?).filter(is_its).try_for_each(|marks| remove_dir(&marks))
     }
 
     /// For a home that is being deleted for good.
@@ -182,72 +146,6 @@ impl Memory {
     }
 }
 
-/// Where a folder's marks went on. Without it they would stop at the move, and vouch for a backup from that moment.
-#[derive(Serialize, Deserialize)]
-struct Heir {
-    format: u32,
-    marks: PathBuf,
-    /// The [`files::identity`] of the folder that stayed at the old path, if the home was copied and not moved.
-    original: Option<String>,
-}
-
-impl Heir {
-    fn is_copy_of(&self, owner: &Option<String>) -> bool {
-        self.original.is_some() && self.original == *owner
-    }
-
-    /// A copy takes the original's place only once that is gone, so that trying one does no harm.
-    fn succeeds(&self, marks: &Path) -> bool {
-        !self.is_copy_of(&owner_of(marks))
-    }
-}
-
-/// Each with its file.
-fn heirs(marks: &Path) -> Result<Vec<(PathBuf, Heir)>> {
-    let read = |file: PathBuf| {
-        let heir: Heir = files::read_json(&file)?;
-        check_format(heir.format, &file).map(|()| (file, heir))
-    };
-    children(&marks.join(HEIRS)).filter(|file| file.extension() == Some("json".as_ref())).map(read).collect()
-}
-
-fn name_heir(marks: &Path, heir: &Path) -> Result<()> {
-    let file = marks.join(HEIRS).join(hash(heir)).with_extension("json");
-    // What is at the old path by now may be a backup, which must not become the original.
-    if file.exists() {
-        return Ok(());
-    }
-    create_private_dir(&marks.join(HEIRS))?;
-    files::write_json(&file, &Heir { format: FORMAT, marks: heir.into(), original: owner_of(marks) })
-}
-
-/// Copies a mark into a folder that has no later one. It isn't renamed, because a process may still have it open.
-///
-/// A store's marks stay behind too: they vouch only for the processes that they name. A Raft log's would go on vouching
-/// for a copy that is getting old.
-fn take(mark: &Path, folder: &Path) -> io::Result<()> {
-    let written = |mark: &Path| fs::metadata(mark).and_then(|it| it.modified());
-    let (time, copy) = (written(mark)?, folder.join(mark.file_name().expect("it is in a folder")));
-    if Some(time) > written(&copy).ok() {
-        // With the time of the copying it would pass for later than it is.
-        let draft = copy.with_added_extension("new");
-        fs::copy(mark, &draft)?;
-        File::open(&draft)?.set_modified(time)?;
-        fs::rename(draft, copy)?;
-    }
-    let vouches = [COORDINATOR_MARK, CONTROLLER_MARK].iter().any(|name| mark.ends_with(name));
-    if vouches { fs::remove_file(mark) } else { Ok(()) }
-}
-
-/// The identity of what is now at the path that a host's or a member's marks are filed under.
-fn owner_of(marks: &Path) -> Option<String> {
-    marks.ancestors().take(2).find_map(|host| files::identity(&host.join(OWNER)).ok())
-}
-
-fn hash(path: &Path) -> String {
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_bytes()))
-}
-
 fn is_gone(path: &Path) -> bool {
     path.try_exists().is_ok_and(|exists| !exists)
 }
@@ -262,6 +160,7 @@ mod tests {
         let memory = Memory::at(scratch.path().join("shm"));
         let [missing, deleted] = ["missing", "deleted"].map(|name| scratch.path().join(name));
         let files = [&missing, &deleted].map(|host| {
+            fs::create_dir(host).unwrap();
             let marks = memory.marks(host, ClusterId(1), MemberId(1)).unwrap();
             let files = [
                 marks.join("storage"),
@@ -272,204 +171,24 @@ mod tests {
             files
         });
 
+        fs::remove_dir_all(&missing).unwrap();
         memory.forget(&deleted);
         memory.sweep();
         assert_eq!(files.map(|files| files.map(|file| file.exists())), [[true, true, false], [false; 3]]);
     }
 
-    fn write_at(mark: &Path, second: u8) {
-        fs::write(mark, [second]).unwrap();
-        let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(second.into());
-        File::open(mark).unwrap().set_modified(time).unwrap();
-    }
-
     #[test]
-    fn a_moved_home_has_the_later_of_each_mark() {
+    fn marks_follow_a_renamed_folder_and_not_its_path() {
         let scratch = tempfile::tempdir().unwrap();
+        let memory = Memory::at(scratch.path().join("shm"));
         let [before, now] = ["before", "now"].map(|name| scratch.path().join(name));
-        let marks = [(&before, "a", 1), (&before, "b", 3), (&before, "c", 1), (&now, "b", 2), (&now, "c", 2)];
-        for (folder, name, second) in marks {
-            fs::create_dir_all(folder).unwrap();
-            write_at(&folder.join(name), second);
-        }
-        let memory = Memory::at(scratch.path());
-        memory.inherit(&before, &now).unwrap();
-        memory.inherit(&now, &now).unwrap();
-        assert_eq!(["a", "b", "c"].map(|name| fs::read(now.join(name)).unwrap()), [[1], [3], [2]]);
-    }
-
-    #[test]
-    fn only_the_marks_that_would_vouch_for_an_old_copy_leave_with_a_moved_home() {
-        for has_later_marks in [false, true] {
-            let scratch = tempfile::tempdir().unwrap();
-            let [before, now] = ["before", "now"].map(|name| scratch.path().join(name));
-            [&before, &now].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
-            let names = ["storage", "commits", COORDINATOR_MARK, CONTROLLER_MARK];
-            names.iter().for_each(|name| write_at(&before.join(name), 1));
-            names.iter().filter(|_| has_later_marks).for_each(|name| write_at(&now.join(name), 2));
-            let memory = Memory::at(scratch.path());
-            memory.inherit(&before, &now).unwrap();
-            memory.inherit(&now, &now).unwrap();
-            assert_eq!(names.map(|name| before.join(name).exists()), [true, true, false, false]);
-            assert_eq!(children(&now).count(), 4);
-            let latest = if has_later_marks { 2 } else { 1 };
-            assert_eq!(names.map(|name| fs::read(now.join(name)).unwrap()), [[latest]; 4]);
-        }
-    }
-
-    /// One member's host, at several paths.
-    struct Paths {
-        scratch: tempfile::TempDir,
-        memory: Memory,
-    }
-
-    impl Paths {
-        /// It has run at `a` until second 1.
-        fn new() -> Paths {
-            let scratch = tempfile::tempdir().unwrap();
-            let paths = Paths { memory: Memory::at(scratch.path().join("shm")), scratch };
-            paths.start("a", "a");
-            paths.write("a", 1);
-            paths
-        }
-
-        fn host(&self, name: &str) -> PathBuf {
-            self.scratch.path().join(name)
-        }
-
-        fn marks(&self, name: &str) -> PathBuf {
-            self.memory.marks(&self.host(name), ClusterId(1), MemberId(1)).unwrap()
-        }
-
-        /// Starts what is at `now`, or else a new copy of a disk that last ran at `before`. Returns its store's mark.
-        fn start(&self, before: &str, now: &str) -> Option<u8> {
-            fs::create_dir_all(self.host(now)).unwrap();
-            self.memory.inherit(&self.marks(before), &self.marks(now)).unwrap();
-            Some(fs::read(self.marks(now).join("storage")).ok()?[0])
-        }
-
-        fn write(&self, name: &str, second: u8) {
-            let marks = self.marks(name);
-            ["storage", COORDINATOR_MARK].iter().for_each(|mark| write_at(&marks.join(mark), second));
-        }
-
-        fn rename(&self, from: &str, to: &str) {
-            fs::rename(self.host(from), self.host(to)).unwrap();
-            self.memory.sweep();
-        }
-
-        fn move_and_run(&self, from: &str, to: &str, until: u8) {
-            self.rename(from, to);
-            self.start(from, to);
-            self.write(to, until);
-        }
-
-        /// It is only moved away, so that no later folder has its inode.
-        fn lose(&self, name: &str) {
-            self.rename(name, &format!("lost-{:x}", rand::random::<u64>()));
-        }
-    }
-
-    #[test]
-    fn a_backup_from_before_a_move_gets_the_latest_marks_wherever_it_is_put() {
-        for (place, is_lost) in [("a", true), ("a", false), ("b", true), ("c", true), ("other", true)] {
-            let paths = Paths::new();
-            paths.move_and_run("a", "b", 2);
-            paths.move_and_run("b", "c", 3);
-            if is_lost {
-                paths.lose("c");
-            }
-            assert_eq!(paths.start("a", place), Some(3), "at {place}");
-            assert_eq!(fs::read(paths.marks(place).join(COORDINATOR_MARK)).unwrap(), [3]);
-        }
-    }
-
-    #[test]
-    fn a_copy_succeeds_the_original_once_that_is_gone() {
-        let paths = Paths::new();
-        paths.start("a", "copy");
-        paths.write("copy", 2);
-        assert_eq!(paths.start("a", "second copy"), Some(1));
-        paths.lose("a");
-        assert_eq!(paths.start("a", "a"), Some(2));
-    }
-
-    #[test]
-    fn trying_a_copy_does_not_make_the_original_old() {
-        for place in ["a", "b"] {
-            let paths = Paths::new();
-            paths.start("a", "copy");
-            paths.write("copy", 2);
-            paths.rename("a", place);
-            assert_eq!(paths.start("a", place), Some(1));
-            paths.lose(place);
-            assert_eq!(paths.start("a", "a"), Some(1));
-        }
-    }
-
-    #[test]
-    fn a_backup_that_waits_at_the_old_path_is_not_taken_for_the_original() {
-        let paths = Paths::new();
-        paths.move_and_run("a", "b", 2);
-        fs::create_dir(paths.host("a")).unwrap();
-        paths.start("a", "b");
-        assert_eq!(paths.start("a", "a"), Some(2));
-    }
-
-    #[test]
-    fn a_home_that_is_back_at_a_path_takes_no_more_from_where_it_was() {
-        let paths = Paths::new();
-        paths.move_and_run("a", "b", 2);
-        paths.start("a", "a");
-        paths.write("b", 3);
-        assert_eq!(paths.start("a", "a"), Some(2));
-    }
-
-    #[test]
-    fn a_mark_gets_no_later_by_being_copied() {
-        let paths = Paths::new();
-        paths.start("a", "copy");
-        paths.write("a", 2);
-        assert_eq!(paths.start("copy", "a"), Some(2));
-    }
-
-    #[test]
-    fn a_destroyed_cluster_takes_its_marks_from_the_paths_that_it_left() {
-        let paths = Paths::new();
-        let mark_at_a = |cluster, member| {
-            paths.memory.marks(&paths.host("a"), ClusterId(cluster), MemberId(member)).unwrap()
-        };
-        let (former_member, other_cluster) = (mark_at_a(1, 2), mark_at_a(2, 1));
-        paths.move_and_run("a", "b", 2);
-        paths.move_and_run("b", "c", 3);
-        paths.memory.forget_cluster(&paths.host("c"), ClusterId(1)).unwrap();
-        assert_eq!([former_member.exists(), other_cluster.exists()], [false, true]);
-        assert_eq!(["a", "b", "c"].map(|name| children(&paths.marks(name)).count()), [0; 3]);
-    }
-
-    #[test]
-    fn destroying_a_copy_leaves_the_originals_marks() {
-        for has_gone_on in [false, true] {
-            let paths = Paths::new();
-            paths.start("a", "copy");
-            if has_gone_on {
-                paths.start("a", "a");
-                paths.lose("a");
-            }
-            paths.memory.forget_cluster(&paths.host("copy"), ClusterId(1)).unwrap();
-            assert_eq!(paths.start("a", "a"), Some(1));
-        }
-    }
-
-    #[test]
-    fn destroying_a_trial_leaves_the_way_to_a_moved_homes_marks() {
-        let paths = Paths::new();
-        paths.move_and_run("a", "b", 1);
-        paths.start("a", "trial");
-        paths.write("b", 2);
-        paths.memory.forget_cluster(&paths.host("trial"), ClusterId(1)).unwrap();
-        paths.lose("b");
-        assert_eq!(paths.start("a", "a"), Some(2));
+        fs::create_dir(&before).unwrap();
+        let marks = memory.of_host(&before).unwrap();
+        fs::rename(&before, &now).unwrap();
+        fs::create_dir(&before).unwrap();
+        assert_ne!(memory.of_host(&before).unwrap(), marks);
+        assert_eq!(memory.of_host(&now).unwrap(), marks);
+        assert_eq!(fs::read_link(marks.join(OWNER)).unwrap(), now);
     }
 
     #[test]

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Instant;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -15,6 +15,7 @@ use crate::files;
 
 /// Pauses are this many times as long as the saves, so a slow disk gets fewer of them.
 const PATIENCE: u32 = 4;
+const RETRY: Duration = Duration::from_secs(1);
 
 /// `None` removes the file.
 type Save<T> = (PathBuf, Option<T>);
@@ -35,11 +36,15 @@ impl<T: Serialize + Send + 'static> Saver<T> {
     }
 }
 
-/// A file that can't be written is tried again with the next change to any.
+/// A file that can't be written is tried again until it can.
 fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>) {
     let (mut due, mut last_error) = (BTreeMap::new(), String::new());
-    while let Ok(first) = unsaved.recv() {
-        due.extend([first].into_iter().chain(unsaved.try_iter()));
+    loop {
+        let first = match unsaved.recv_timeout(if due.is_empty() { Duration::MAX } else { RETRY }) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            first => first.ok(),
+        };
+        due.extend(first.into_iter().chain(unsaved.try_iter()));
         let began = Instant::now();
         due.retain(|path, content| {
             let Some(content) = content else {

@@ -88,7 +88,7 @@ impl Installation {
         Ok((rows.len() == 2).then(|| advice.into()))
     }
 
-    fn controller_homes(&self, setup: &Setup) -> Vec<Home> {
+    pub(super) fn controller_homes(&self, setup: &Setup) -> Vec<Home> {
         (1..=setup.controllers).map(|number| self.home.of_controller(number)).collect()
     }
 
@@ -154,11 +154,7 @@ fn note_surroundings(home: &Home, setup: &Setup) {
     if std::fs::read_to_string(home.advertise_file()).ok().as_ref() != Some(&ip) {
         let _ = ebb_files::replace(&home.advertise_file(), ip.as_bytes());
     }
-    let memory = Memory::of_this_user();
-    if let Ok(marks) = memory.of_host(&home.orchestrator_dir()) {
-        // If the home was moved, the link still leads to its mark.
-        let before = std::fs::read_link(home.marks_link());
-        let _ = memory.inherit(before.as_ref().unwrap_or(&marks), &marks);
+    if let Ok(marks) = Memory::of_this_user().of_host(&home.orchestrator_dir()) {
         let _ = std::fs::remove_file(home.marks_link());
         let _ = std::os::unix::fs::symlink(marks, home.marks_link());
     }
@@ -196,7 +192,7 @@ pub(super) fn free_address(wanted: SocketAddr) -> Result<SocketAddr> {
     address.with_context(|| format!("cannot listen on {wanted}; choose another with `ebb up --listen`"))
 }
 
-fn read_address(home: &Home) -> Result<SocketAddr> {
+pub(super) fn read_address(home: &Home) -> Result<SocketAddr> {
     Ok(std::fs::read_to_string(home.address_file())?.trim().parse()?)
 }
 

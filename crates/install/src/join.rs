@@ -65,7 +65,8 @@ impl Installation {
         }
         let JoinOptions { zone, ports, .. } = options;
         let settings = Settings { format: FORMAT, name, zone, ip, ports, url: Some(url), token_file };
-        files::write_json(&dir.settings(), &settings)?;
+        files::update_json(&dir.settings(), &settings)?;
+        ebb_files::sync_folder_of(&dir.0)?;
         close_fds::set_fds_cloexec_threadsafe(3, &[]);
         Err(Role::Agent.command(&self.executable, &dir.settings()).exec()).context("cannot start the agent")
     }

@@ -5,6 +5,7 @@
 
 mod connect;
 mod controllers;
+mod copies;
 mod join;
 mod kubectl;
 mod recovery;
@@ -94,6 +95,9 @@ impl Installation {
         let _turn = self.take_turn();
         let killed = process::kill_all(|| self.processes())?;
         let _ = std::fs::remove_file(self.home.orchestrator_pid());
+        if killed > 0 {
+            self.renew_stamp(false);
+        }
         Memory::of_this_user().sweep();
         Ok(killed)
     }

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use super::Installation;
 use super::controllers::{enlist, free_address, parse_count};
+use super::copies::Stamps;
 use super::join::{parse_ip, route_to};
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
@@ -48,6 +49,15 @@ pub struct UpOptions {
     /// When most controllers are lost for good: go on from this one alone. Not remembered
     #[arg(long)]
     pub recover_controllers: bool,
+    /// Start a home whose files are a copy or a backup, without what was written since. Not remembered
+    #[arg(long)]
+    pub from_copy: bool,
+}
+
+impl UpOptions {
+    fn has_settings(&self) -> bool {
+        UpOptions { from_copy: false, ..self.clone() } != UpOptions::default()
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -137,6 +147,15 @@ impl Installation {
         self.home.create().map_err(limits::explain)?;
         let _turn = self.take_turn()?;
         let running = self.processes()?;
+        // Stamps change while their processes run.
+        let is_cold = !running
+            .iter()
+            .any(|found| matches!(found.role, Role::Orchestrator | Role::Agent | Role::Member));
+        let mut stamps = Stamps::default();
+        if is_cold {
+            self.check_twin_is_stopped()?;
+            stamps = self.check_stamps(options.from_copy)?;
+        }
         let setup = self.record_setup(options, !running.is_empty())?;
         if let (Some(client), Some(token_file), Some(listen)) = (joining, &options.token_file, setup.listen) {
             ebb_host::block_on(enlist(&self.home, &client, &Credentials::read(token_file)?, listen, &setup))?;
@@ -147,14 +166,26 @@ impl Installation {
             ));
         }
         Memory::of_this_user().sweep();
-        ebb_host::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
-            limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
-        })
+        let recover_controllers = options.recover_controllers
+            || options.from_copy && is_cold && self.are_controllers_copied(&setup);
+        let options = &UpOptions { recover_controllers, ..options.clone() };
+        let mut report =
+            ebb_host::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
+                limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
+            })?;
+        if is_cold || options.from_copy {
+            self.renew_stamp(true);
+        }
+        if options.from_copy {
+            report.warnings.extend(ebb_host::block_on(self.go_on_from_copies(&stamps))?);
+        }
+        Ok(report)
     }
 
     /// Starts its agents alone. An orchestrator here would adopt the volumes, and give orders to live clusters.
     fn up_on_a_storage_machine(&self, options: &UpOptions) -> Result<UpReport> {
-        if *options != UpOptions::default() {
+        // Its copied volumes refill from other machines, so it needs no leave to start.
+        if options.has_settings() {
             bail!(ebb_api::Error::refused(format!(
                 "{} is the home of a host that joined with `ebb agent`; run `ebb up` without flags to start that \
                  agent, or choose another home with --home or EBB_HOME",
@@ -250,8 +281,7 @@ impl Installation {
         start_endpoint()?;
         let (joined, own) = (self.joined_hosts()?, setup.agents(&self.home));
         // A service that repeats `ebb up` has flags, and leaves those agents to services of their own.
-        let is_due =
-            |host: &&Settings| *options == UpOptions::default() || own.iter().any(|it| it.name == host.name);
+        let is_due = |host: &&Settings| !options.has_settings() || own.iter().any(|it| it.name == host.name);
         for settings in joined.iter().filter(is_due) {
             self.start_agent(settings, &mut running, &mut report)?;
         }
@@ -271,7 +301,7 @@ impl Installation {
         Ok(report)
     }
 
-    /// `None` for a host that `ebb chaos` has put out of action.
+    /// `None` for a host that `ebb chaos` has put out of action, or that waits for its disk.
     fn start_agent(
         &self,
         settings: &Settings,
@@ -290,11 +320,16 @@ impl Installation {
             Some(process) => process,
             None => {
                 files::create_private_dir(&dir.0)?;
+                // A joined host's are unchanged, and the others' are written at each start.
                 files::write_json(&dir.settings(), settings)?;
                 report.started.push(name.clone());
                 Process::spawn(Role::Agent.daemon(&self.executable, &dir.settings(), &dir.log())?)?
             }
         };
+        if let Err(waiting) = dir.check_mount() {
+            report.warnings.push(format!("host {name} waits: {waiting}"));
+            return Ok(None);
+        }
         Ok(Some(Awaited { name, process, log: dir.log() }))
     }
 

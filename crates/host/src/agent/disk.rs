@@ -49,6 +49,11 @@ pub(super) async fn watch(agent: Arc<Agent>) {
 }
 
 fn look(agent: &Agent, with_trial: bool) -> Result<DiskReport> {
+    if let Err(unmounted) = agent.dir.check_mount() {
+        return Ok(DiskReport { fault: Some(unmounted.to_string()), ..DiskReport::default() });
+    }
+    // The next look tries again.
+    let _ = agent.dir.note_mount();
     let volumes = agent.dir.volumes();
     // A full disk still works, and the rest are the agent's own troubles.
     let harmless = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM];

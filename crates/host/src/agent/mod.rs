@@ -30,6 +30,7 @@ use tracing::{info, warn};
 use self::host::Host;
 use self::reporter::Reporter;
 use self::trash::Trash;
+pub(crate) use self::trash::is_trash;
 use crate::host_dir::{HostDir, TAKE_OVER};
 use crate::memory::Memory;
 use crate::ports::Ports;
@@ -43,6 +44,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(5);
 /// A new spec changes every label of its cluster. Synced all at once, they would take the disk from the members, and
 /// the agent's threads from pods that are to start.
 const LABELS_AT_ONCE: usize = 2;
+const PODS_SAVED_AT_ONCE: usize = 8;
 
 /// What all of an agent's tasks share.
 struct Agent {
@@ -54,6 +56,7 @@ struct Agent {
     ports: Ports,
     client: Client,
     labelling: Semaphore,
+    saving_pods: Semaphore,
     reporter: Reporter,
     trash: Trash,
     /// Told whenever a member runs here.
@@ -68,6 +71,12 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     let _lock = files::lock_soon(&dir.lock())?
         .with_context(|| format!("the agent of host {} is already running", settings.name))?;
     limits::warnings().iter().for_each(|warning| warn!("{warning}"));
+    if let Err(waiting) = dir.check_mount() {
+        warn!("{waiting}");
+        while dir.check_mount().is_err() {
+            sleep(RECONNECT).await;
+        }
+    }
 
     let client = settings.client(settings_file)?;
     let origins = place::origins(&dir, &volume::labels(&dir))?;
@@ -83,6 +92,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         ports: Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() },
         executable: std::env::current_exe().context("cannot find this program's own file")?,
         labelling: Semaphore::new(LABELS_AT_ONCE),
+        saving_pods: Semaphore::new(PODS_SAVED_AT_ONCE),
         reporter: Reporter::default(),
         trash: Trash::start(&dir)?,
         has_member: Notify::new(),

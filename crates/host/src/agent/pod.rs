@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use ebb_api::{Config, OperatorLaunch, Place, Pod, Secret, Volume};
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{LAUNCH_FORMAT, MemberLaunch};
@@ -34,6 +34,13 @@ struct Record {
     pod: Pod,
     /// Missing in the first release.
     place: Option<Place>,
+}
+
+impl Record {
+    fn new(agent: &Agent, mut pod: Pod) -> Record {
+        pod.status.pid = None;
+        Record { format: FORMAT, pod, place: Some(agent.place.clone()) }
+    }
 }
 
 #[derive(Clone)]
@@ -93,13 +100,15 @@ pub(super) struct Runner {
     dir: PodDir,
     plan: Plan,
     process: Option<Process>,
+    /// Syncs the files of its last start, which the process doesn't wait for.
+    saving: Option<Ended>,
 }
 
 impl Runner {
     pub fn new(agent: Arc<Agent>, mut plan: Plan, process: Option<Process>) -> Runner {
         plan.pod.status.pid = process.as_ref().map(Process::pid);
         agent.reporter.pod(&plan.pod);
-        Runner { dir: agent.dir.pod(&plan.pod.metadata.name), agent, plan, process }
+        Runner { dir: agent.dir.pod(&plan.pod.metadata.name), agent, plan, process, saving: None }
     }
 
     /// Returns once `wanted` has been dropped and the process has ended.
@@ -126,8 +135,11 @@ impl Runner {
                 () = deleted(&mut wanted) => {}
             }
         }
+        Ended::all(self.saving).await;
         let record = self.dir.record();
         let _ = off_thread(move || Ok(std::fs::remove_file(record)?)).await;
+        // Or a power cut could bring the pod back.
+        tokio::spawn(in_turn(self.agent.clone(), move || files::sync(&self.dir.0)));
         self.agent.reporter.forget(self.plan.pod.metadata.uid);
     }
 
@@ -165,12 +177,17 @@ impl Runner {
     }
 
     async fn start(&mut self) -> Result<Option<Process>> {
+        Ended::all(self.saving.take()).await;
         let (agent, dir, mut plan) = (self.agent.clone(), self.dir.clone(), self.plan.clone());
         let (started, plan) = off_thread(move || Ok((start(&agent, &dir, &mut plan)?, plan))).await?;
         if let Some(process) = &started {
             info!("started pod {} with pid {}", self.dir.name(), process.pid());
             self.plan = plan;
             self.agent.reporter.pod(&self.plan.pod);
+            let (agent, dir, pod) = (self.agent.clone(), self.dir.clone(), self.plan.pod.clone());
+            let saved = in_turn(agent.clone(), move || save(&agent, &dir, pod));
+            self.saving =
+                Some(Ended::spawn(async { saved.await.unwrap_or_else(|error| warn!("{error:#}")) }));
         }
         Ok(started)
     }
@@ -206,16 +223,33 @@ fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>
         command.process_group(0);
     }
     plan.pod.status.started_at = Some(agent.client.now());
-    let record = Record { format: FORMAT, pod: plan.pod.clone(), place: Some(agent.place.clone()) };
-    if let Err(error) = files::write_json(&dir.record(), &record) {
-        // On a full disk a pod still starts again from the files that it has.
-        if !dir.record().exists() {
-            bail!(error);
-        }
+    // The next agent would kill a process that has no record.
+    if !dir.record().exists() {
+        files::write_json(&dir.record(), &Record::new(agent, plan.pod.clone()))?;
     }
     let process = Process::spawn(command)?;
     plan.pod.status.pid = Some(process.pid());
     Ok(Some(process))
+}
+
+/// After a power cut, these files start the pod without the orchestrator.
+fn save(agent: &Agent, dir: &PodDir, pod: Pod) -> Result<()> {
+    agent.dir.note_mount()?;
+    files::sync(&dir.launch())?;
+    files::update_json(&dir.record(), &Record::new(agent, pod))?;
+    dir.record().ancestors().take(4).try_for_each(files::sync)
+}
+
+/// Runs a sync without taking the agent's threads from pods that are to start.
+async fn in_turn(agent: Arc<Agent>, sync: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+    let _turn = agent.saving_pods.acquire().await;
+    off_thread(sync).await
+}
+
+/// A new pod's files are synced once it runs. Any other's must not be at risk meanwhile.
+fn write_launch(dir: &PodDir, launch: &impl Serialize) -> Result<()> {
+    let write = if dir.record().exists() { files::update_json } else { files::write_json };
+    write(&dir.launch(), launch)
 }
 
 fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
@@ -225,7 +259,7 @@ fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
         token_file: agent.settings.token_file.clone(),
         pod_uid: pod.metadata.uid,
     };
-    files::write_json(&dir.launch(), &launch)?;
+    write_launch(dir, &launch)?;
     Role::Operator.logging_to(&agent.executable, &dir.launch(), &dir.log())
 }
 
@@ -243,10 +277,7 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<
     plan.new_address = false;
     plan.launch.address = listener.local_addr()?;
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
-    let now = &plan.launch.marks;
-    let before = on_disk.map(|it| it.marks).filter(|it| it.file_name() == now.file_name());
-    agent.ports.memory.inherit(before.as_ref().unwrap_or(now), now)?;
-    files::write_json(&dir.launch(), &plan.launch)?;
+    write_launch(dir, &plan.launch)?;
 
     let mut command = Role::Member.logging_to(&agent.executable, &dir.launch(), &dir.log())?;
     command.stdin(OwnedFd::from(listener));

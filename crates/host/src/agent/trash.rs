@@ -20,7 +20,7 @@ pub(super) struct Trash {
     filled: mpsc::SyncSender<()>,
 }
 
-pub(super) fn is_trash(path: &Path) -> bool {
+pub(crate) fn is_trash(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes()))
 }
 

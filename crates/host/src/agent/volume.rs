@@ -20,6 +20,7 @@ use tracing::{info, warn};
 
 use super::host::Ended;
 use super::{Agent, label};
+use crate::files::sync;
 use crate::host_dir::{HostDir, LABEL, children};
 use crate::{files, off_thread};
 
@@ -118,6 +119,7 @@ fn has_missed(folder: &Path, recoveries: u32) -> bool {
 /// Durably, or a power cut could take the folder and everything synced inside it.
 pub(super) fn create(folder: &Path) -> Result<()> {
     if !folder.join(LABEL).exists() {
+        HostDir(folder.ancestors().nth(2).context("a volume is in a host's folder")?.into()).check_mount()?;
         files::create_private_dir(folder)?;
         sync(folder.parent().context("a volume has a parent")?)?;
     }
@@ -137,11 +139,6 @@ pub(super) fn prepare_root(host: &HostDir) -> Result<()> {
         let _ = host.0.ancestors().nth(3).map(sync);
     }
     Ok(())
-}
-
-fn sync(folder: &Path) -> Result<()> {
-    let synced = File::open(folder).and_then(|folder| folder.sync_all());
-    synced.with_context(|| format!("cannot sync {}", folder.display()))
 }
 
 /// Tells each member whose volume was labelled on another machine, before it can start on this one.
@@ -201,7 +198,10 @@ pub(super) async fn delete(
                 let question = Request::MayDelete { host: agent.settings.name.clone(), volume: uid };
                 matches!(agent.client.request(question).await, Ok(Reply::MayDelete(true)))
             }
-            Step::MoveAside => attempt(move || rename(&folder, &aside(&folder))).await,
+            Step::MoveAside => {
+                let host = agent.dir.clone();
+                attempt(move || host.check_mount().and_then(|()| rename(&folder, &aside(&folder)))).await
+            }
             Step::MoveBack => attempt(move || rename(&aside(&folder), &folder)).await,
             Step::Wait(pause) => match timeout(pause, wanted.changed()).await {
                 Ok(_) => return,

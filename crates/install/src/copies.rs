@@ -1,0 +1,174 @@
+//! A home whose files are a copy, such as a backup that was put back. It starts only on `ebb up --from-copy`.
+//!
+//! Safety doesn't rest on that refusal. A copied volume never passes for the original, so a cluster that has only
+//! copies waits for a recovery in any case. This says so before anything starts, and then makes that recovery.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use ebb_api::{Client, Cluster, Error, Filter, Objects, RecoveryRequest};
+use ebb_files::stamp::{Origin, Progress, Stamp};
+use ebb_host::Setup;
+use ebb_host::host_dir::{HostDir, children};
+use ebb_protocol::COPIES;
+use tokio::time::{sleep, timeout};
+
+use super::Installation;
+use super::controllers::read_address;
+use super::up::{PATIENCE, POLL};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const MAY_BE_MISSING: &str = "whatever was written or asked for after the copy was made is missing from it";
+
+/// What the stamps said before any process had started.
+#[derive(Default)]
+pub(super) struct Stamps {
+    is_home_copied: bool,
+    /// The folders of volumes.
+    copies: BTreeSet<PathBuf>,
+    originals: BTreeSet<PathBuf>,
+}
+
+impl Stamps {
+    /// A copied store or volume beside originals catches up from them, and they must not wait for it.
+    fn show_a_copy(&self) -> bool {
+        self.originals.is_empty() && (self.is_home_copied || self.copies.len() >= COPIES)
+    }
+}
+
+impl Installation {
+    /// Refuses a copy that nobody has asked for. No member of this home may be running.
+    pub(super) fn check_stamps(&self, from_copy: bool) -> Result<Stamps> {
+        let root = self.home.root();
+        let home =
+            Stamp::read(root).with_context(|| format!("cannot read the stamp in {}", root.display()))?;
+        let mut stamps = Stamps { is_home_copied: home.origin() == Origin::Copy, ..Stamps::default() };
+        for (volume, origin) in self.hosts().flat_map(|host| host.origins()) {
+            match origin {
+                Origin::Copy => stamps.copies.insert(volume),
+                Origin::Original(_) => stamps.originals.insert(volume),
+                Origin::Unstamped => continue,
+            };
+        }
+        if stamps.show_a_copy() && !from_copy {
+            bail!(Error::refused(format!(
+                "the files in {} are a copy, such as a backup or a move to another file system, and {MAY_BE_MISSING}. \
+                 If the original still exists, start that. To go on from this copy, make sure that the original \
+                 is stopped, and run `ebb up --from-copy`",
+                root.display()
+            )));
+        }
+        if stamps.is_home_copied {
+            // Each member sees to its own volume, and the home's lock is in use.
+            let skipped = self.hosts().map(|host| host.volumes()).chain([root.join("lock")]).collect();
+            unshare(root, &skipped).context("cannot part the copy's files from the original's")?;
+        }
+        Ok(stamps)
+    }
+
+    /// A home and its copy have the same keys and addresses, so each would take the other's processes for its own.
+    /// None of this home's may be running.
+    pub(super) fn check_twin_is_stopped(&self) -> Result<()> {
+        let Ok(address) = read_address(&self.home) else { return Ok(()) };
+        if TcpStream::connect_timeout(&address, ANSWER_WITHIN).is_ok()
+            && let Ok(client) = Client::for_url(&address.to_string(), &self.home.token_file())
+            && ebb_host::block_on(async { Ok(timeout(ANSWER_WITHIN, client.controller_log()).await??) })
+                .is_ok()
+        {
+            bail!(Error::refused(format!(
+                "this home's original, or a copy of it, is running at {address}; stop that first, with `ebb down`"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whether every controller is in this home, and most of their logs are copies, so that they will elect no leader.
+    pub(super) fn are_controllers_copied(&self, setup: &Setup) -> bool {
+        let is_copy = |log: PathBuf| {
+            log.exists()
+                && log
+                    .parent()
+                    .and_then(|it| Stamp::read(it).ok())
+                    .is_some_and(|it| it.origin() == Origin::Copy)
+        };
+        let copies = self.controller_homes(setup).iter().filter(|home| is_copy(home.raft_log())).count();
+        self.home.controller_list().read().len() <= setup.controllers && 2 * copies > setup.controllers
+    }
+
+    /// Outdates every backup of the home. A full disk may refuse that, and then the volumes' stamps still tell.
+    pub(super) fn renew_stamp(&self, accepts_a_copy: bool) {
+        if let Ok(mut stamp) = Stamp::read(self.home.root())
+            && (accepts_a_copy || matches!(stamp.origin(), Origin::Original(_)))
+        {
+            let _ = stamp.advance(Progress { history: rand::random(), count: 0 });
+        }
+    }
+
+    /// Recovers each cluster that has nothing but copies, which gives it a new lineage. Returns what a person should know.
+    pub(super) async fn go_on_from_copies(&self, stamps: &Stamps) -> Result<Vec<String>> {
+        if !stamps.is_home_copied && stamps.copies.is_empty() {
+            return Ok(vec!["nothing here is a copy that has yet to be started; see `ebb status`".into()]);
+        }
+        let client = Client::for_home(&self.home)?;
+        let mut watch = client.watch(Filter::All);
+        watch.refresh().await?;
+        let objects = watch.objects();
+        let each = objects.clusters.values().map(|cluster| self.go_on(&client, objects, cluster, stamps));
+        let first = format!("this home is a copy, and {MAY_BE_MISSING}");
+        [Ok(first)].into_iter().chain(futures::future::join_all(each).await).collect()
+    }
+
+    async fn go_on(
+        &self,
+        client: &Client,
+        objects: &Objects,
+        cluster: &Cluster,
+        stamps: &Stamps,
+    ) -> Result<String> {
+        let name = cluster.name();
+        let (mut has_copies, mut has_others) = (false, false);
+        for (_, volume) in objects.volumes_of(name) {
+            let host = HostDir(self.home.host_dir(&volume.host));
+            let folder = host.volumes().join(volume.folder_name());
+            has_copies |= stamps.copies.contains(&folder);
+            has_others |= stamps.originals.contains(&folder) || !host.0.exists();
+        }
+        if has_others || !has_copies {
+            return Ok(format!(
+                "{name} goes on from its volumes that aren't part of this copy; if those are copies too, run \
+                 `ebb recover {name}`"
+            ));
+        }
+        if cluster.requests.deleted {
+            return Ok(format!("{name} is stopped; after you apply its spec, run `ebb recover {name}`"));
+        }
+        if !cluster.state.initialised {
+            return Ok(format!(
+                "{name} was still being created, and has no data; destroy it, and apply its spec again"
+            ));
+        }
+        // The person has vouched that the original is stopped, whatever members it came to have.
+        let request =
+            RecoveryRequest { give_up: vec!["unknown".into()], switched_off: true, ..Default::default() };
+        // It is refused until every member answers, and one with much data takes a while to start.
+        let deadline = Instant::now() + PATIENCE;
+        while let Err(error) = client.recover(name, request.clone(), drop).await {
+            ensure!(
+                Instant::now() < deadline,
+                "this home runs, but {name} waits for `ebb recover {name}`: {error}"
+            );
+            sleep(50 * POLL).await;
+        }
+        Ok(format!("{name} goes on from the copy's data, in a new lineage"))
+    }
+}
+
+fn unshare(folder: &Path, skipped: &BTreeSet<PathBuf>) -> io::Result<()> {
+    children(folder)
+        .filter(|path| !skipped.contains(path) && !path.is_symlink())
+        .try_for_each(|path| if path.is_dir() { unshare(&path, skipped) } else { ebb_files::unshare(&path) })
+}
