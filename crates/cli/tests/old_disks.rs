@@ -3,9 +3,88 @@
 mod support;
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 use ebb_check::{Client, Value};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use support::{Ebb, PATIENCE, eventually, items, shard_of, text};
+
+fn call(ebb: &Ebb, words: &[&str]) -> Value {
+    let client = eventually("a connection", || Client::connect(&ebb.endpoint("db")).ok());
+    client.with_patience(PATIENCE).call(words).unwrap()
+}
+
+#[test]
+fn a_copied_home_starts_only_when_asked_and_its_original_is_none_the_worse() {
+    let (original, copy) = (Ebb::with_three_members(4), Ebb::extra());
+    call(&original, &["SET", "key", "copied"]);
+    original.ok("down");
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(original.home().join("."))
+            .arg(copy.home())
+            .status()
+            .unwrap()
+            .success()
+    );
+
+    assert!(copy.fails(3, "up").contains("ebb up --from-copy"));
+    assert_eq!(support::processes_under(&copy.home().join("hosts")).len(), 0);
+    copy.ok("up --from-copy");
+    assert_eq!(call(&copy, &["GETDEL", "key"]), Value::Bulk("copied".into()));
+    assert!(original.fails(3, "up").contains("is running"));
+    copy.ok("down");
+    copy.ok("up");
+    assert_eq!(call(&copy, &["EXISTS", "key"]), Value::Integer(0));
+    copy.ok("down");
+
+    original.ok("up");
+    assert_eq!(call(&original, &["GET", "key"]), Value::Bulk("copied".into()));
+}
+
+#[test]
+fn a_volume_that_is_put_back_from_files_refills_though_its_host_has_rebooted() {
+    let ebb = Ebb::with_three_members(4);
+    ebb.ok("chaos snapshot db-1");
+    call(&ebb, &["SET", "key", "new"]);
+    for fault in ["down", "restore --files", "drop-marks", "revive"] {
+        ebb.ok(&format!("chaos {fault} db-1"));
+    }
+    ebb.wait("db");
+    let log = ebb.ok("logs db-1");
+    assert!(log.contains("this disk's files are a copy") && log.contains("this log is a copy"), "{log}");
+
+    // It is now the only witness.
+    ebb.ok("chaos down db-2 db-3");
+    for volume in ebb.list("get volumes").iter().filter(|volume| volume["name"] != "db-1") {
+        fs::remove_dir_all(Path::new(text(&volume["path"])).join("data")).unwrap();
+    }
+    ebb.ok("chaos revive db-2 db-3");
+    assert_eq!(call(&ebb, &["GET", "key"]), Value::Bulk("new".into()));
+}
+
+#[test]
+fn members_that_write_nothing_move_to_the_volumes_that_turn_up_in_place_of_their_empty_folders() {
+    let (ebb, away) = (Ebb::with_three_members(4), Ebb::extra());
+    call(&ebb, &["SET", "key", "value"]);
+    let volumes = ebb.list("get volumes");
+    let places =
+        || volumes.iter().map(|it| (Path::new(text(&it["path"])), away.home().join(text(&it["name"]))));
+    ebb.ok("down");
+    places().for_each(|(place, disk)| fs::rename(place, disk).unwrap());
+    ebb.ok("up");
+    for (place, disk) in places() {
+        eventually("the member to start on nothing", || {
+            let log = ebb.ok(&format!("logs {}", disk.file_name()?.display()));
+            (log.matches(" started ").count() > 1).then_some(())
+        });
+        renameat_with(CWD, place, CWD, disk, RenameFlags::EXCHANGE).unwrap();
+    }
+    ebb.wait("db");
+    assert_eq!(call(&ebb, &["GET", "key"]), Value::Bulk("value".into()));
+}
 
 #[test]
 fn an_old_disk_is_noticed_after_its_home_was_missing_and_then_moved() {

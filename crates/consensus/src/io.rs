@@ -28,12 +28,13 @@ pub struct Disk {
 impl Disk {
     /// The log gets a folder of its own, which is made with the first write. The mark must be where a reboot removes it.
     pub fn open(log_path: PathBuf, mark_path: PathBuf) -> io::Result<(Self, Recovered)> {
-        let Contents { file, log: bytes, tail } = unless_missing(Contents::read(&log_path))?;
+        let Contents { file, log: bytes, tail, is_framed } = unless_missing(Contents::read(&log_path))?;
         let stamp = Stamp::read(log_path.parent().expect("the log has a folder of its own"))?;
         let mark = Some(unless_missing(fs::read(&mark_path))?).filter(|mark| !mark.is_empty());
         let mark = mark.unwrap_or_else(|| mark_from(stamp.origin()));
         let mut found = Recovered::read(&bytes, &mark).map_err(io::Error::other)?;
-        if stamp.origin() == Origin::Copy {
+        // Every log with frames was stamped, so one without a stamp has left it behind.
+        if stamp.origin() == Origin::Copy || is_framed && stamp.origin() == Origin::Unstamped {
             // The file may be a hard link to the original, so it is replaced and not written to.
             (found.is_copy, found.unproved) = (true, None);
         }
@@ -193,6 +194,8 @@ mod tests {
         assert_eq!([open(&folder), open(&copy)], [false, true].map(|it| (Integrity::Unconfirmed, it)));
         fs::copy(copy.join("log"), folder.join("log")).unwrap();
         assert_eq!(open(&folder), (Integrity::Lost, false));
+        fs::copy(copy.join("log"), scratch.path().join("log")).unwrap();
+        assert_eq!(open(scratch.path()), (Integrity::Unconfirmed, true));
     }
 
     #[test]

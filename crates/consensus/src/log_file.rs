@@ -24,6 +24,7 @@ pub struct Contents {
     pub log: Vec<u8>,
     /// With the last frame's number. `None` if the file is to be replaced.
     pub tail: Option<(Tail, u64)>,
+    pub is_framed: bool,
 }
 
 impl Contents {
@@ -43,7 +44,7 @@ impl Contents {
             log.extend([0].into_iter().chain(trailer()));
         }
         let last = frames.len() as u64;
-        Ok(Self { tail: (is_framed && !scan.is_worn).then_some((scan.tail, last)), file, log })
+        Ok(Self { tail: (is_framed && !scan.is_worn).then_some((scan.tail, last)), file, log, is_framed })
     }
 }
 
