@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A running shrink is paused while only one host's agent is able to save the request. The command succeeds with no warning.
+"""A running shrink is paused while only one host's agent is able to save the request. The command says so.
 That host then goes away, and the orchestrator's store goes back to a copy from before the pause.
 
 An accepted pause must hold, so no volume may be destroyed. With `--cancel` the request is a cancel instead. With `--control`
@@ -25,7 +25,8 @@ with Lab() as lab:
     held = [operator["pid"]] + [host["pid"] for name, host in hosts.items() if name != only and not control]
     for pid in held:
         os.kill(pid, signal.SIGSTOP)
-    done = lab.ebb(request, "db")
+    done = lab.ebb(request, "db", check=False)
+    lab.expect(done.returncode == (0 if control else 1), "the command fails unless 3 zones have saved it")
     lab.say(f"ebb {request} db: {done.stdout.splitlines()[0]}; warnings: {done.stderr.strip() or 'none'}")
     time.sleep(0.5)
     lab.ebb("chaos", "kill", "orchestrator")

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """After a lost store a change waits for members without a volume, but "applying a spec ends that wait" (docs/adoption.md).
 
 A cluster grows while the one host of zone b is down, so a new member is admitted and never gets a folder. The store is lost, the

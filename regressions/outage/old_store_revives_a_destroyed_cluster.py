@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster is destroyed, and the orchestrator's store is then put back to a copy from before that. Later a person applies a spec of that name.
 
 The hosts know that the cluster was destroyed. So no folder of it may be made again, and the spec must give a cluster that

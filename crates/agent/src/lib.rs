@@ -15,7 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use deletion::{Deletion, Step};
-use ebb_api::{Cluster, Objects, Place, Pod, Role, Touched, Uid, Volume, VolumeLabel};
+use ebb_api::{
+    Cluster, Objects, Place, Pod, RecordKey, RequestRecord, Role, Touched, Uid, Volume, VolumeLabel,
+};
 use ebb_protocol::{ClusterId, guard::Guard, launch::Directory};
 
 /// How long a pod found on disk, and not running, waits for the orchestrator's word.
@@ -29,6 +31,8 @@ pub enum Action {
     /// The same, for a pod that was [`Found`], from the files that it has.
     Resume(String),
     Stop(Pod),
+    /// Put these in place of the host's copy of the record of requests, and then report them as saved.
+    Save(Vec<RequestRecord>),
     /// Keep the folder in being, with this label.
     Label(Box<VolumeLabel>),
     /// Stop keeping the folder, and leave it as it is.
@@ -65,6 +69,9 @@ pub struct Core {
     labels: BTreeMap<Uid, VolumeLabel>,
     directories: BTreeMap<ClusterId, Directory>,
     deleting: BTreeMap<Uid, Volume>,
+    records: Vec<RequestRecord>,
+    /// The highest of the stores that it has followed.
+    term: u64,
 }
 
 impl Core {
@@ -85,7 +92,8 @@ impl Core {
         let pods: BTreeMap<_, _> = found.map(keep).collect();
         let running = pods.iter().filter(|(_, kept)| kept.is_started);
         let actions = running.map(|(name, _)| Action::Resume(name.clone())).collect();
-        (Core { name, place, pods, labels: BTreeMap::new(), directories, deleting: BTreeMap::new() }, actions)
+        let (labels, deleting, records, term) = Default::default();
+        (Core { name, place, pods, labels, directories, deleting, records, term }, actions)
     }
 
     /// For [`ebb_api::Join::pods`]. Their statuses are the caller's to fill in.
@@ -124,7 +132,7 @@ impl Core {
         let mut actions = Vec::new();
         self.stop_deleted_pods(objects, &mut actions);
         self.follow_tombstones(objects, &mut actions);
-        for volume in objects.volumes.values().filter(|volume| is_touched(&volume.cluster)) {
+        for volume in objects.volumes.values().filter(|it| touched.records || is_touched(&it.cluster)) {
             actions.extend(self.label(objects, volume));
         }
         for cluster in objects.clusters.values().filter(|cluster| is_touched(cluster.name())) {
@@ -134,8 +142,26 @@ impl Core {
         let mut pods = Vec::from_iter(objects.pods.values().filter(|pod| pod.host == self.name));
         pods.sort_by_key(|pod| !is_coordinator(objects, pod));
         actions.extend(pods.into_iter().filter_map(|pod| self.start(objects, pod)));
+        if touched.records || touched.everything {
+            actions.extend(self.keep_records(objects));
+        }
         self.check_invariants();
         actions
+    }
+
+    /// Due at each join. The disk may have lost them, and the store has been shown all that is there.
+    pub fn forget_records(&mut self) {
+        (self.records, self.term) = Default::default();
+    }
+
+    /// Controllers that were cut off from a recovery have an older term, and must not replace what the others have saved.
+    fn keep_records(&mut self, objects: &Objects) -> Option<Action> {
+        let term = objects.serial(&RecordKey::Term).term;
+        if term < self.term || objects.records_for(&self.name).eq(&self.records) {
+            return None;
+        }
+        (self.term, self.records) = (term, objects.records_for(&self.name).cloned().collect());
+        Some(Action::Save(self.records.clone()))
     }
 
     fn stop_deleted_pods(&mut self, objects: &Objects, actions: &mut Vec<Action>) {
@@ -182,9 +208,7 @@ impl Core {
         {
             return None;
         }
-        let cluster = objects.clusters.get(&volume.cluster).filter(|it| it.id == volume.cluster_id)?;
-        let secret = objects.secrets.get(&volume.cluster)?;
-        let label = VolumeLabel::new(volume, cluster, secret, objects.hosts.get(&self.name));
+        let label = VolumeLabel::new(volume, objects).filter(|_| !volume.is_pending)?;
         (self.labels.get(&uid) != Some(&label)).then(|| {
             self.labels.insert(uid, label.clone());
             Action::Label(Box::new(label))

@@ -15,6 +15,7 @@ mod names;
 mod object;
 mod objects;
 mod query;
+mod record;
 mod report;
 mod request;
 mod spec;
@@ -31,6 +32,7 @@ pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_
 pub use object::*;
 pub use objects::{Change, Objects, Snapshot};
 pub use query::*;
+pub use record::*;
 pub use report::*;
 pub use request::*;
 pub use spec::*;

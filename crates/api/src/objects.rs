@@ -14,8 +14,8 @@ use ebb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Host, Lease, Ledger, OperatorState, Pod, Record, Rollout, Secret, Stage, Turn, Uid, Volume,
-    member_name, split_member_name,
+    Cluster, Host, Lease, Ledger, OperatorState, Pod, Record, RecordKey, RequestRecord, Rollout, Secret,
+    Stage, Turn, Uid, Volume, member_name, split_member_name,
 };
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
@@ -39,6 +39,8 @@ pub struct Objects {
     pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
     pub lease: Lease,
     pub rollouts: BTreeMap<String, Rollout>,
+    /// A host's watch has those for its folder and its labels, and other watches none.
+    pub records: BTreeMap<RecordKey, RequestRecord>,
 }
 
 /// Sets an object, or with `None` removes it.
@@ -58,6 +60,7 @@ pub enum Change {
     Address(String, Option<SocketAddr>),
     Lease(Lease),
     Rollout(String, Option<Box<Rollout>>),
+    Request(RecordKey, Option<Box<RequestRecord>>),
 }
 
 impl Change {
@@ -72,6 +75,7 @@ impl Change {
                 | Pod(_, None)
                 | Tombstone(_, None)
                 | Rollout(_, None)
+                | Request(_, None)
         )
     }
 
@@ -84,7 +88,11 @@ impl Change {
             | Change::Address(member, _)
             | Change::Record(_, _, Record { member, .. }) => Some(split_member_name(member)?.0),
             Change::Tombstone(_, volume) => Some(&volume.as_ref()?.cluster),
-            Change::Host(..) | Change::LongGone(..) | Change::Lease(_) | Change::Rollout(..) => None,
+            Change::Host(..)
+            | Change::LongGone(..)
+            | Change::Lease(_)
+            | Change::Rollout(..)
+            | Change::Request(..) => None,
         }
     }
 }
@@ -107,6 +115,7 @@ impl Objects {
             Change::LongGone(cluster, members) => self.long_gone.entry(cluster).or_default().extend(members),
             Change::Address(name, address) => self.set_address(&name, address),
             Change::Lease(lease) => self.lease = lease,
+            Change::Request(key, record) => set(&mut self.records, key, record.map(|record| *record)),
             Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
         }
     }
@@ -128,11 +137,14 @@ impl Objects {
             Change::Rollout(name, _) => {
                 Change::Rollout(name.clone(), self.rollouts.get(name).cloned().map(Box::new))
             }
+            Change::Request(key, _) => {
+                Change::Request(key.clone(), self.records.get(key).cloned().map(Box::new))
+            }
             Change::Record(..) | Change::LongGone(..) => change.clone(),
         }
     }
 
-    /// The changes that build these objects from nothing, but for the history in the ledgers.
+    /// The changes that build these objects from nothing, but for the history in the ledgers and the record of requests.
     pub fn as_changes(&self) -> impl Iterator<Item = Change> {
         fn each<K: Clone, V: Clone>(
             map: &BTreeMap<K, V>,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterSpec, Config, Cursor, Layout, Lease, Manifest, OperatorState, Place, Pod, PodStatus, Preview,
-    ProofSummary, Stage, Ticket, Uid, VolumeLabel,
+    ProofSummary, RequestRecord, Serial, Stage, Ticket, Uid, VolumeLabel,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -250,6 +250,12 @@ pub struct Outcome {
     pub messages: Vec<String>,
     /// Sentences for stderr, such as a host that could not be reached.
     pub warnings: Vec<String>,
+    /// Why the request may not outlive the store, though it has taken effect. The command then fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsaved: Option<String>,
+    /// What the keepers must save before it is acknowledged. `None` if the store may have missed a request.
+    #[serde(skip)]
+    pub serial: Option<Serial>,
 }
 
 /// How often an agent reports when nothing changes.
@@ -268,6 +274,8 @@ pub struct Join {
     pub vacated: BTreeSet<PathBuf>,
     /// A person has said that the machine which had this name is off for good.
     pub takes_over: bool,
+    /// Its copy of the record of requests.
+    pub records: Vec<RequestRecord>,
     /// Every volume on its disk. Those that the store lacks are adopted.
     pub volumes: Vec<VolumeLabel>,
     /// The clusters whose folders it has deleted because a person destroyed them.
@@ -291,6 +299,7 @@ impl Join {
             fingerprint: String::new(),
             vacated: BTreeSet::new(),
             takes_over: false,
+            records: Vec::new(),
             volumes: Vec::new(),
             destroyed: BTreeSet::new(),
             removed: BTreeSet::new(),
@@ -311,8 +320,8 @@ pub struct Report {
     pub fingerprint: String,
     /// The agent has killed the process of every pod that was deleted up to this point of its watch.
     pub applied: Cursor,
-    /// Its labels are on disk as of this point.
-    pub labelled: Cursor,
+    /// The highest serial in its copy of the record of requests, which is on disk.
+    pub saved: Serial,
     pub pods: Vec<PodReport>,
     pub disk: Option<DiskReport>,
     /// Tombstones whose folders are gone.
@@ -381,11 +390,7 @@ pub enum Write {
     Finish,
     /// Every member that the coordinators know has its volume again: clears `requests.adopted`.
     ConfirmAdoption,
-    /// What the coordinators remember of a pause: clears `requests.pause_unchecked`.
-    CheckPause {
-        paused: bool,
-    },
-    /// The coordinators have heard of a request that neither the store nor any label has: pauses the cluster.
+    /// The coordinators have heard of a request that neither the store nor any host has: pauses the cluster.
     HoldForLostRequest {
         number: u64,
     },

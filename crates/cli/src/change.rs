@@ -88,7 +88,8 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
     for Preview { name, warnings, .. } in &outcome.clusters {
         warnings.iter().for_each(|warning| output::note(&format!("warning: {name}: {warning}")));
     }
-    format.print(&outcome, view::change::outcome)
+    format.print(&outcome, view::change::outcome)?;
+    outcome.unsaved.map_or(Ok(()), |why| Err(Error::failed(why).into()))
 }
 
 /// Shows the plan and asks, if it takes over half of a cluster's members away.

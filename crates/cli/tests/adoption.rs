@@ -39,6 +39,34 @@ fn folders(ebb: &Ebb) -> usize {
 }
 
 #[test]
+fn every_request_stands_though_the_store_is_lost_or_put_back_as_soon_as_it_returns() {
+    let ebb = Ebb::up_with("a=4,b=1,c=1");
+    let asked = || {
+        let (clusters, hosts) = (ebb.list("get clusters"), ebb.list("get hosts"));
+        let paused = clusters.iter().map(|cluster| ebb.status(text(&cluster["name"]))["paused"].clone());
+        let rollouts = field(ebb.list("get rollouts"), "name");
+        (Vec::from_iter(paused), field(clusters, "spec"), field(hosts, "retiring"), rollouts)
+    };
+    let requests: [&dyn Fn(); 8] = [
+        &|| drop(ebb.ok("retire a-4")),
+        &|| ebb.apply("db", THREE),
+        &|| drop(ebb.ok("scale db --members 6")),
+        &|| drop((ebb.wait("db"), ebb.ok("pause db"))),
+        &|| drop(ebb.ok("scale db --members 4 --at-once 1")),
+        &|| drop(ebb.ok("cancel rollout-1")),
+        &|| drop(ebb.ok("resume db")),
+        &|| drop(ebb.ok("delete cluster db --destroy-data db")),
+    ];
+    for (index, request) in requests.into_iter().enumerate() {
+        back_up_store(&ebb);
+        request();
+        let before = asked();
+        [lose_store, put_store_back][index % 2](&ebb);
+        eventually(&format!("request {index} to stand"), || (asked() == before).then_some(()));
+    }
+}
+
+#[test]
 fn an_old_store_with_a_destroyed_namesake_leaves_the_live_cluster_running() {
     let ebb = Ebb::with_three_members(4);
     back_up_store(&ebb);
@@ -84,7 +112,7 @@ fn a_host_that_slept_through_a_destruction_does_not_decide_what_a_lost_store_ado
 }
 
 #[test]
-fn a_request_made_of_an_old_store_stands_when_the_hosts_return() {
+fn a_request_that_no_host_can_save_fails_and_gives_way_to_one_that_was_saved() {
     let ebb = Ebb::with_three_members(4);
     back_up_store(&ebb);
     ebb.ok("scale db --members 4");
@@ -93,11 +121,15 @@ fn a_request_made_of_an_old_store_stands_when_the_hosts_return() {
 
     ebb.ok("chaos down a b c");
     put_store_back(&ebb);
-    ebb.ok("scale db --members 5");
+    assert!(ebb.fails(1, "scale db --members 5").contains("not saved"));
+    assert_eq!(ebb.status("db")["desiredMembers"], 5);
     ebb.ok("chaos heal");
     ebb.wait("db");
+    assert_eq!(ebb.list("get volumes").len(), 6);
+    ebb.ok("scale db --members 5");
+    put_store_back(&ebb);
+    ebb.wait("db");
     assert_eq!(ebb.list("get volumes").len(), 5);
-    assert!(ebb.ok("events db").contains("the request made since then stands"));
 }
 
 #[test]
@@ -131,7 +163,7 @@ fn an_old_store_restarts_no_cluster_that_was_deleted_or_destroyed() {
     eventually("the destroyed folders to go", || (folders(&ebb) == 3).then_some(()));
 
     put_store_back(&ebb);
-    assert!(ebb.member_pods().is_empty());
+    assert!(ebb.member_pods().is_empty() && ebb.list("get clusters").len() == 1 && folders(&ebb) == 3);
     assert!(ebb.ok("events gone").contains("has seen gone destroyed"));
     ebb.create("db", THREE);
 }
@@ -232,7 +264,7 @@ fn a_pause_holds_without_the_operator_and_says_how_far_it_was_saved() {
         others.for_each(|host| support::signal(support::number(&host["pid"]) as i32, signal));
     };
     signal_agents(rustix::process::Signal::STOP);
-    let warnings = ebb.run("pause db").stderr;
+    let warnings = ebb.fails(1, "pause db");
     signal_agents(rustix::process::Signal::CONT);
     assert!(warnings.contains("saved this"), "{warnings}");
     eventually("the moves to stop", || {

@@ -342,7 +342,7 @@ impl Installation {
                 objects
                     .hosts
                     .get(&agent.name)
-                    .is_some_and(|host| host.ready && host.pid == agent.process.pid())
+                    .is_some_and(|host| host.ready && !host.unheard && host.pid == agent.process.pid())
             };
             if let Some(agent) = agents.iter().find(|agent| !has_joined(agent)) {
                 agent.check(&format!("the agent of host {}", agent.name), deadline)?;

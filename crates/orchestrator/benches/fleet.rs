@@ -97,8 +97,9 @@ async fn agent(client: Client, host: String) -> anyhow::Result<()> {
         };
         let pods =
             watch.objects().pods.values().filter(|pod| pod.status.pid.is_none()).map(started).collect();
+        let saved = highest_serial(watch.objects().records_for(&host));
         client
-            .report(Report { host: host.clone(), applied: watch.cursor(), pods, ..Default::default() })
+            .report(Report { host: host.clone(), applied: watch.cursor(), pods, saved, ..Default::default() })
             .await?;
     }
 }

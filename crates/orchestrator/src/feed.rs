@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, RwLock, RwLockReadGuard},
 };
 
-use ebb_api::{Change, Cluster, Cursor, Delta, Event, Filter, Objects, Record, Result};
+use ebb_api::{Change, Cluster, Cursor, Delta, Event, Filter, Objects, Record, RecordKey, Result};
 use ebb_protocol::ClusterId;
 use tokio::sync::watch;
 
@@ -13,8 +13,8 @@ use crate::{Entry, Page};
 
 /// A watch that falls further behind starts again from a full copy.
 const CHANGES_KEPT: usize = 30_000;
-/// A cluster is large, so only this many of its versions are kept for watches.
-const CLUSTER_VERSIONS_KEPT: usize = 500;
+/// Clusters and their records are large, so only this many versions of them are kept for watches.
+const CLUSTER_VERSIONS_KEPT: usize = 700;
 
 pub struct Feed {
     view: RwLock<View>,
@@ -117,7 +117,7 @@ impl View {
                 let before = self.objects.inverse(&change);
                 let (created, removed) = (before.is_removal(), change.is_removal().then_some(before));
                 self.objects.apply((*change).clone());
-                self.cluster_versions += usize::from(matches!(*change, Change::Cluster(..)));
+                self.cluster_versions += usize::from(is_large(&change));
                 self.recent.push_back(Logged {
                     version: self.objects.version + 1,
                     change: *change,
@@ -146,14 +146,14 @@ impl View {
                 self.pages.push(page.into());
             }
             Entry::Grave(grave) => drop(self.graves.insert(grave.id)),
-            Entry::FormerHost(..) | Entry::Archived(..) => {}
+            Entry::Archived(..) => {}
         }
     }
 
     fn trim(&mut self) {
         while self.recent.len() > CHANGES_KEPT || self.cluster_versions > CLUSTER_VERSIONS_KEPT {
             let Some(oldest) = self.recent.pop_front() else { return };
-            self.cluster_versions -= usize::from(matches!(oldest.change, Change::Cluster(..)));
+            self.cluster_versions -= usize::from(is_large(&oldest.change));
             self.complete_after = oldest.version;
         }
     }
@@ -170,25 +170,59 @@ impl View {
 
     pub fn delta(&self, filter: &Filter, after: Cursor) -> Delta {
         let Some(recent) = self.since(after.version).filter(|_| after.boot == self.boot) else {
-            let changes = self
-                .objects
-                .as_changes()
-                .filter_map(|change| filtered(&self.objects, filter, &change, None))
-                .collect();
+            let changes =
+                self.objects.as_changes().filter_map(|change| filtered(&self.objects, filter, &change, None));
+            let changes = self.with_records(filter, changes.collect(), None);
             return Delta { cursor: self.cursor(), reset: true, changes, now: jiff::Timestamp::now() };
         };
         // Of several versions of a cluster, only the last is worth sending.
-        let mut sent = BTreeSet::new();
+        let (mut sent, mut records) = (BTreeSet::new(), BTreeSet::new());
         let newest = recent.rev().filter(|logged| match &logged.change {
             Change::Cluster(name, _) => sent.insert(name),
+            Change::Request(key, _) => records.insert(key),
             _ => true,
         });
         let mut changes: Vec<_> = newest
             .filter_map(|logged| filtered(&self.objects, filter, &logged.change, logged.removed.as_ref()))
             .collect();
         changes.reverse();
+        let changes = self.with_records(filter, changes, Some(records));
         Delta { cursor: self.cursor(), reset: false, changes, now: jiff::Timestamp::now() }
     }
+
+    /// Adds the records that a host lacks for its folder and its labels. With no list of those that have `changed`, it
+    /// lacks them all.
+    fn with_records(
+        &self,
+        filter: &Filter,
+        mut changes: Vec<Change>,
+        changed: Option<BTreeSet<&RecordKey>>,
+    ) -> Vec<Change> {
+        let (Filter::Host(host), objects) = (filter, &self.objects) else { return changes };
+        let labels = |key: &RecordKey| {
+            let RecordKey::Cluster(id) = key else { return false };
+            objects.roster(*id).is_some_and(|roster| roster.volumes.values().any(|(on, _)| on == host))
+        };
+        let is_wanted = |key: &&RecordKey| objects.keeps(host, key) || labels(key);
+        // It may have become a keeper just now.
+        let changed = changed.filter(|keys| !(keys.contains(&RecordKey::Keepers) && objects.is_keeper(host)));
+        let mut keys: BTreeSet<_> = match changed {
+            Some(keys) => keys.into_iter().filter(is_wanted).cloned().collect(),
+            None => objects.records.keys().filter(is_wanted).cloned().collect(),
+        };
+        for change in &changes {
+            if let Change::Volume(_, Some(volume)) = change {
+                keys.insert(RecordKey::Cluster(volume.cluster_id));
+            }
+        }
+        let records = keys.iter().filter_map(|key| objects.records.get_key_value(key));
+        changes.extend(records.map(|(key, it)| Change::Request(key.clone(), Some(it.clone().into()))));
+        changes
+    }
+}
+
+fn is_large(change: &Change) -> bool {
+    matches!(change, Change::Cluster(..) | Change::Request(RecordKey::Cluster(_) | RecordKey::Roster(_), _))
 }
 
 /// The host that a change concerns.

@@ -19,6 +19,7 @@ pub mod recovery;
 mod relay;
 pub mod replica;
 mod rollouts;
+mod saving;
 mod server;
 mod service;
 mod store;
@@ -26,7 +27,7 @@ mod store_file;
 mod writer;
 
 pub use crate::core::{
-    Core, Entry, Evidence, Grave, Now, Observations, Page, Settings, clusters_in_turn, clusters_to_observe,
+    Core, Entry, Evidence, Now, Observations, Page, Settings, clusters_in_turn, clusters_to_observe,
     last_look, select,
 };
 pub use process::{run, start};

@@ -62,3 +62,22 @@ pub fn in_member_order<T>(objects: &BTreeMap<String, T>) -> impl Iterator<Item =
     named.sort_by_cached_key(|(name, _)| ebb_api::split_member_name(name));
     named.into_iter().map(|(_, object)| object)
 }
+
+/// The keepers that aren't reporting.
+pub fn absent_keepers(objects: &Objects) -> std::collections::BTreeSet<&str> {
+    let keepers = objects.keepers().into_iter().flat_map(|keepers| keepers.hosts()).map(|(name, _)| name);
+    keepers
+        .filter(|name| objects.hosts.get(*name).is_some_and(|it| !it.forgotten && (it.unheard || !it.ready)))
+        .collect()
+}
+
+/// The end of a sentence that says what the keepers haven't done.
+pub fn advice_on_keepers(objects: &Objects) -> String {
+    match absent_keepers(objects) {
+        absent if absent.is_empty() => String::new(),
+        absent => format!(
+            "; bring back {}, or `ebb forget` any that are gone for good",
+            ebb_api::words::list(absent)
+        ),
+    }
+}

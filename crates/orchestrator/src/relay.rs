@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
-use ebb_api::{Error, LONG_POLL, LogChunk, LogPosition, LogRequest, Result};
+use ebb_api::{Error, LONG_POLL, LogChunk, LogPosition, LogRequest, Result, Serial};
 use tokio::{
     sync::{oneshot, watch},
     time::timeout,
@@ -17,8 +17,8 @@ type LogAnswer = std::result::Result<LogChunk, String>;
 pub struct Relay {
     /// For each host that has joined, the version up to which its deleted pods are dead.
     applied: watch::Sender<BTreeMap<String, u64>>,
-    /// And the version up to which its labels are on disk.
-    labelled: watch::Sender<BTreeMap<String, u64>>,
+    /// And how far it has saved the record of requests.
+    pub saved: watch::Sender<BTreeMap<String, Serial>>,
     /// How many reports each host has sent.
     reports: watch::Sender<BTreeMap<String, u64>>,
     /// Log requests that no agent has collected, by id, with their hosts.
@@ -27,8 +27,8 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn note_progress(&self, host: String, version: u64, labelled: u64) {
-        self.labelled.send_if_modified(|hosts| hosts.insert(host.clone(), labelled) != Some(labelled));
+    pub fn note_progress(&self, host: String, version: u64, saved: Serial) {
+        self.saved.send_if_modified(|hosts| hosts.insert(host.clone(), saved) != Some(saved));
         self.reports.send_modify(|reports| *reports.entry(host.clone()).or_default() += 1);
         self.applied.send_if_modified(|applied| applied.insert(host, version) != Some(version));
     }
@@ -40,6 +40,14 @@ impl Relay {
         let _ = self.reports.subscribe().wait_for(|reports| count(reports) >= before + 2).await;
     }
 
+    pub fn reports(&self) -> BTreeMap<String, u64> {
+        self.reports.borrow().clone()
+    }
+
+    pub fn has_reported_since(&self, host: &str, reports: &BTreeMap<String, u64>) -> bool {
+        self.reports.borrow().get(host) > reports.get(host)
+    }
+
     pub fn has_joined(&self, host: &str) -> bool {
         self.applied.borrow().contains_key(host)
     }
@@ -48,11 +56,6 @@ impl Relay {
         let reached =
             |applied: &BTreeMap<String, u64>| applied.get(host).is_some_and(|&applied| applied >= version);
         let _ = self.applied.subscribe().wait_for(reached).await;
-    }
-
-    pub async fn until_labelled(&self, host: &str, version: u64) {
-        let reached = |hosts: &BTreeMap<String, u64>| hosts.get(host).is_some_and(|&saved| saved >= version);
-        let _ = self.labelled.subscribe().wait_for(reached).await;
     }
 
     pub async fn ask_log(&self, host: &str, pod: &str, from: LogPosition) -> Result<LogChunk> {

@@ -8,26 +8,19 @@ use std::{
 
 use ebb_api::{
     Action, Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk,
-    LogPosition, Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, ShardRow,
-    Size, Status, member_name,
+    LogPosition, Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, Serial,
+    ShardRow, Size, Status, member_name,
 };
 use ebb_protocol::{
-    COPIES,
     admin::{AdminReply, AdminRequest, Observation, ShardView},
     sharding::Sharding,
 };
-use futures::{
-    StreamExt,
-    future::{join_all, select_all},
-    stream::FuturesUnordered,
-};
-use tokio::sync::watch;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     Evidence, Observations, clusters_to_observe,
     collector::Collector,
-    controller::Standing,
     core::{not_joined, select},
     feed::{Feed, host_of},
     last_look,
@@ -41,7 +34,6 @@ use crate::{
 /// How long a reply waits for something that an agent or the front process does within milliseconds.
 const PATIENCE: Duration = Duration::from_secs(10);
 const REJOIN_POLL: Duration = Duration::from_millis(50);
-const LABEL_PATIENCE: Duration = Duration::from_secs(2);
 /// An operator that runs passes a request on to the coordinators well within this.
 const OPERATOR_PATIENCE: Duration = Duration::from_millis(300);
 const POLICY_PATIENCE: Duration = Duration::from_secs(3);
@@ -60,11 +52,10 @@ pub struct Service {
     pub collector: Collector,
     pub operator: OperatorPresence,
     pub writer: Writer,
-    standing: watch::Receiver<Standing>,
 }
 
 impl Service {
-    pub fn new(feed: Arc<Feed>, writer: Writer, standing: watch::Receiver<Standing>) -> Self {
+    pub fn new(feed: Arc<Feed>, writer: Writer) -> Self {
         Service {
             observer: Arc::new(Observer::new(feed.clone())),
             collector: Collector::new(feed.clone()),
@@ -72,7 +63,6 @@ impl Service {
             relay: Relay::default(),
             operator: OperatorPresence::new(),
             writer,
-            standing,
         }
     }
 
@@ -82,8 +72,8 @@ impl Service {
                 return self.command(command, by, dry_run).await.map(Reply::Outcome);
             }
             Request::AdvanceRollouts => return self.advance_rollouts().await,
-            Request::Join(ref join) => Some((join.host.clone(), [Cursor::default(); 2])),
-            Request::Report(ref report) => Some((report.host.clone(), [report.applied, report.labelled])),
+            Request::Join(ref join) => Some((join.host.clone(), Cursor::default(), Serial::default())),
+            Request::Report(ref report) => Some((report.host.clone(), report.applied, report.saved)),
             _ => None,
         };
         let mut observed = Observations::new();
@@ -94,11 +84,9 @@ impl Service {
             observed.insert(cluster, Arc::unwrap_or_clone(observation));
         }
         let (reply, _) = self.writer.submit(request, observed).await?;
-        if let Some((host, cursors)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
-            let boot = self.feed.read().cursor().boot;
-            let [applied, labelled] =
-                cursors.map(|cursor| if cursor.boot == boot { cursor.version } else { 0 });
-            self.relay.note_progress(host, applied, labelled);
+        if let Some((host, applied, saved)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
+            let is_ours = applied.boot == self.feed.read().cursor().boot;
+            self.relay.note_progress(host, if is_ours { applied.version } else { 0 }, saved);
         }
         Ok(reply)
     }
@@ -116,28 +104,7 @@ impl Service {
         }
     }
 
-    /// A controller that is out of touch may have been recovered alone, and what this group accepts then counts for
-    /// nothing. Any agent that reaches both would say so.
-    fn check_not_cut_off(&self) -> Result<()> {
-        let hosts = &self.feed.read().objects.hosts;
-        let hears_a_host = hosts.iter().any(|(name, host)| host.ready && self.relay.has_joined(name));
-        match self.standing.borrow().rows.iter().find(|row| row.pid.is_none()) {
-            Some(away) if !hears_a_host && !hosts.is_empty() => Err(Error::new(
-                ErrorKind::NotJoined,
-                format!(
-                    "neither {} nor any host is in touch, so these controllers may be cut off from a recovery; \
-                     bring one back, or start an agent",
-                    away.name
-                ),
-            )),
-            _ => Ok(()),
-        }
-    }
-
     async fn try_command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
-        if !dry_run {
-            self.check_not_cut_off()?;
-        }
         let kills =
             !dry_run && matches!(command.inner(), Command::DeletePods { .. } | Command::DeleteCluster { .. });
         if let Command::Forget { host } = &command {
@@ -166,21 +133,24 @@ impl Service {
         let deadline = Instant::now() + if dry_run && !is_rollout { QUESTION_PATIENCE } else { PATIENCE };
         let observed = self.observe_all(clusters, deadline).await;
         let answering: BTreeSet<String> = observed.keys().cloned().collect();
-        let before = self.feed.read().objects.version;
+        let must_last = !dry_run && !matches!(command, Command::DeletePods { .. } | Command::Note { .. });
         let (reply, version) = self.writer.submit(Request::User { by, dry_run, command }, observed).await?;
         let Reply::Outcome(mut outcome) = reply else { unreachable!("a command gets an outcome") };
         if dry_run && !is_rollout {
             let previews = outcome.clusters.iter_mut().filter(|preview| answering.contains(&preview.name));
             join_all(previews.map(|preview| self.refine(preview, &volume_sizes, deadline))).await;
         }
-        let unsaved =
-            if !dry_run && version > before { self.await_labels(version).await } else { Vec::new() };
-        let is_unsaved = !unsaved.is_empty();
-        outcome.warnings.extend(unsaved);
-        if !dry_run {
-            let policies = answering.union(&pausing).map(|name| self.await_policy(name, is_unsaved));
-            outcome.warnings.extend(join_all(policies).await.into_iter().flatten());
+        let policies = async |is_unsaved| {
+            let told = answering.union(&pausing).filter(|_| !dry_run);
+            join_all(told.map(|name| self.await_policy(name, is_unsaved))).await
+        };
+        let saving = async { if must_last { self.await_saving(outcome.serial).await.err() } else { None } };
+        let (unsaved, mut unheard) = tokio::join!(saving, policies(false));
+        if unsaved.is_some() {
+            unheard = policies(true).await;
         }
+        outcome.unsaved = unsaved;
+        outcome.warnings.extend(unheard.into_iter().flatten());
         if kills {
             outcome.warnings.extend(self.await_kills(version).await);
         }
@@ -221,46 +191,7 @@ impl Service {
         }
     }
 
-    /// Waits until each cluster that the transaction changed has it in labels in [`COPIES`] zones, so that a request
-    /// which was acknowledged outlives the store. Returns a warning for each that hasn't.
-    async fn await_labels(&self, version: u64) -> Vec<String> {
-        let holders: BTreeMap<String, BTreeMap<String, BTreeSet<String>>> = {
-            let view = self.feed.read();
-            let changes = view.since(version.saturating_sub(1)).into_iter().flatten();
-            let changed =
-                changes.filter(|it| it.version == version && matches!(it.change, Change::Cluster(..)));
-            let zones = |name| {
-                let mut zones: BTreeMap<String, BTreeSet<String>> = BTreeMap::new();
-                for (_, volume) in view.objects.volumes_of(name) {
-                    zones.entry(volume.zone.clone()).or_default().insert(volume.host.clone());
-                }
-                zones
-            };
-            changed.filter_map(|it| it.change.cluster()).map(|name| (name.into(), zones(name))).collect()
-        };
-        let confirm = async |(name, zones): (String, BTreeMap<String, BTreeSet<String>>)| {
-            let saves = |hosts: &BTreeSet<String>| {
-                let hosts = hosts.clone().into_iter();
-                select_all(
-                    hosts
-                        .map(|host| Box::pin(async move { self.relay.until_labelled(&host, version).await })),
-                )
-            };
-            let saves = FuturesUnordered::from_iter(zones.values().map(saves));
-            let needed = zones.len().min(COPIES);
-            match saves.take(needed).take_until(sleep(LABEL_PATIENCE)).count().await {
-                saved if saved == needed => None,
-                0 => Some(format!("no host of {name} has saved this yet, so only the orchestrator has it")),
-                saved => Some(format!(
-                    "hosts of {name} have saved this in only {saved} of the {needed} zones that it takes to outlive \
-                     the orchestrator's store"
-                )),
-            }
-        };
-        join_all(holders.into_iter().map(confirm)).await.into_iter().flatten().collect()
-    }
-
-    /// Sees to it that the coordinators hold what the request holds, and know of one that labels may not
+    /// Sees to it that the coordinators hold what the request holds, and know of one that hosts may not
     /// keep, even if the operator hangs. Returns a warning if they may not know of a pause.
     async fn await_policy(&self, name: &str, is_unsaved: bool) -> Option<String> {
         let heard = async {
@@ -392,14 +323,7 @@ impl Service {
         }
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
         let unseen = || snapshot.hosts.iter().filter(|(name, _)| !self.relay.has_joined(name));
-        let holds_removals = || {
-            let holders = snapshot.volumes.values().filter_map(|it| snapshot.hosts.get_key_value(&it.host));
-            let unseen = holders.filter(|(_, host)| host.unheard && !host.forgotten);
-            let by_zone = BTreeMap::from_iter(unseen.map(|(name, host)| (&host.zone, (name, host))));
-            let is_removing = snapshot.volumes.keys().any(|&member| snapshot.stage(member).is_some());
-            by_zone.values().next().copied().filter(|_| is_removing && by_zone.len() >= COPIES)
-        };
-        let awaited = unseen().find(|(_, host)| host.ready).or_else(holds_removals);
+        let awaited = unseen().find(|(_, host)| host.ready);
         let hindsight = ebb_plan::Hindsight {
             awaited_host: awaited.map(|(name, _)| name.as_str()),
             last_seen: last_seen.as_deref(),
@@ -412,6 +336,8 @@ impl Service {
             overlooks_retiring_hosts: false,
         };
         let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
+        let lacking = self.lack_of_keepers();
+        if status.converged { &mut status.warnings } else { &mut status.waiting_on }.extend(lacking);
         let silent = snapshot.cluster.endpoint.filter(|it| self.collector.endpoint_is_up(*it) == Some(false));
         status.warnings.extend(silent.map(|address| {
             format!(

@@ -12,7 +12,8 @@ use crate::{
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries");
 const FORMATS: TableDefinition<(), u32> = TableDefinition::new("format");
-const FORMAT: u32 = 1;
+/// Format 1 had no record of requests.
+const FORMAT: u32 = 2;
 /// Enough for a whole fleet, since the kernel keeps no copy of what is written.
 const CACHE_BYTES: usize = 32 << 20;
 
@@ -75,7 +76,7 @@ impl Store {
             Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(StoreFile::open(path)?)?;
         let transaction = database.begin_write()?;
         let format = transaction.open_table(FORMATS)?.insert((), FORMAT)?.map_or(FORMAT, |old| old.value());
-        ensure!(format == FORMAT, "its format is {format}, and this version of ebb reads {FORMAT}");
+        ensure!(format <= FORMAT, "its format is {format}, and this version of ebb reads {FORMAT}");
         transaction.open_table(ENTRIES)?;
         transaction.commit()?;
         ebb_files::sync_folder_of(path)?;

@@ -133,6 +133,7 @@ fn persist(save: &Save, feed: &Feed, decisions: &mpsc::Receiver<Decision>) -> an
         let (mut entries, mut replies, mut is_promised) = (Vec::new(), Vec::new(), false);
         for decision in [first].into_iter().chain(decisions.try_iter()).take(LARGEST_GROUP) {
             is_promised |= decision.reply.is_some() && !decision.entries.is_empty();
+            is_promised |= decision.entries.iter().any(Entry::is_record);
             entries.extend(decision.entries);
             replies.extend(decision.reply);
         }

@@ -30,11 +30,13 @@ impl Running {
     async fn with_pods() -> Running {
         let running = Running::start().await;
         let client = &running.client;
-        for name in ["a", "b", "c", "d", "e"] {
+        for name in ["e", "d", "c", "b", "a"] {
             client.join(Join::new(name, name)).await.unwrap();
         }
+        ["c", "d", "e"].into_iter().for_each(|host| drop(tokio::spawn(keep_records(client.clone(), host))));
         let manifests = vec![Manifest::new("db", ClusterSpec::new(5))];
-        client.command(Command::Apply { manifests, if_generation: None }, false).await.unwrap();
+        let outcome = client.command(Command::Apply { manifests, if_generation: None }, false).await.unwrap();
+        assert_eq!(outcome.unsaved, None);
         let cluster = &client.objects().await.unwrap().clusters["db"];
         let writes = [(MemberId(1), "a"), (MemberId(2), "b")].into_iter().flat_map(|(member, host)| {
             [
@@ -48,6 +50,10 @@ impl Running {
             .operate(Batch { lease, cluster: "db".into(), cluster_id, if_version, writes: writes.collect() })
             .await
             .unwrap();
+        let mut watch = client.watch(Filter::All);
+        while watch.objects().volumes.get("db-1").is_none_or(|volume| volume.is_pending) {
+            watch.next().await.unwrap();
+        }
         running
     }
 
@@ -63,6 +69,35 @@ impl Running {
         stream.read_to_string(&mut response).await.unwrap();
         response.split(' ').nth(1).unwrap().into()
     }
+}
+
+/// The part of an agent that has requests acknowledged.
+async fn keep_records(client: Client, host: &str) -> Result<()> {
+    let mut watch = client.watch(Filter::Host(host.into()));
+    loop {
+        watch.next().await?;
+        let saved = highest_serial(watch.objects().records_for(host));
+        client.report(Report { host: host.into(), saved, ..Default::default() }).await?;
+    }
+}
+
+#[tokio::test]
+async fn only_keepers_are_sent_the_records_of_other_hosts_and_clusters() {
+    let Running { client, folder: _folder, .. } = Running::with_pods().await;
+    for name in ["e2", "e3", "e4"] {
+        client.join(Join::new(name, "e")).await.unwrap();
+    }
+    let mut watch = client.watch(Filter::Host("e4".into()));
+    watch.refresh().await.unwrap();
+    client.command(Command::Pause { cluster: "db".into(), paused: true }, false).await.unwrap();
+    assert!(!watch.refresh().await.unwrap().records);
+    let own = [RecordKey::Term, RecordKey::Machine("e4".into()), RecordKey::Keepers];
+    assert!(watch.objects().records.keys().eq(&own));
+
+    client.command(Command::Retire { hosts: vec!["e2".into()], undo: false }, false).await.unwrap();
+    let mut keeper = client.watch(Filter::Host("c".into()));
+    tokio::try_join!(watch.refresh(), keeper.refresh()).unwrap();
+    assert!(watch.objects().records.keys().eq(keeper.objects().records.keys()));
 }
 
 #[tokio::test]
@@ -158,9 +193,10 @@ async fn without_tls_there_is_only_the_page_and_only_with_its_key() {
 async fn a_host_joins_however_large_the_labels_on_its_disk_are() {
     let Running { client, folder: _folder, .. } = Running::with_pods().await;
     let objects = client.objects().await.unwrap();
-    let mut label =
-        VolumeLabel::new(&objects.volumes["db-1"], &objects.clusters["db"], &objects.secrets["db"], None);
-    label.annotations.insert("runbook".into(), "x".repeat(17 << 20));
+    let mut cluster = ClusterRecord::of(&objects.clusters["db"], &objects.secrets["db"]);
+    cluster.metadata.annotations.insert("runbook".into(), "x".repeat(17 << 20));
+    let volume = objects.volumes["db-1"].clone();
+    let label = VolumeLabel { volume, serial: Serial::default(), cluster, hosts: Vec::new() };
     let reply = client.join(Join { volumes: vec![label], ..Join::new("a", "a") }).await.unwrap();
     assert!(matches!(reply, Reply::Version(_)), "{reply:?}");
 }

@@ -65,12 +65,8 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     let requests = &world.cluster.requests;
     match observation {
         _ if !world.state.initialised => create(&world, draft),
-        // Before any order, which would make the coordinators forget it.
-        Some(seen) if requests.pause_unchecked => {
-            Step::Write(vec![Write::CheckPause { paused: seen.policy.paused }])
-        }
-        // It may have been a cancel, so the change that the store remembers must not go on.
-        Some(seen) if seen.request > requests.latest.number => {
+        // It may have been a pause or a cancel, so the change that the store remembers must not go on.
+        Some(seen) if seen.request > requests.number() => {
             Step::Write(vec![Write::HoldForLostRequest { number: seen.request }])
         }
         Some(seen) => operate(&world, seen, lease, draft),
@@ -100,7 +96,7 @@ pub fn urgent_policy(snapshot: &Snapshot, seen: &Observation, now: Timestamp) ->
 
 /// Tells the coordinators of the newest request, if they haven't heard of it. They are one more witness of an old store.
 pub fn request_note(snapshot: &Snapshot, seen: &Observation) -> Option<Change> {
-    let request = snapshot.cluster.requests.latest.number;
+    let request = snapshot.cluster.requests.number();
     (request > seen.request).then_some(Change::NoteRequest(request))
 }
 
@@ -407,7 +403,9 @@ fn orders(
     changes.extend((given_up != seen.given_up).then_some(Change::GiveUp(given_up)));
     let differs =
         |member: &&Member| !member.is_retired() && member.view.is_none_or(|view| view.spec != member.spec());
-    let admit: Vec<MemberSpec> = world.members().filter(differs).map(Member::spec).collect();
+    // A pending volume may be lost with the store, and then nothing must wait for it.
+    let admit: Vec<MemberSpec> =
+        world.members().filter(|it| !it.volume.is_pending).filter(differs).map(Member::spec).collect();
     changes.extend((!admit.is_empty()).then_some(Change::Admit(admit)));
     changes.extend(exclusion(world, seen, removals));
     if let Some(voters) = quorum::wanted_voters(world, plan).filter(|wanted| *wanted != quorum::seated(world))

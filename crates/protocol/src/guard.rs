@@ -23,7 +23,9 @@ pub enum Guard {
     LateDeletionNeedsProof,
     DeletionIsConfirmed,
     WitnessesAnswer,
-    PauseSurvivesAdoption,
+    DraftsGiveWay,
+    TermIsSavedFirst,
+    NumberIsSavedFirst,
     LaterRequestWins,
     HostsRejoinFirst,
     OldMembersStayListed,
@@ -90,11 +92,11 @@ pub enum Guard {
     RolloutHalts,
     RolloutCountsTimeWatched,
     RolloutSeesDataMove,
-    OldStoreHaltsRollout,
+    RolloutsAreAdopted,
 }
 
 impl Guard {
-    pub const ALL: [Guard; 88] = [
+    pub const ALL: [Guard; 90] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -115,7 +117,9 @@ impl Guard {
         Guard::LateDeletionNeedsProof,
         Guard::DeletionIsConfirmed,
         Guard::WitnessesAnswer,
-        Guard::PauseSurvivesAdoption,
+        Guard::DraftsGiveWay,
+        Guard::TermIsSavedFirst,
+        Guard::NumberIsSavedFirst,
         Guard::LaterRequestWins,
         Guard::HostsRejoinFirst,
         Guard::OldMembersStayListed,
@@ -182,7 +186,7 @@ impl Guard {
         Guard::RolloutHalts,
         Guard::RolloutCountsTimeWatched,
         Guard::RolloutSeesDataMove,
-        Guard::OldStoreHaltsRollout,
+        Guard::RolloutsAreAdopted,
     ];
 }
 

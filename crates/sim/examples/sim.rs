@@ -98,6 +98,9 @@ struct Kind {
     /// Hand clients over between gateways with a toy store
     #[arg(long)]
     connections: bool,
+    /// Lose or put back the orchestrator's store after each of many commands
+    #[arg(long)]
+    stores: bool,
 }
 
 fn parse_guard(name: &str) -> Result<Guard, String> {
@@ -145,6 +148,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.damage => ebb_sim::guards::damage(seed),
         None if kind.lasting_damage => ebb_sim::guards::lasting_damage(seed),
         None if kind.fleet => ebb_sim::fleet::run(seed),
+        None if kind.stores => ebb_sim::stores::run(seed),
         None if kind.rough => ebb_sim::rough(seed),
         None if kind.connections => ebb_sim::connections::run(seed),
         None if kind.controllers => ebb_sim::controllers::run(&[], seed).map(Summary::from),

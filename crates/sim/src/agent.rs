@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use ebb_agent::{Action, Core, Deletion, Found, RESUME_AFTER, Step};
 use ebb_api::{
-    Exit, Join, OPERATOR_POD, Place, Pod, PodReport, Reply, Report, Request, Role, Touched, Uid, Volume,
-    VolumeLabel, member_name,
+    Exit, Join, OPERATOR_POD, Place, Pod, PodReport, Reply, Report, Request, RequestRecord, Role, Serial,
+    Touched, Uid, Volume, VolumeLabel, highest_serial, member_name,
 };
 use ebb_protocol::launch::{BAD_CONFIG_EXIT_CODE, Directory};
 use ebb_protocol::{ClusterId, MemberConfig, MemberId, Time};
@@ -36,6 +36,8 @@ pub struct Host {
     /// A zone freezes the next time that its agent is about to ask whether it may delete a folder.
     pub drops_zone_in_deletion: bool,
     pods: BTreeMap<String, Pod>,
+    pub records: Vec<RequestRecord>,
+    saved: Serial,
     pub directories: BTreeMap<ClusterId, Directory>,
     /// `None` while the host is off, and before its first turn.
     agent: Option<Agent>,
@@ -141,6 +143,7 @@ impl World {
             ip,
             volume_root,
             fingerprint,
+            records: self.hosts[&id].records.clone(),
             volumes: here.map(|member| member.label.clone()).collect(),
             pods: self.hosts[&id].pods.values().cloned().collect(),
             ..Join::new(&id.to_string(), &id.zone.to_string())
@@ -153,7 +156,9 @@ impl World {
         }
         let reply = self.call_orchestrator(Request::Join(self.join_from(id, id.place())));
         require!(Convergence, !matches!(reply, Ok(Reply::Contested { .. })), "host {id} has lost its name");
+        self.host(id).saved = Serial::default();
         let agent = self.agent(id);
+        agent.core.forget_records();
         (agent.is_joined, agent.version) = (reply.is_ok(), None);
         agent.is_joined
     }
@@ -172,6 +177,7 @@ impl World {
             fingerprint: id.to_string(),
             pods,
             removed,
+            saved: self.hosts[&id].saved,
             disk: self.disk_report(id),
             ..Report::default()
         };
@@ -204,6 +210,11 @@ impl World {
                 Action::Stop(pod) => self.stop_pod(id, &pod),
                 Action::Label(label) if label.volume.cluster == CLUSTER => self.keep_folder(id, *label),
                 Action::Label(_) => {}
+                Action::Save(records) => {
+                    let host = self.host(id);
+                    (host.saved, host.records) = (highest_serial(&records), records);
+                    self.env.wake_soon(id);
+                }
                 Action::Release(uid) => {
                     self.agent(id).deletions.entry(uid).and_modify(|it| it.next_label = None);
                 }

@@ -31,7 +31,7 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         | Guard::RolloutHalts
         | Guard::RolloutCountsTimeWatched
         | Guard::RolloutSeesDataMove
-        | Guard::OldStoreHaltsRollout => return fleet::run(seed),
+        | Guard::RolloutsAreAdopted => return fleet::run(seed),
         Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
             return crate::old_quorum(seed);
         }
@@ -41,6 +41,12 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         }
         Guard::SealAtPipelinesEnd | Guard::RedirectAfterAllSeals | Guard::SuccessorWaits => {
             return crate::connections::run(seed);
+        }
+        Guard::LaterRequestWins
+        | Guard::DraftsGiveWay
+        | Guard::TermIsSavedFirst
+        | Guard::NumberIsSavedFirst => {
+            return crate::stores::run(seed);
         }
         _ => return storm(faults_for(guard), seed),
     };
@@ -131,9 +137,13 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::LateDeletionNeedsProof => vec![Fault::Control(ControlScheme::LateDeletion)],
         Guard::DeletionIsConfirmed => vec![Fault::Control(ControlScheme::PausedDeletion)],
         Guard::WitnessesAnswer => vec![Fault::Control(ControlScheme::ZoneDropsInDeletion)],
-        Guard::PauseSurvivesAdoption => vec![Fault::Control(ControlScheme::LostPause)],
         Guard::HostsRejoinFirst => vec![Fault::Control(ControlScheme::StoreFromBeforePause)],
-        Guard::LaterRequestWins => vec![Fault::Control(ControlScheme::RequestOnOldStore)],
+        Guard::LaterRequestWins
+        | Guard::DraftsGiveWay
+        | Guard::TermIsSavedFirst
+        | Guard::NumberIsSavedFirst => {
+            unreachable!("stores are lost without a database")
+        }
         Guard::OldMembersStayListed => vec![Fault::Control(ControlScheme::SlowRebuild)],
         Guard::LaterNamesakeWins => vec![Fault::Control(ControlScheme::EarlierNamesake)],
         Guard::UnknownClustersRunOn => vec![Fault::Control(ControlScheme::StrangeNamesake)],
@@ -157,7 +167,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::RolloutHalts
         | Guard::RolloutCountsTimeWatched
         | Guard::RolloutSeesDataMove
-        | Guard::OldStoreHaltsRollout => unreachable!("rollouts run on toy databases"),
+        | Guard::RolloutsAreAdopted => unreachable!("rollouts run on toy databases"),
         Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
             unreachable!("old quorums have a plot of their own")
         }

@@ -23,6 +23,7 @@ mod rough;
 mod salvage;
 mod scenario;
 mod slow;
+pub mod stores;
 mod story;
 pub mod sweep;
 pub mod trace;

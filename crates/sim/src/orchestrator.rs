@@ -72,7 +72,8 @@ impl World {
         let command = if let Request::User { command, .. } = &request { Some(command.clone()) } else { None };
         let is_join = matches!(request, Request::Join(_));
         let reply = self.handle_request(request)?;
-        command.inspect(|command| self.note_command(command));
+        let is_draft = matches!(&reply, Reply::Outcome(outcome) if outcome.serial.is_none());
+        command.inspect(|command| self.note_command(command, is_draft));
         if is_join {
             self.check_that_the_request_stands();
         }

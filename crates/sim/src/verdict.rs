@@ -18,6 +18,8 @@ pub enum Promise {
     TrueReports,
     /// Nor this: a rollout started a change that it should have held, or halted at the wrong time.
     Rollouts,
+    /// Nor this: a request that was acknowledged didn't outlive the store.
+    Requests,
     /// Nor this: an assertion failed, or coordinators disagreed.
     Invariant,
 }

@@ -31,7 +31,7 @@ fn a_pause_outlives_the_store() {
 }
 
 #[test]
-fn a_request_made_of_an_old_store_stands() {
+fn a_cluster_converges_after_a_request_that_an_old_store_could_not_save() {
     holds(ControlScheme::RequestOnOldStore);
 }
 

@@ -18,6 +18,7 @@ pub struct Touched {
     /// The copy was rebuilt, or a host or the lease changed, so any cluster may be affected.
     pub everything: bool,
     pub clusters: BTreeSet<String>,
+    pub records: bool,
 }
 
 impl Watch {
@@ -67,6 +68,7 @@ impl Watch {
             };
             match cluster {
                 Some(cluster) => drop(touched.clusters.insert(cluster.into())),
+                None if matches!(change, Change::Request(..)) => touched.records = true,
                 None => touched.everything = true,
             }
             self.objects.apply(change);

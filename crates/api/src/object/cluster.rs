@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Metadata, OperatorState, Uid};
+use super::{Metadata, OperatorState};
 use crate::ClusterSpec;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,9 +79,6 @@ pub struct Requests {
     /// Retiring hosts that it doesn't leave until a rollout comes to it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub stays_on: BTreeSet<String>,
-    /// What people last asked of the hosts of its volumes and of retired ones, so that more labels than a host's own hold it.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub hosts: BTreeMap<Uid, HostRequests>,
     /// The specs that `ebb scale` has replaced, oldest first. A file may still hold any of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub scaled_away: Vec<ClusterSpec>,
@@ -102,8 +99,6 @@ pub struct Requests {
     /// incomplete. Pods are kept running, but no member is added or removed until a spec is applied or the
     /// operator has accounted for every member.
     pub adopted: bool,
-    /// The store and the labels may have missed a pause. The operator asks the coordinators before it does anything.
-    pub pause_unchecked: bool,
     /// `ebb recover` went on without members that it couldn't name, so any volume that turns up is kept.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keeps_found_volumes: bool,
@@ -112,33 +107,23 @@ pub struct Requests {
     pub kept: BTreeSet<MemberId>,
     /// Rises with each `ebb recover`, so a label with less is on a disk that was away then.
     pub recoveries: u32,
-    /// The last to get a volume, so that the labels show which members an old store lacks.
-    pub newest_member: MemberId,
     /// A person has brought it back from a backup after destroying it, so no later cluster of its name displaces it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub restored: bool,
-    /// Of the spec, the cluster's labels, `replace` and `deleted`.
-    pub spec_history: History,
-    /// Of `paused`.
-    pub pause_history: History,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase", default)]
-pub struct HostRequests {
-    /// For a host without volumes, which gets another uid if the store is lost. Earlier releases left it out.
-    pub name: String,
-    pub retiring: bool,
-    pub forgotten: bool,
-    pub maintenance_until: Option<Timestamp>,
-    /// The host's own, just after the request.
-    pub history: History,
+    /// See [`Requests::number`].
+    pub count: u64,
 }
 
 impl Requests {
     /// No removal may advance, and no folder may go.
     pub fn hold_removals(&self) -> bool {
-        self.paused || self.deleted || self.adopted || self.pause_unchecked
+        self.paused || self.deleted || self.adopted
+    }
+
+    /// Rises with every request. The coordinators keep it too, to reveal the loss of one that too few hosts had saved.
+    pub fn number(&self) -> u64 {
+        // Earlier releases told them only of operations.
+        self.count.max(self.latest.number)
     }
 }
 

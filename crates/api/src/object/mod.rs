@@ -2,7 +2,6 @@
 
 mod cluster;
 mod gateway;
-mod history;
 mod label;
 mod ledger;
 mod operator_state;
@@ -13,7 +12,6 @@ use std::{collections::BTreeMap, fmt};
 
 pub use cluster::*;
 pub use gateway::*;
-pub use history::*;
 use jiff::Timestamp;
 pub use label::*;
 pub use ledger::*;

@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, MemberId, capacity::DiskReport};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, History, HostGateway, Metadata, Uid};
+use super::{Cluster, HostGateway, Metadata, Uid};
 use crate::{Config, member_name};
 
 /// A machine, or a share of one, looked after by one agent.
@@ -40,18 +40,12 @@ pub struct Host {
     pub maintenance_until: Option<Timestamp>,
     #[serde(default)]
     pub disk: Option<DiskReport>,
-    /// Of its zone, its place, and what people have asked of it.
-    #[serde(default)]
-    pub history: History,
     /// Why an agent that is trying to join under this name is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub contest: Option<String>,
     /// As of its last join.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub set_aside: Vec<SetAside>,
-    /// As of its last join: volumes that the store has on it, though it has removed them. So the store is an old copy.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub revived: Vec<Uid>,
     #[serde(default)]
     pub gateway: Box<HostGateway>,
 }
@@ -107,10 +101,8 @@ impl Host {
             forgotten: false,
             maintenance_until: None,
             disk: None,
-            history: History::default(),
             contest: None,
             set_aside: Vec::new(),
-            revived: Vec::new(),
             gateway: Box::default(),
         }
     }
@@ -162,6 +154,9 @@ pub struct Volume {
     pub address: Option<SocketAddr>,
     /// The next pod must not take `address`. Cleared once it reports another.
     pub new_address: bool,
+    /// It gets no folder until the keepers have saved that its member's number is taken.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pending: bool,
     /// Of a tombstone: its agent asked to delete the folder too late, and waits for the operator to prove it again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_proof: bool,
@@ -187,6 +182,7 @@ impl Volume {
             path: PathBuf::new(),
             address: None,
             new_address: false,
+            is_pending: false,
             needs_proof: false,
             cluster_destroyed: false,
             is_kept: false,

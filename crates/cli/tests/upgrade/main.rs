@@ -39,14 +39,37 @@ fn a_home_killed_in_mid_shrink_by_the_fourth_release_opens_and_finishes_it() {
     open_and_finish("735e710f", 7);
 }
 
-fn open_and_finish(release: &str, members: usize) {
-    let _turn = eventually("another run of this test to end", || TcpListener::bind(TURN).ok());
+#[test]
+fn the_labels_of_each_release_are_enough_without_its_store() {
+    for release in ["0e30dd1", "b02935d", "02cd9fd", "735e710f"] {
+        let _turn = take_turn();
+        let ebb = unpack(release);
+        fs::remove_file(ebb.home().join("orchestrator/store.redb")).unwrap();
+        ebb.ok("up");
+        assert_eq!(ebb.status("db")["desiredMembers"], 5);
+        let endpoint = fs::read_to_string(ebb.home().join("endpoint.txt")).unwrap();
+        assert_eq!(ebb.endpoint("db").split('@').next(), endpoint.split('@').next());
+        check_data(&ebb);
+    }
+}
+
+fn take_turn() -> TcpListener {
+    eventually("another run of this test to end", || TcpListener::bind(TURN).ok())
+}
+
+fn unpack(release: &str) -> Ebb {
     let ebb = Ebb::new();
     let mut unpack = Command::new("tar");
     unpack
         .args(["--extract", "--gzip", "--file", &format!("{ARCHIVES}/{release}.tar.gz")])
         .current_dir(ebb.home());
     assert!(unpack.status().unwrap().success());
+    ebb
+}
+
+fn open_and_finish(release: &str, members: usize) {
+    let _turn = take_turn();
+    let ebb = unpack(release);
     let saved = |name| fs::read_to_string(ebb.home().join(name)).unwrap();
     let saved_list = |name| items(&serde_json::from_str(&saved(name)).unwrap()).to_vec();
 
@@ -59,6 +82,8 @@ fn open_and_finish(release: &str, members: usize) {
     assert_eq!(ebb.endpoint("db").split('@').next(), saved("endpoint.txt").split('@').next());
     check_data(&ebb);
     check_logs(&ebb);
+
+    assert!(!ebb.ok("events").contains("Adopted"), "the store passed for an old one");
 
     ebb.apply("db", "members: 5, shards: 4");
     ebb.wait("db");

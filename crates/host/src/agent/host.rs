@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use ebb_agent::{Action, Core};
-use ebb_api::{Cursor, Objects, Pod, Role, Touched, Uid, Volume};
+use ebb_api::{Cursor, Objects, Pod, RequestRecord, Role, Touched, Uid, Volume};
 use futures::future::join_all;
 use rustix::process::Signal;
 use tokio::sync::watch;
@@ -67,6 +67,7 @@ pub(super) struct Host {
     /// Tasks that were asked to end and may not have yet, by their pod's name. The next one waits for them.
     ending: Vec<(String, Ended)>,
     directories: Directories,
+    records: watch::Sender<Vec<RequestRecord>>,
     step: u64,
 }
 
@@ -94,7 +95,9 @@ impl Host {
         let (core, actions) =
             Core::resume(agent.settings.name.clone(), agent.place.clone(), described, directories.left());
         let (pods, folders, deletions, ending) = Default::default();
-        let mut host = Host { agent, core, found, pods, folders, deletions, ending, directories, step: 0 };
+        let records = super::records::keep(agent.clone());
+        let mut host =
+            Host { agent, core, found, pods, folders, deletions, ending, directories, records, step: 0 };
         host.carry_out(actions, &Objects::default());
         Ok(host)
     }
@@ -112,6 +115,11 @@ impl Host {
         self.carry_out(actions, &Objects::default());
     }
 
+    pub fn forget_records(&mut self) {
+        self.core.forget_records();
+        self.agent.reporter.saved(Default::default());
+    }
+
     pub fn stand_down(&mut self) {
         let actions = self.core.stand_down();
         self.carry_out(actions, &Objects::default());
@@ -120,7 +128,6 @@ impl Host {
     pub fn sync(&mut self, objects: &Objects, touched: &Touched, cursor: Cursor) {
         let actions = self.core.sync(objects, touched);
         let stopped_any = actions.iter().any(|action| matches!(action, Action::Stop(_)));
-        let relabelled_any = actions.iter().any(|action| matches!(action, Action::Label(_)));
         self.carry_out(actions, objects);
         self.step += 1;
         let (agent, step) = (self.agent.clone(), self.step);
@@ -128,13 +135,6 @@ impl Host {
         tokio::spawn(async move {
             Ended::all(ending).await;
             agent.reporter.applied(step, cursor, stopped_any);
-        });
-        let (agent, saves) = (self.agent.clone(), self.folders.values().map(|(_, folder)| folder.saved()));
-        let saves = join_all(saves);
-        tokio::spawn(async move {
-            if saves.await.into_iter().all(|saved| saved) {
-                agent.reporter.labelled(step, cursor, relabelled_any);
-            }
         });
     }
 
@@ -151,6 +151,7 @@ impl Host {
                     self.run(plan, process);
                 }
                 Action::Stop(pod) => self.stop(&pod),
+                Action::Save(records) => drop(self.records.send_replace(records)),
                 Action::Label(label) => match self.folders.get(&label.volume.metadata.uid) {
                     Some((_, folder)) => folder.relabel(*label),
                     None => {

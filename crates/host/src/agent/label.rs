@@ -1,37 +1,19 @@
-//! A volume's `label.json`. A lost store is rebuilt from these, so a damaged one must not be believed. A spare
-//! stands in for it. That isn't synced, since any label may be old.
+//! A volume's `label.json`. A spare stands in for a damaged one. That isn't synced, since any label may be old.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use ebb_api::VolumeLabel;
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result};
+use ebb_api::{VolumeLabel, migrate_label};
 use tracing::warn;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{FORMAT, files};
+use super::checksummed;
+use crate::files;
 
-/// Stands in the checksum's place while that is computed.
-const BLANK: &str = "0000000000000000";
-
-#[derive(Serialize, Deserialize)]
-struct LabelFile {
-    /// Of the file's bytes. Earlier releases wrote none.
-    checksum: Option<String>,
-    format: u32,
-    #[serde(flatten)]
-    label: VolumeLabel,
-}
-
-fn checksum(blanked: &str) -> String {
-    format!("{:016x}", xxh3_64(blanked.as_bytes()))
-}
+const FORMAT: u32 = 2;
 
 fn encode(label: VolumeLabel) -> Result<String> {
-    let blanked =
-        serde_json::to_string_pretty(&LabelFile { checksum: Some(BLANK.into()), format: FORMAT, label })?;
-    Ok(blanked.replacen(BLANK, &checksum(&blanked), 1))
+    checksummed::encode(FORMAT, &label)
 }
 
 fn spare(path: &Path) -> PathBuf {
@@ -61,9 +43,11 @@ pub fn read(path: &Path) -> Result<VolumeLabel> {
 }
 
 fn decode(text: &str) -> Result<VolumeLabel> {
-    let file: LabelFile = serde_json::from_str(text)?;
-    let is_sound = file.checksum.is_none_or(|sum| checksum(&text.replacen(&sum, BLANK, 1)) == sum);
-    ensure!(is_sound, "it fails its checksum");
-    ensure!(file.format == FORMAT, "its format is {}, and this version of ebb reads {FORMAT}", file.format);
-    Ok(file.label)
+    match checksummed::decode(text)? {
+        (1, old) => Ok(migrate_label(old)?),
+        (format, label) => {
+            checksummed::check_format(format, FORMAT)?;
+            Ok(serde_json::from_value(label)?)
+        }
+    }
 }

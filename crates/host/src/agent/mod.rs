@@ -3,12 +3,14 @@
 //! [`ebb_agent::Core`] decides. Each pod and each volume has a task of its own, so nothing waits for anything else. They work on from
 //! their last instructions while the orchestrator is away.
 
+mod checksummed;
 mod directories;
 mod disk;
 mod host;
 mod label;
 mod place;
 mod pod;
+mod records;
 mod reporter;
 mod trash;
 mod volume;
@@ -170,9 +172,10 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
             volumes,
             volume::destroyed(&dir),
             volume::removed(&dir),
+            records::read(&dir),
         ))
     };
-    let (origins, was_told, volumes, destroyed, removed) =
+    let (origins, was_told, volumes, destroyed, removed, records) =
         off_thread(look).await.map_err(|error| ebb_api::Error::failed(error.to_string()))?;
     let (Place { ip, volume_root, fingerprint }, has_volumes) = (agent.place.clone(), !volumes.is_empty());
     let join = Join {
@@ -186,9 +189,11 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
         volumes,
         destroyed,
         removed,
+        records,
         pods: host.borrow().pods(),
         ..Join::new(&agent.settings.name, &agent.settings.zone)
     };
+    host.borrow_mut().forget_records();
     Ok((agent.client.join(join).await?, has_volumes))
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use ebb_api::{Client, Cursor, HEARTBEAT, Objects, Pod, PodReport, PodStatus, Report, Uid};
+use ebb_api::{Client, Cursor, HEARTBEAT, Objects, Pod, PodReport, PodStatus, Report, Serial, Uid};
 use ebb_protocol::capacity::DiskReport;
 use ebb_storage::Owner;
 use tokio::sync::Notify;
@@ -23,9 +23,9 @@ struct State {
     removed: Vec<Uid>,
     /// Until it has been sent.
     disk: Option<DiskReport>,
-    /// Each with the step of the watch that it came from.
+    /// With the step of the watch that it came from.
     applied: (u64, Cursor),
-    labelled: (u64, Cursor),
+    saved: Serial,
     /// `None` until the orchestrator has said.
     own_members: Option<BTreeSet<Owner>>,
 }
@@ -73,21 +73,18 @@ impl Reporter {
 
     /// Unless it is `urgent`, the news waits for the next report.
     pub fn applied(&self, step: u64, cursor: Cursor, urgent: bool) {
-        self.advance(|state| &mut state.applied, (step, cursor), urgent);
-    }
-
-    pub fn labelled(&self, step: u64, cursor: Cursor, urgent: bool) {
-        self.advance(|state| &mut state.labelled, (step, cursor), urgent);
-    }
-
-    fn advance(&self, field: fn(&mut State) -> &mut (u64, Cursor), to: (u64, Cursor), urgent: bool) {
         let mut state = self.state();
-        if to.0 > field(&mut state).0 {
-            *field(&mut state) = to;
+        if step > state.applied.0 {
+            state.applied = (step, cursor);
         }
         if urgent {
             self.changed.notify_one();
         }
+    }
+
+    pub fn saved(&self, serial: Serial) {
+        self.state().saved = serial;
+        self.changed.notify_one();
     }
 
     /// Reports everything, then every change, until a call fails.
@@ -110,7 +107,7 @@ impl Reporter {
             host: host.into(),
             fingerprint: fingerprint.into(),
             applied: state.applied.1,
-            labelled: state.labelled.1,
+            saved: state.saved,
             disk: state.disk.take(),
             pods,
             removed: state.removed.clone(),

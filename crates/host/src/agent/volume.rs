@@ -35,45 +35,34 @@ const RETURNED: &str = "returned";
 
 /// Keeps one folder in being, with a current label.
 pub(super) struct Folder {
-    /// Each label has the next number.
-    label: watch::Sender<(u64, VolumeLabel)>,
-    /// The number of the label last written, and whether that worked.
-    written: watch::Receiver<(u64, bool)>,
+    label: watch::Sender<VolumeLabel>,
     ended: Ended,
 }
 
 impl Folder {
     pub fn keep(agent: Arc<Agent>, label: VolumeLabel, predecessors: Vec<Ended>) -> Folder {
         let path = agent.dir.volumes().join(label.volume.folder_name());
-        let (label, mut labels) = watch::channel((1, label));
-        let (writes, written) = watch::channel((0, false));
+        let (label, mut labels) = watch::channel(label);
         let ended = Ended::spawn(async move {
             Ended::all(predecessors).await;
-            let mut last = None;
+            let (mut last, mut was_saved) = (None, false);
             loop {
                 let turn = agent.labelling.acquire().await;
-                let (path, (number, label)) = (path.clone(), labels.borrow_and_update().clone());
-                let was_saved = writes.borrow().1;
+                let (path, label) = (path.clone(), labels.borrow_and_update().clone());
                 let outcome = off_thread(move || write_label(&path, label, was_saved, last)).await;
                 last = outcome.as_ref().ok().copied().or(last);
-                writes.send_replace((number, outcome.inspect_err(|error| warn!("{error:#}")).is_ok()));
+                was_saved = outcome.inspect_err(|error| warn!("{error:#}")).is_ok();
                 drop(turn);
                 if let Ok(Err(_stopped)) = timeout(RECHECK, labels.changed()).await {
                     return;
                 }
             }
         });
-        Folder { label, written, ended }
+        Folder { label, ended }
     }
 
     pub fn relabel(&self, label: VolumeLabel) {
-        self.label.send_modify(|present| *present = (present.0 + 1, label));
-    }
-
-    /// Whether the present label, or a later one, gets to the disk.
-    pub fn saved(&self) -> impl Future<Output = bool> + use<> {
-        let (wanted, mut written) = (self.label.borrow().0, self.written.clone());
-        async move { written.wait_for(|(number, _)| *number >= wanted).await.is_ok_and(|write| write.1) }
+        self.label.send_replace(label);
     }
 
     pub fn stop(self) -> Ended {
@@ -97,7 +86,7 @@ fn write_label(
 ) -> Result<Labelled> {
     create(folder)?;
     let found = fs::metadata(folder).with_context(|| format!("cannot look at {}", folder.display()))?;
-    let now = Labelled { inode: (found.dev(), found.ino()), recoveries: label.requests.recoveries };
+    let now = Labelled { inode: (found.dev(), found.ino()), recoveries: label.cluster.requests.recoveries };
     let (path, last) = (folder.join(LABEL), last.unwrap_or(now));
     let is_written = was_saved && label::is_written(&path, label.clone());
     if path.exists() && (now.inode != last.inode || !is_written && has_missed(folder, last.recoveries)) {
@@ -112,7 +101,7 @@ fn write_label(
 
 /// Whether the folder may have been away during one of so many recoveries, and have what that went on without.
 fn has_missed(folder: &Path, recoveries: u32) -> bool {
-    let counted = || label::read(&folder.join(LABEL)).map_or(0, |label| label.requests.recoveries);
+    let counted = || label::read(&folder.join(LABEL)).map_or(0, |label| label.cluster.requests.recoveries);
     recoveries > 0 && (folder.join(RETURNED).exists() || counted() < recoveries)
 }
 
@@ -143,9 +132,7 @@ pub(super) fn prepare_root(host: &HostDir) -> Result<()> {
 
 /// Tells each member whose volume was labelled on another machine, before it can start on this one.
 pub(super) fn note_take_over(host: &HostDir, place: &Place, labels: &[VolumeLabel]) -> Result<()> {
-    for label in
-        labels.iter().filter(|label| !label.host.as_ref().is_some_and(|it| it.place().is_same(place)))
-    {
+    for label in labels.iter().filter(|label| !label.was_written_in(place)) {
         let file = host.volumes().join(label.volume.folder_name()).join(TAKEN_OVER);
         ebb_files::replace(&file, &[]).with_context(|| format!("cannot write {}", file.display()))?;
     }

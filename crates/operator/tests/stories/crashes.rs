@@ -83,6 +83,7 @@ fn a_creation_that_may_have_missing_volumes_is_not_bootstrapped_and_says_what_he
     model.operator_runs = false;
     model.step();
     model.lose_folder(MemberId(10));
+    model.dark.insert(model.host_of(MemberId(10)));
     model.restore_store(0);
     model.operator_runs = true;
     model.run_for(10);
@@ -90,6 +91,11 @@ fn a_creation_that_may_have_missing_volumes_is_not_bootstrapped_and_says_what_he
     // A label can lag, so this may as well be a cluster with data whose coordinators' hosts are away.
     assert_eq!(model.status().blockers[0].help.as_deref(), Some("ebb get hosts"));
     model.assert_waits_on("Only if you know that it never took a write");
+
+    // Its host comes back without it.
+    model.dark.clear();
+    model.restore_store(model.saved.len());
+    model.converge();
 }
 
 fn random_request(model: &Model, random: &mut StdRng) -> Command {

@@ -175,7 +175,7 @@ fn a_rollout_halts_at_once_on_a_rollback() {
 }
 
 #[test]
-fn a_waiting_change_gives_way_to_a_later_request_and_waits_after_an_old_store() {
+fn a_waiting_change_gives_way_to_a_later_request_and_stays_cancelled_after_an_old_store() {
     let waiting = || {
         let mut model = Model::cluster("members: 10");
         model.ask(roll_out(resize(Resize { members: Some(6), ..Default::default() })));
@@ -194,7 +194,7 @@ fn a_waiting_change_gives_way_to_a_later_request_and_waits_after_an_old_store() 
     // The labels are no news to the orchestrator that follows.
     model.restore_store(model.saved.len());
     model.run_for(20);
-    assert_eq!((model.snapshot().cluster.spec.members, rollout(&model).state), (10, RolloutState::Halted));
+    assert_eq!((model.snapshot().cluster.spec.members, rollout(&model).state), (10, RolloutState::Cancelled));
 }
 
 #[test]

@@ -143,10 +143,11 @@ fn a_forgotten_host_takes_with_it_the_members_that_an_old_store_does_not_know() 
     let unknown = *model.members().difference(&known).next().unwrap();
     let host = model.host_of(unknown);
     let lost = model.members_where(|volume| volume.host == host);
+    model.ask(pause(true));
+    model.run_for(1);
     model.dark.insert(host.clone());
     model.lose_folder(unknown);
     model.restore_store(old_copy);
-    model.ask(pause(true));
     model.run_for(6);
     assert!(!model.members().contains(&unknown));
     model.ask(Command::Forget { host });
@@ -155,17 +156,15 @@ fn a_forgotten_host_takes_with_it_the_members_that_an_old_store_does_not_know() 
     assert!(model.snapshot().cluster.requests.kept.is_superset(&lost));
 }
 
-/// An open bug. A shard that waits for this member then needs `ebb recover`.
 #[test]
-#[should_panic(expected = "its member is not given up")]
-fn a_host_with_no_volume_in_the_store_cannot_stay_forgotten() {
+fn a_host_that_never_joined_a_lost_store_can_be_forgotten() {
     let mut model = Model::cluster("members: 5");
     let dead = member_on(&model, "d-1");
     model.dark.insert("d-1".into());
     model.lose_folder(dead);
     model.restore_store(0);
     model.run_for(6);
-    let _ = model.command(Command::Forget { host: "d-1".into() }, false);
+    model.ask(Command::Forget { host: "d-1".into() });
     model.run_for(2);
     assert!(model.database.seen.given_up.contains(&dead), "its member is not given up");
 }

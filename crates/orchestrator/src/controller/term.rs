@@ -41,7 +41,7 @@ impl Term {
         let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
         let feed = Arc::new(Feed::new(core.objects().clone(), history, rand::random_range(1..u64::MAX)));
         let (writer, failure) = Writer::spawn(core, save, feed.clone(), clock);
-        let service = Arc::new(Service::new(feed, writer, controller.standing.subscribe()));
+        let service = Arc::new(Service::new(feed, writer));
         let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });
         let (standing, own_ip) = (controller.standing.subscribe(), controller.place.endpoint_ip);
         tokio::spawn(service.observer.progress.keep_in(controller.home.progress_file()));

@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 
 use ebb_api::{
-    Change, Error, ErrorKind, Host, Join, Pod, PodReport, PodStatus, Reply, Report, Result, Volume,
-    validate_name,
+    Change, Error, ErrorKind, Host, Join, Pod, PodReport, PodStatus, RecordKey, Reply, Report, RequestRecord,
+    Result, Subject, Volume, validate_name,
 };
 
 use ebb_protocol::Time;
 
-use super::{Entry, Transaction};
+use super::Transaction;
 use crate::lookup;
 
 pub(crate) fn not_joined(host: &str) -> Error {
@@ -21,52 +21,50 @@ impl Transaction<'_> {
     pub(super) fn join(&mut self, join: Join) -> Result<Option<Reply>> {
         validate_name("host", &join.host)?;
         validate_name("zone", &join.zone)?;
+        self.adopt_records(&join);
         let known = self.known_host(&join);
         let contest = known.as_ref().and_then(|known| self.contest(known, &join));
         let must_stop = contest.is_some() && !self.may_be_the_holder_restarted(&join);
         let before = known.unwrap_or_else(|| {
             let zone = join.volumes.first().map_or(&join.zone, |label| &label.volume.zone);
             let (ip, volume_root) = (join.ip, join.volume_root.clone());
-            Host {
-                metadata: self.new_metadata(&join.host),
-                ip,
-                volume_root,
-                ready: false,
-                ..Host::new(&join.host, zone)
-            }
+            Host { ip, volume_root, ..self.new_host(&join.host, zone) }
         });
         if let Some(why) = contest.or_else(|| self.zone_problem(&join)) {
             self.note_contest(before, &why);
             return Ok(Some(Reply::Contested { why, must_stop }));
         }
-        let uids = self.volumes_on(&join.host).map(|volume| volume.metadata.uid);
-        let revived = uids.filter(|uid| join.removed.contains(uid)).collect();
-        let Join { host: name, zone, ip, pid, volume_root, fingerprint, volumes, destroyed, pods, .. } = join;
+        let Join {
+            host: name, zone, ip, pid, volume_root, fingerprint, records, volumes, removed, pods, ..
+        } = join;
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
-        let mut host =
-            Host { zone, ip, pid, volume_root, fingerprint, revived, ready: true, ..before.clone() };
-        self.core.former_hosts.get(&name).inspect(|former| host.history.merge(former));
-        if (&host.zone, host.place()) != (&before.zone, before.place()) {
-            host.history.note_edit(self.core.run);
-        }
+        let host = Host { zone, ip, pid, volume_root, fingerprint, ready: true, ..before };
         let stored = self.objects().hosts.get(&name).cloned();
         self.put_host(host.clone());
-        if let Some(stored) = stored.filter(|stored| stored.history != host.history) {
+        if let Some(stored) =
+            stored.filter(|stored| (&stored.zone, stored.place()) != (&host.zone, host.place()))
+        {
             if stored.zone != host.zone {
                 self.check_zone_keeps_a_host(&stored.zone, &name)?;
             }
             self.void_plans();
         }
         self.follow_moved_volumes(&host);
-        self.stop_destroyed(&name, &destroyed, &volumes);
-        let set_aside = self.adopt(&host, &volumes, &pods);
+        let set_aside = self.adopt_volumes(&host, &volumes, &pods);
         self.keep_folders_that_missed_a_recovery(&volumes);
         if set_aside != host.set_aside {
             self.put_host(Host { set_aside, ..host });
         }
         self.take_running_pods(&name, &pods);
+        let names_it = |it: &RequestRecord| matches!(&it.subject, Subject::Keepers(it) if it.contains(&name));
+        if !records.iter().any(names_it) {
+            self.core.came_without_records.insert(name.clone());
+        }
+        self.core.removed.insert(name.clone(), removed);
+        self.restore_listed_volumes(Some(&name));
+        self.core.saved.remove(&name);
         self.core.heard.insert(name, self.now.monotonic);
         Ok(None)
     }
@@ -113,7 +111,15 @@ impl Transaction<'_> {
     pub(super) fn report(&mut self, report: Report) -> Result<()> {
         let name = &report.host;
         self.check_reporter(name, &report.fingerprint)?;
+        // It has been following other controllers.
+        if report.saved.term > self.objects().serial(&RecordKey::Term).term
+            && self.core.term.number().is_some()
+        {
+            return Err(not_joined(name));
+        }
         self.core.heard.insert(name.clone(), self.now.monotonic);
+        let has_saved_more = self.core.saved.insert(name.clone(), report.saved) != Some(report.saved);
+        self.concerns_keepers |= has_saved_more && self.objects().is_keeper(name);
         if let Some(host) = self.objects().hosts.get(name).filter(|host| !host.ready).cloned() {
             self.notice(None, "HostReady", format!("host {name} is reporting again"));
             self.put_host(Host { ready: true, ..host });
@@ -184,11 +190,16 @@ impl Transaction<'_> {
 
     /// Drops forgotten hosts whose last member has left. Their tombstones stay, in case they return.
     pub(super) fn drop_emptied_hosts(&mut self) {
-        let is_emptied =
-            |host: &&Host| host.forgotten && self.volumes_on(&host.metadata.name).next().is_none();
+        let awaits_volumes = |name: &String| {
+            let rosters = self.objects().clusters.values().filter_map(|it| self.objects().roster(it.id));
+            self.core.term.accepted().is_none()
+                && rosters.flat_map(|it| it.volumes.values()).any(|(on, _)| on == name)
+        };
+        let is_emptied = |Host { metadata, forgotten, .. }: &&Host| {
+            *forgotten && self.volumes_on(&metadata.name).next().is_none() && !awaits_volumes(&metadata.name)
+        };
         for host in Vec::from_iter(self.objects().hosts.values().filter(is_emptied).cloned()) {
             let name = host.metadata.name;
-            self.save(Entry::FormerHost(name.clone(), host.history));
             self.core.heard.remove(&name);
             self.change(Change::Host(name, None));
         }

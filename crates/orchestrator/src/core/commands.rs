@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ebb_api::{
-    Action, Cluster, Command, Effect, Error, Host, OPERATOR_POD, Objects, Outcome, Period, PodSelection,
-    Preview, Result, Volume,
+    Action, Cluster, Command, Effect, Error, Host, HostRequests, OPERATOR_POD, Objects, Outcome, Period,
+    PodSelection, Preview, Result, Subject, Volume,
 };
 
 use ebb_protocol::{capacity::Claims, guard::Guard};
@@ -130,18 +130,16 @@ impl Transaction<'_> {
     pub(super) fn set_paused(&mut self, name: &str, paused: bool, by: &str) -> Result<String> {
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
         let (reason, state) = if paused { ("Paused", "paused") } else { ("Resumed", "running") };
-        cluster.requests.pause_unchecked = false;
         if std::mem::replace(&mut cluster.requests.paused, paused) == paused {
             if !paused {
                 cluster.state.accept_latency();
             }
-            cluster.requests.pause_history.reaffirm(self.core.run);
+            self.reaffirm(&mut cluster);
             if self.objects().clusters[name] != cluster {
                 self.put_cluster(cluster);
             }
             return Ok(format!("{name} is already {state}"));
         }
-        cluster.requests.pause_history.note_edit(self.core.run);
         self.notice(Some(name), reason, format!("by {by}"));
         self.put_cluster(cluster);
         Ok(format!("{name} is {state}"))
@@ -154,10 +152,10 @@ impl Transaction<'_> {
         for name in names {
             let mut host = lookup::host(self.objects(), name)?.clone();
             edit(&mut host);
-            host.history.note_edit(self.core.run);
+            // Even if nothing changes, to outrank an unsaved request that an earlier store took.
+            self.renumber(Subject::Host(name.clone(), HostRequests::of(&host)));
             self.put_host(host);
         }
-        self.note_host_requests(names);
         self.void_plans();
         Ok(())
     }
@@ -229,7 +227,6 @@ impl Transaction<'_> {
         let waits = |cluster: &&Cluster| hosts.iter().any(|host| cluster.requests.stays_on.contains(host));
         for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(waits).cloned()) {
             cluster.requests.stays_on.retain(|host| !hosts.contains(host));
-            cluster.requests.spec_history.note_edit(self.core.run);
             self.put_cluster(cluster);
         }
         let names = hosts.join(", ");
@@ -255,6 +252,7 @@ impl Transaction<'_> {
         }
         let hosts = std::slice::from_ref(&name);
         self.edit_hosts(hosts, |host| host.forgotten = true)?;
+        self.restore_listed_volumes(Some(&name));
         let mut outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
         outcome.warnings.extend(self.keep_needed_volumes(&name, asker)?);
         self.drop_emptied_hosts();
@@ -348,7 +346,7 @@ impl Transaction<'_> {
         } else {
             self.remove_pods_of(name);
             cluster.requests.deleted = true;
-            cluster.requests.spec_history.note_edit(self.core.run);
+            self.reaffirm(&mut cluster);
             self.put_cluster(cluster);
             let kept = self.objects().volumes_of(name).count();
             format!(

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use ebb_api::words::count;
 use ebb_api::{
-    Change, Cluster, Error, Objects, ProofSummary, Record, Request, Result, Stage, Ticket, Uid, Volume,
-    member_name,
+    Change, Cluster, Error, Grave, Objects, ProofSummary, Record, RecordKey, Request, Result, Stage, Subject,
+    Ticket, Uid, Volume, member_name,
 };
 use ebb_protocol::{
     COPIES, MemberId, Time,
@@ -17,7 +17,7 @@ use ebb_protocol::{
     guard::Guard,
 };
 
-use super::{Entry, Evidence, Grave, Observations, Transaction};
+use super::{Entry, Evidence, Observations, Transaction, keepers::Term};
 use crate::lookup;
 
 /// A longer setting lets the ledger record a destruction, but no folder go.
@@ -123,7 +123,7 @@ impl Transaction<'_> {
         let ticket_age =
             if Guard::Ticket.holds() { self.check_ticket(ticket, proof, seen)? } else { Time::ZERO };
         self.check_store_is_current(name)?;
-        self.check_no_request_is_missed(name)?;
+        self.check_no_request_is_missed()?;
         self.check_witnesses(name, proof)?;
         let (mut volumes, mut renewed) = (BTreeSet::new(), 0);
         for &member in members {
@@ -185,7 +185,11 @@ impl Transaction<'_> {
         else {
             return Ok(false);
         };
-        if self.has_grave(gone.cluster_id) || !Guard::LateDeletionNeedsProof.holds() {
+        if self.has_grave(gone.cluster_id) {
+            // A host that has yet to join may show that a person has restored it.
+            return Ok(self.core.term != Term::Reading || !self.core.buried.contains_key(&gone.cluster_id));
+        }
+        if !Guard::LateDeletionNeedsProof.holds() {
             return Ok(true);
         }
         let cluster = self.objects().clusters.get(&gone.cluster).filter(|it| it.id == gone.cluster_id);
@@ -293,6 +297,7 @@ impl Transaction<'_> {
                 "to destroy the data of {name}, repeat its name, not {repeated:?}"
             )));
         }
+        self.check_no_request_is_missed()?;
         Ok(self.remove_cluster(cluster, false))
     }
 
@@ -307,11 +312,12 @@ impl Transaction<'_> {
             .collect();
         let destroyed = warrants.len();
         warrants.into_iter().for_each(|warrant| self.delete_volume(warrant));
-        self.save(Entry::Grave(Grave {
-            id: cluster.id,
-            name: name.into(),
-            next_member: cluster.state.next_member,
-        }));
+        let grave = match self.objects().subject(&RecordKey::Cluster(cluster.id)) {
+            Some(Subject::Grave(adopted)) => adopted.clone(),
+            _ => Grave { id: cluster.id, name: name.into(), next_member: cluster.state.next_member },
+        };
+        self.set_record(Subject::Grave(grave.clone()));
+        self.save(Entry::Grave(grave));
         self.change(Change::Cluster(name.into(), None));
         self.change(Change::Secret(name.into(), None));
         self.drop_emptied_hosts();

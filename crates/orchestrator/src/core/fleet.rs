@@ -138,7 +138,6 @@ impl Transaction<'_> {
             StepChange::Vacate(hosts) => {
                 let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
                 cluster.requests.stays_on.retain(|host| !hosts.contains(host));
-                cluster.requests.spec_history.note_edit(self.core.run);
                 let (snapshot, observed) = self.view(cluster, asker);
                 let judged = ebb_plan::check_hosts(&snapshot, observed, true, self.now.wall)?;
                 Ok(self.begin_move(snapshot.cluster, judged, &format!("retire {}", hosts.join(", ")), asker))
@@ -248,7 +247,6 @@ impl Transaction<'_> {
                 for preview in &moving {
                     let mut cluster = self.objects().clusters[&preview.name].clone();
                     cluster.requests.stays_on.extend(hosts.iter().cloned());
-                    cluster.requests.spec_history.note_edit(self.core.run);
                     self.put_cluster(cluster);
                 }
                 let step = |preview: Preview| (preview.name, StepChange::Vacate(hosts.clone()));

@@ -4,44 +4,24 @@
 //! another machine only if the old one provably runs nothing, or on a person's word. Anything else is a contest:
 //! the newcomer is turned away, runs no pod, and is reported for as long as it keeps trying.
 
-use std::cmp::Ordering;
-
 use ebb_api::{Error, Host, Join, Pod, Result};
 use ebb_protocol::guard::Guard;
 
 use super::Transaction;
 
 impl Transaction<'_> {
-    /// The newest record of the joining host: the store's, or that in its labels if the store is lost or old.
+    /// The host that the joining machine claims to be.
     pub(super) fn known_host(&self, join: &Join) -> Option<Host> {
-        let mut known = self.objects().hosts.get(&join.host).cloned();
-        let is_stored = known.is_some();
-        // A machine whose volumes have been destroyed has no say about a name that has a holder.
-        let labels = join.volumes.iter().filter(|label| !(is_stored && self.was_destroyed(&label.volume)));
-        // A record that no volume rests on may be that of an empty namesake, which only happened to join first.
-        let mut yields = is_stored && self.volumes_on(&join.host).next().is_none();
-        for host in
-            labels.filter_map(|label| label.host.as_ref()).filter(|host| host.metadata.name == join.host)
-        {
-            let Some(known) = &mut known else {
-                known = Some(host.clone());
-                continue;
-            };
-            let order = host.history.partial_cmp(&known.history);
-            if order == Some(Ordering::Greater)
-                || order.is_none() && yields && !host.place().is_same(&known.place())
-            {
-                *known = Host {
-                    pid: known.pid,
-                    ready: known.ready,
-                    history: known.history.clone(),
-                    ..host.clone()
-                };
-                yields = false;
-            }
-            known.history.merge(&host.history);
-        }
-        known
+        let known = self.objects().hosts.get(&join.host)?.clone();
+        // A holder that no volume rests on may be an empty namesake, which only happened to join a new store first.
+        let yields = self.volumes_on(&join.host).next().is_none();
+        let live =
+            join.volumes.iter().filter(|it| it.volume.host == join.host && !self.was_destroyed(&it.volume));
+        let mut machines = live.take_while(|_| yields).filter_map(|label| label.machine());
+        Some(match machines.next().filter(|_| known.place() != join.place()) {
+            Some(machine) => machine.applied_to(known),
+            None => known,
+        })
     }
 
     /// Why the machine that is joining can't have this host's name.

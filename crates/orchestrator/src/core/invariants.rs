@@ -13,7 +13,7 @@ pub(super) fn check(objects: &Objects, undo: &[Change]) {
                         "volume {name} belongs to no cluster"
                     ),
                     (None, Some(volume)) => assert!(
-                        objects.tombstones.contains_key(&volume.metadata.uid),
+                        volume.is_pending || objects.tombstones.contains_key(&volume.metadata.uid),
                         "volume {name} is gone without a tombstone"
                     ),
                     (None, None) => {}

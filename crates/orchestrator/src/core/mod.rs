@@ -13,13 +13,17 @@ mod commands;
 mod destroy;
 mod disks;
 mod fleet;
+mod found_volumes;
 mod gateways;
-mod host_requests;
+mod graves;
 mod identity;
 mod invariants;
+mod keepers;
 mod operate;
 mod operator_pod;
+mod records;
 mod recovery;
+mod roll_call;
 mod rollouts;
 mod saved;
 mod shrinks;
@@ -27,19 +31,23 @@ mod specs;
 mod steering;
 mod transaction;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub use commands::clusters_to_observe;
 pub use destroy::last_look;
-use ebb_api::{History, Objects, Reply, Request, Result, Uid};
+use ebb_api::{Cluster, Grave, Objects, Reply, Request, Result, Secret, Serial, Uid, highest_serial};
 use ebb_protocol::{ClusterId, Time, admin::Observation};
 pub use fleet::select;
 use jiff::Timestamp;
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::{SeedableRng, rngs::StdRng};
 pub use rollouts::clusters_in_turn;
-pub use saved::{Entry, Grave};
+pub use saved::Entry;
+pub(crate) use saved::RECORDS;
 pub use specs::LAST_APPLIED;
 use transaction::Transaction;
 
@@ -85,22 +93,29 @@ impl Default for Settings {
 pub struct Core {
     objects: Objects,
     graves: BTreeMap<ClusterId, Grave>,
-    former_hosts: BTreeMap<String, History>,
     last_event: u64,
     settings: Settings,
     random: StdRng,
     // The rest is lost in a restart.
-    /// Names this run in [`ebb_api::History`].
-    run: Uid,
-    started: Time,
+    term: keepers::Term,
+    /// What each host last reported as saved.
+    saved: BTreeMap<String, Serial>,
+    /// The store is from a release that kept no record of requests.
+    must_migrate: bool,
     /// The store's version at the start.
     restored_version: u64,
     /// The store is the one that the last leader was using, so no host need show that it is current.
     is_current: bool,
-    /// The store has proved to be lost or old.
-    has_adopted: bool,
-    /// Every host has joined or been given up on since the start.
-    has_called_the_roll: bool,
+    /// When the store proved to be lost or old.
+    adopted_at: Option<Time>,
+    /// Hosts that had no keeper's copy when they joined, so that their word on the past counts for nothing.
+    came_without_records: BTreeSet<String>,
+    /// The volumes that each host had removed when it joined.
+    removed: BTreeMap<String, BTreeSet<Uid>>,
+    /// Clusters that the store had at the start, and that hosts have shown to be destroyed.
+    buried: BTreeMap<ClusterId, (Cluster, Secret)>,
+    /// Destroyed clusters whose folders hosts have shown to be back.
+    restored: BTreeSet<ClusterId>,
     /// When each host's name was last claimed by an agent that was refused.
     contested: BTreeMap<String, Time>,
     /// When each agent that has joined since the start was last heard.
@@ -118,21 +133,23 @@ pub struct Core {
 impl Core {
     /// `saved` is the newest entry for each [`Entry::key`], in key order; or every entry ever written, in order.
     pub fn restore(saved: impl IntoIterator<Item = Entry>, settings: Settings, seed: u64, now: Now) -> Core {
-        let mut random = StdRng::seed_from_u64(seed);
         let mut core = Core {
-            run: Uid(random.random()),
-            started: now.monotonic,
+            term: keepers::Term::Reading,
+            saved: BTreeMap::new(),
+            must_migrate: false,
             restored_version: 0,
             is_current: false,
-            has_adopted: false,
-            has_called_the_roll: false,
+            adopted_at: None,
+            came_without_records: BTreeSet::new(),
+            removed: BTreeMap::new(),
+            buried: BTreeMap::new(),
+            restored: BTreeSet::new(),
             contested: BTreeMap::new(),
             objects: Objects::default(),
             graves: BTreeMap::new(),
-            former_hosts: BTreeMap::new(),
             last_event: 0,
             settings,
-            random,
+            random: StdRng::seed_from_u64(seed),
             heard: BTreeMap::new(),
             operator_failures: BTreeMap::new(),
             listening_since: now.monotonic,
@@ -147,6 +164,7 @@ impl Core {
             }
         }
         core.restored_version = core.objects.version;
+        core.must_migrate = highest_serial(core.objects.records.values()).term == 0;
         // The first release kept only the graves.
         for cluster in core.objects.clusters.values_mut().filter(|cluster| cluster.predecessors.is_empty()) {
             let namesakes = core.graves.values().filter(|grave| grave.name == cluster.metadata.name);
@@ -173,8 +191,13 @@ impl Core {
     ) -> Result<(Reply, Vec<Entry>)> {
         let keep = !matches!(request, Request::User { dry_run: true, .. });
         let mut transaction = Transaction::begin(self, now);
-        let reply = transaction.dispatch(request, observed)?;
+        transaction.is_request = matches!(request, Request::User { .. } | Request::AdvanceRollouts);
+        transaction.concerns_keepers = matches!(request, Request::User { .. } | Request::Join(_));
+        let mut reply = transaction.dispatch(request, observed)?;
         let entries = transaction.finish(keep);
+        if let Some(Reply::Outcome(outcome)) = &mut reply {
+            outcome.serial = self.term.number().map(|_| highest_serial(self.objects.records.values()));
+        }
         Ok((reply.unwrap_or(Reply::Version(self.objects.version)), entries))
     }
 
@@ -185,6 +208,7 @@ impl Core {
         }
         self.last_tick = now.monotonic;
         let mut transaction = Transaction::begin(self, now);
+        transaction.concerns_keepers = true;
         transaction.notice_silent_hosts();
         transaction.end_contests();
         transaction.archive_ledgers();
@@ -196,7 +220,6 @@ impl Core {
         match entry {
             Entry::Version(version) => self.objects.version = *version,
             Entry::Event(event) => self.last_event = self.last_event.max(event.sequence),
-            Entry::FormerHost(name, history) => drop(self.former_hosts.insert(name.clone(), history.clone())),
             Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave.clone())),
             Entry::Page(page) => self.objects.drop_records_before(page.cluster, page.end, &page.destroyed),
             Entry::Change(_) | Entry::Archived(..) => {}

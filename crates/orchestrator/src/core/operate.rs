@@ -115,7 +115,6 @@ impl Transaction<'_> {
                 let (to_generation, before) = (from_generation + 1, cluster.revision());
                 (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);
                 self.note_revised(cluster.name(), &before, &cluster.revision());
-                cluster.requests.spec_history.note_edit(self.core.run);
                 self.warn(
                     Some(cluster.name()),
                     "RolledBack",
@@ -130,16 +129,8 @@ impl Transaction<'_> {
                 self.note_settled(cluster);
             }
             Write::ConfirmAdoption => cluster.requests.adopted = false,
-            Write::CheckPause { paused } => {
-                cluster.requests.pause_unchecked = false;
-                if paused && !cluster.requests.paused && Guard::PauseSurvivesAdoption.holds() {
-                    cluster.requests.pause_history.note_edit(self.core.run);
-                    self.hold(cluster, "its coordinators say");
-                }
-            }
             Write::HoldForLostRequest { number } => {
-                (cluster.requests.paused, cluster.requests.latest.number) = (true, number);
-                cluster.requests.pause_history.note_edit(self.core.run);
+                (cluster.requests.paused, cluster.requests.count) = (true, number);
                 let name = cluster.name();
                 let message = format!(
                     "the store has lost the latest request for {name}, so {name} is paused; make that request again, \
@@ -165,9 +156,9 @@ impl Transaction<'_> {
             return Err(Error::conflict(format!("host {host} has yet to report its volumes")));
         }
         let host = lookup::host(self.objects(), host)?.clone();
+        self.check_no_request_is_missed()?;
         let volume = Volume::new(cluster, member, &host, self.new_uid(), self.now.wall);
-        self.put_volume(volume);
-        cluster.requests.newest_member = cluster.requests.newest_member.max(member);
+        self.put_volume(Volume { is_pending: Guard::NumberIsSavedFirst.holds(), ..volume });
         cluster.state.next_member = cluster.state.next_member.max(MemberId(member.0.saturating_add(1)));
         Ok(())
     }
@@ -195,7 +186,7 @@ impl Transaction<'_> {
             ));
         }
         if *stage == Stage::Verified {
-            self.check_no_request_is_missed(working.cluster.name())?;
+            self.check_no_request_is_missed()?;
         }
         let last = self.objects().newest_record(working.cluster.id, *member_id).map(|last| last.stage);
         if !stage.may_follow(last) {

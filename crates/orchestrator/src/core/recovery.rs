@@ -1,9 +1,8 @@
 //! What `ebb recover` asks of the store: that no folder goes which it needs, or whose copies it passes over.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use ebb_api::{Change, Cluster, Outcome, Record, Result, Stage, Volume, VolumeLabel};
+use ebb_api::{Change, Cluster, Outcome, Record, Requests, Result, Stage, Volume, VolumeLabel};
 use ebb_protocol::{Lineage, MemberId};
 
 use super::Transaction;
@@ -29,27 +28,32 @@ impl Transaction<'_> {
     /// A folder that was away during a recovery may have what that went on without, whether its member was silent,
     /// unknown to the store, or answered from an empty folder in its place.
     pub(super) fn keep_folders_that_missed_a_recovery(&mut self, labels: &[VolumeLabel]) {
-        let mut labels = Vec::from_iter(labels);
-        labels.sort_by_key(|label| Reverse(label.requests.recoveries));
-        for VolumeLabel { volume, requests: theirs, .. } in labels {
-            let known = self.objects().clusters.get(&volume.cluster).filter(|it| it.id == volume.cluster_id);
-            let Some(known) = known.cloned() else { continue };
-            let mut cluster = known.clone();
-            let ours = &mut cluster.requests;
-            // The store has only now learned of it, so every label that it has seen so far had missed it.
-            if theirs.recoveries > ours.recoveries {
-                let folders = self.objects().volumes.values().chain(self.objects().tombstones.values());
-                let was_seen =
-                    |it: &&Volume| it.cluster_id == known.id && self.core.heard.contains_key(&it.host);
-                ours.kept.extend(folders.filter(was_seen).map(|it| it.member));
-            }
-            ours.kept.extend((theirs.recoveries < ours.recoveries).then_some(volume.member));
-            ours.recoveries = ours.recoveries.max(theirs.recoveries);
-            if cluster != known {
+        for VolumeLabel { volume, cluster: theirs, .. } in labels {
+            if let Some(known) = self.cluster_by_id(volume.cluster_id)
+                && theirs.requests.recoveries < known.requests.recoveries
+                && !known.requests.kept.contains(&volume.member)
+            {
+                let mut cluster = known.clone();
+                cluster.requests.kept.insert(volume.member);
                 self.mark_kept_volumes(&cluster);
                 self.put_cluster(cluster);
             }
         }
+    }
+
+    /// Adds what a host's record of the cluster says of recoveries.
+    pub(super) fn learn_of_recoveries(&self, cluster: &mut Cluster, theirs: &Requests) {
+        let ours = &mut cluster.requests;
+        // The store has only now learned of it, so every label that it has seen so far had missed it.
+        if theirs.recoveries > ours.recoveries {
+            let folders = self.objects().volumes.values().chain(self.objects().tombstones.values());
+            let was_seen =
+                |it: &&Volume| it.cluster_id == cluster.id && self.core.heard.contains_key(&it.host);
+            ours.kept.extend(folders.filter(was_seen).map(|it| it.member));
+            ours.recoveries = theirs.recoveries;
+        }
+        ours.kept.extend(&theirs.kept);
+        ours.keeps_found_volumes |= theirs.keeps_found_volumes;
     }
 
     /// Returns the kept members that have a volume or a tombstone.

@@ -72,6 +72,7 @@ fn places_taken(rollout: &Rollout) -> usize {
 impl Transaction<'_> {
     pub(super) fn advance_rollouts(&mut self, observed: &Observations) -> Result<()> {
         self.check_ready_for_requests()?;
+        self.check_no_request_is_missed()?;
         for stored in Vec::from_iter(self.objects().rollouts.values().filter(|it| it.is_open()).cloned()) {
             let mut rollout = stored.clone();
             if self.follow_steps(&mut rollout, observed) || !Guard::RolloutWaitsOutTrouble.holds() {
@@ -82,15 +83,6 @@ impl Transaction<'_> {
             }
         }
         Ok(())
-    }
-
-    pub(super) fn halt_rollouts_of_old_store(&mut self) {
-        let is_open = |rollout: &&Rollout| rollout.is_open() && Guard::OldStoreHaltsRollout.holds();
-        for mut rollout in Vec::from_iter(self.objects().rollouts.values().filter(is_open).cloned()) {
-            let first = rollout.open_steps().next().expect("it is open").cluster.clone();
-            self.halt(&mut rollout, &first, "the store was put back, and may have missed a cancel".into());
-            self.save_rollout(rollout);
-        }
     }
 
     /// Returns whether none of the steps under way is in trouble.

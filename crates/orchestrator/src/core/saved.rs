@@ -1,31 +1,24 @@
 //! What the core asks to have persisted.
 
-use ebb_api::{Change, Event, History};
-use ebb_protocol::{ClusterId, MemberId};
+use ebb_api::{Change, Event, Grave};
+use ebb_protocol::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use super::Page;
+
+/// How the keys of the record of requests begin.
+pub(crate) const RECORDS: &str = "record/";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry {
     Change(Box<Change>),
     Event(Event),
     Grave(Grave),
-    /// The history of a host that was forgotten, which that of any later host of its name continues.
-    FormerHost(String, History),
     Page(Page),
     /// Removes the record with this index, which a page now holds.
     Archived(ClusterId, usize),
     /// Ends a transaction.
     Version(u64),
-}
-
-/// A cluster that a person destroyed. Its volumes are never adopted, and its members' names never used again.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Grave {
-    pub id: ClusterId,
-    pub name: String,
-    pub next_member: MemberId,
 }
 
 impl Entry {
@@ -38,7 +31,6 @@ impl Entry {
             Entry::Version(_) => "version".into(),
             Entry::Event(event) => format!("event/{}", event.sequence % Self::EVENTS_KEPT),
             Entry::Grave(grave) => format!("grave/{}", grave.id),
-            Entry::FormerHost(name, _) => format!("former-host/{name}"),
             Entry::Page(Page { cluster, end, .. }) => format!("archive/{cluster}/{end:012}"),
             Entry::Archived(cluster, index) => record_key(*cluster, *index),
             Entry::Change(change) => match &**change {
@@ -52,9 +44,15 @@ impl Entry {
                 Change::Tombstone(uid, _) => format!("tombstone/{uid}"),
                 Change::Record(cluster, index, _) => record_key(*cluster, *index),
                 Change::Rollout(name, _) => format!("rollout/{name}"),
+                Change::Request(key, _) => format!("{RECORDS}{}", serde_json::json!(key)),
                 Change::Lease(_) => "lease".into(),
             },
         }
+    }
+
+    /// It must be stored before a host sees it, or a restart would look like a store that was put back.
+    pub fn is_record(&self) -> bool {
+        matches!(self, Entry::Change(change) if matches!(**change, Change::Request(..)))
     }
 
     /// Nothing need be kept under its key.

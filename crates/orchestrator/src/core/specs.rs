@@ -45,6 +45,10 @@ impl Transaction<'_> {
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::apply(&snapshot, observed, &spec, self.now.wall)?;
+        // The name may be taken.
+        if generation == 0 {
+            self.check_no_request_is_missed()?;
+        }
         if !asker.is_forced {
             ebb_plan::check_keeps_scale(&snapshot.cluster, &admission)?;
         }
@@ -121,7 +125,11 @@ impl Transaction<'_> {
 
     /// `None` if nothing is running.
     pub(super) fn cancel(&mut self, name: &str, asker: Asker) -> Result<Option<Preview>> {
-        let cluster = lookup::running_cluster(self.objects(), name)?.clone();
+        let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
+        self.reaffirm(&mut cluster);
+        if cluster != self.objects().clusters[name] {
+            self.put_cluster(cluster.clone());
+        }
         let origin = cluster.requests.origin.clone();
         origin.map(|origin| self.go_back(cluster, origin, BTreeSet::new(), asker)).transpose()
     }
@@ -194,12 +202,8 @@ impl Transaction<'_> {
             let origin = if effect == Effect::Created { cluster.revision() } else { before };
             self.begin_operation(&mut cluster, origin, what, asker.by);
         }
-        let stored = self.objects().clusters.get(&name);
-        if stored != Some(&cluster) {
-            cluster.requests.spec_history.note_edit(self.core.run);
-        }
-        cluster.requests.spec_history.reaffirm(self.core.run);
-        if stored != Some(&cluster) {
+        self.reaffirm(&mut cluster);
+        if self.objects().clusters.get(&name) != Some(&cluster) {
             self.put_cluster(cluster);
         }
         Preview { name, generation, effect, ..preview }

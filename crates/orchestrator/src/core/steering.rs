@@ -140,8 +140,8 @@ impl Transaction<'_> {
         };
         self.core.streaks.remove(&step.cluster);
         if let Ok(mut cluster) = lookup::running_cluster(self.objects(), &step.cluster).cloned() {
-            // Its volumes' labels then reveal a store that was put back to before this.
-            cluster.requests.spec_history.note_edit(self.core.run);
+            // If too few hosts save this, its coordinators still reveal a store that lacks it.
+            self.count_request(&mut cluster);
             self.put_cluster(cluster);
         }
         format!("{} is no longer part of {rollout}", step.cluster)

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{
-    Change, Cluster, Event, Host, Ledger, Metadata, Objects, Pod, Record, Result, Rollout, Uid, Volume,
-    split_member_name,
+    Change, Cluster, Event, Grave, Host, Ledger, Metadata, Objects, Pod, Record, Result, Rollout, Uid,
+    Volume, split_member_name,
 };
 use ebb_protocol::ClusterId;
 use rand::Rng;
@@ -15,6 +15,10 @@ use super::{Core, Entry, Now};
 pub(super) struct Transaction<'a> {
     pub core: &'a mut Core,
     pub now: Now,
+    /// It carries out what a person has asked for.
+    pub is_request: bool,
+    /// Most transactions are heartbeats, which needn't look at every host and volume.
+    pub concerns_keepers: bool,
     entries: Vec<Entry>,
     undo: Vec<Change>,
     events: u64,
@@ -31,7 +35,8 @@ struct Savepoint {
 
 impl<'a> Transaction<'a> {
     pub fn begin(core: &'a mut Core, now: Now) -> Self {
-        Transaction { core, now, entries: Vec::new(), undo: Vec::new(), events: 0, failed: BTreeSet::new() }
+        let (is_request, concerns_keepers, entries, undo, events, failed) = Default::default();
+        Transaction { core, now, is_request, concerns_keepers, entries, undo, events, failed }
     }
 
     /// Commits, or for a dry run undoes everything.
@@ -39,8 +44,16 @@ impl<'a> Transaction<'a> {
         if !keep {
             return Vec::new();
         }
+        self.record_changes_from(0, self.is_request);
+        if std::mem::take(&mut self.core.must_migrate) {
+            self.record_old_store();
+        }
+        if self.concerns_keepers {
+            let recorded = self.undo.len();
+            self.attend_to_keepers();
+            self.record_changes_from(recorded, false);
+        }
         self.note_unheard_hosts();
-        self.end_roll_call();
         self.review_seals();
         self.place_operator();
         super::invariants::check(self.objects(), &self.undo);
@@ -54,6 +67,12 @@ impl<'a> Transaction<'a> {
         }
         entries.iter().for_each(|entry| self.core.absorb(entry));
         entries
+    }
+
+    fn record_changes_from(&mut self, first: usize, is_request: bool) {
+        let changed = self.undo.split_off(first);
+        self.record_changes(&changed, is_request);
+        self.undo.splice(first..first, changed);
     }
 
     /// Runs `work`, and undoes whatever it changed if it fails.
@@ -94,8 +113,19 @@ impl<'a> Transaction<'a> {
     }
 
     /// The version that this transaction will have.
-    fn version(&self) -> u64 {
+    pub fn version(&self) -> u64 {
         self.core.objects.version + 1
+    }
+
+    pub fn changes_made(&self) -> usize {
+        self.undo.len()
+    }
+
+    /// This transaction's too.
+    pub fn graves(&self) -> impl Iterator<Item = &Grave> {
+        let new =
+            self.entries.iter().filter_map(|it| if let Entry::Grave(it) = it { Some(it) } else { None });
+        self.core.graves.values().chain(new)
     }
 
     pub fn new_uid(&mut self) -> Uid {

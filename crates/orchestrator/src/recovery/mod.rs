@@ -166,7 +166,7 @@ impl Run<'_> {
         let keep = Command::KeepVolumes { cluster: name.into(), members, unknown };
         let kept = self.service.command(keep, self.by.into(), false).await?;
         let about_the_mark = |warning| format!("of the order to keep what is passed over: {warning}");
-        self.recovery.messages.extend(kept.warnings.iter().map(about_the_mark));
+        self.recovery.messages.extend(kept.unsaved.iter().map(about_the_mark));
         self.recovery.messages.dedup();
         if !has_leader {
             return self.restart_quorum(&client, &plan).await.map(|()| false);

@@ -7,12 +7,12 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
-use ebb_api::ControllerPlace;
+use ebb_api::{Change, ControllerPlace, RequestRecord, Subject, records_of_old_row};
 use ebb_consensus::Machine;
 use ebb_protocol::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::Entry;
+use crate::{Entry, core::RECORDS};
 
 /// Of a checkpoint. A log is read only together with one, so it stands for the steps too.
 const VERSION: u8 = 1;
@@ -29,9 +29,37 @@ pub fn edits_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Edits {
 
 /// As [`Core::restore`](crate::Core::restore) takes them.
 pub fn entries_of(rows: &Rows) -> anyhow::Result<Vec<Entry>> {
-    rows.iter()
-        .map(|(key, row)| serde_json::from_slice(row).with_context(|| format!("entry {key}")))
-        .collect()
+    let decode =
+        |(key, row): (_, &Bytes)| serde_json::from_slice(row).with_context(|| format!("entry {key}"));
+    let mut entries = rows.iter().map(decode).collect::<anyhow::Result<Vec<Entry>>>()?;
+    if !rows.keys().any(|key| key.starts_with(RECORDS)) {
+        let records = records_of_old_store(rows, &entries)?.into_iter();
+        entries.extend(
+            records.map(|it| Entry::Change(Change::Request(it.subject.key(), Some(it.into())).into())),
+        );
+    }
+    Ok(entries)
+}
+
+/// Of two with one key, the later counts: a host's row comes after that of its forgotten namesake.
+fn records_of_old_store(rows: &Rows, entries: &[Entry]) -> anyhow::Result<Vec<RequestRecord>> {
+    let secret_of = |cluster: &str| {
+        entries.iter().find_map(|entry| match entry {
+            Entry::Change(change) => match &**change {
+                Change::Secret(name, secret) if name == cluster => secret.clone(),
+                _ => None,
+            },
+            _ => None,
+        })
+    };
+    let mut records = Vec::new();
+    for (key, row) in rows {
+        let row = serde_json::from_slice(row)?;
+        records.extend(records_of_old_row(&row, secret_of).with_context(|| format!("entry {key}"))?);
+    }
+    // A cluster that was restored has a grave too.
+    records.sort_by_key(|record| !matches!(record.subject, Subject::Grave(_)));
+    Ok(records)
 }
 
 /// It follows from the address, so a controller with an empty disk knows which one it is.

@@ -101,7 +101,7 @@ fn after_a_restart_everything_is_back_and_agents_must_join_again() {
         ErrorKind::NotJoined,
         "a-1",
     );
-    story.join("a", Vec::new(), vec![before.pods["db-1"].clone()]);
+    story.join("a", vec![before.pods["db-1"].clone()]);
     assert_eq!(["db-1", "db-6"].map(|name| story.objects().pods[name].status.pid), [Some(101), None]);
     assert_eq!(story.objects().volumes, before.volumes, "an empty list deletes nothing");
 }

@@ -11,10 +11,7 @@ fn rejoin(story: &mut Story, disks: &Objects) {
 }
 
 fn rejoin_zone(story: &mut Story, zone: &str, disks: &Objects) {
-    let host = disks.hosts.get(&format!("{zone}-1"));
-    let label = |volume| VolumeLabel::new(volume, &disks.clusters["db"], &disks.secrets["db"], host);
-    let volumes = disks.volumes.values().filter(|volume| volume.zone == zone).map(label).collect();
-    story.join(zone, volumes, disks.pods.values().filter(|pod| pod.zone == zone).cloned().collect());
+    story.send(Request::Join(join_with(zone, disks))).unwrap();
 }
 
 fn member_pods(objects: &Objects) -> Vec<(Uid, Option<u32>)> {
@@ -78,8 +75,11 @@ fn a_store_from_before_the_first_volume_does_not_create_the_cluster_twice() {
 #[test]
 fn a_store_from_before_initialisation_learns_of_it_from_the_labels() {
     let mut story = Story::with_cluster();
-    let mut disks = story.objects().clone();
-    disks.clusters.get_mut("db").unwrap().state.initialised = true;
+    let old_copy = story.disk.clone();
+    let state = OperatorState { initialised: true, ..story.cluster().state.clone() };
+    story.write([Write::SetState(state.into())]).unwrap();
+    let disks = story.objects().clone();
+    story.disk = old_copy;
     story.restart();
     rejoin(&mut story, &disks);
     assert!(story.cluster().state.initialised);
@@ -175,9 +175,9 @@ fn the_folders_of_a_destroyed_cluster_that_turn_up_again_are_kept() {
 fn a_restored_cluster_keeps_its_name_against_its_successor_and_its_folders_after_a_lost_store() {
     let (mut story, first, second) = destroy_and_create_again(&mut Story::with_cluster());
     let cluster = &first.clusters["db"];
-    let label = |volume| VolumeLabel::new(volume, cluster, &first.secrets["db"], first.hosts.get("a-1"));
-    let volumes = first.volumes.values().filter(|volume| volume.zone == "a").map(label).collect();
-    story.send(Request::Join(Join { destroyed: [cluster.id].into(), volumes, ..join_of("a") })).unwrap();
+    // The first host had no volume when the backup was made, and has only seen the destruction.
+    story.send(Request::Join(Join { destroyed: [cluster.id].into(), ..join_of("b") })).unwrap();
+    story.send(Request::Join(Join { destroyed: [cluster.id].into(), ..join_with("a", &first) })).unwrap();
     rejoin(&mut story, &second);
     assert_eq!((story.cluster().id, story.objects().tombstones.len()), (cluster.id, 0));
 
@@ -203,7 +203,7 @@ fn a_folder_that_was_away_during_a_recovery_is_kept_whether_or_not_the_store_cou
     story.restart();
     ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &away));
     story.pass(20, &["a-1"]);
-    assert!(story.cluster().requests.adopted && story.cluster().requests.newest_member == MemberId(11));
+    assert!(story.cluster().requests.adopted && story.cluster().state.next_member > MemberId(11));
     story.command(Command::KeepVolumes { cluster: "db".into(), members: [].into(), unknown: false }).unwrap();
 
     let present = story.objects().clone();
@@ -251,17 +251,7 @@ fn the_later_of_a_pause_and_a_resumption_wins_whichever_host_is_first() {
 }
 
 #[test]
-fn the_coordinators_restore_a_pause_that_no_label_has() {
-    let mut story = Story::empty();
-    rejoin(&mut story, Story::with_cluster().objects());
-    story.take_lease();
-    assert!(story.cluster().requests.pause_unchecked);
-    story.write([Write::CheckPause { paused: true }, Write::ConfirmAdoption]).unwrap();
-    assert!(story.cluster().requests.paused);
-}
-
-#[test]
-fn asking_an_old_store_for_the_spec_that_it_has_outranks_the_labels() {
+fn a_request_that_an_old_store_cannot_save_gives_way_to_one_that_was_saved() {
     let mut story = Story::with_cluster();
     let old_copy = story.disk.clone();
     story.apply("db", ClusterSpec::new(7)).unwrap();
@@ -269,29 +259,58 @@ fn asking_an_old_store_for_the_spec_that_it_has_outranks_the_labels() {
     let disks = story.objects().clone();
     story.disk = old_copy;
     story.restart();
-    assert_fails(story.apply("db", ClusterSpec::new(10)), ErrorKind::NotJoined, "yet to rejoin");
+    assert_fails(story.apply("db", ClusterSpec::new(12)), ErrorKind::NotJoined, "yet to rejoin");
 
     (0..6).for_each(|_| story.advance(Duration::from_secs(1)));
-    story.apply("db", ClusterSpec::new(10)).unwrap();
+    story.apply("db", ClusterSpec::new(12)).unwrap();
+    assert_eq!(story.command(pause(false)).unwrap().serial, None);
+    let destroy = Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) };
+    assert_fails(story.command(destroy), ErrorKind::Conflict, "bring back a-1");
     story.restart();
     rejoin(&mut story, &disks);
     let cluster = story.cluster();
-    assert_eq!((cluster.spec.members, cluster.requests.paused), (10, true));
+    assert_eq!((cluster.spec.members, cluster.requests.paused), (7, true));
     assert!(cluster.metadata.generation > disks.clusters["db"].metadata.generation);
 }
 
 #[test]
-fn labels_from_the_first_release_are_ordered_by_generation() {
-    let mut disks = Story::with_cluster().objects().clone();
-    disks.clusters.get_mut("db").unwrap().requests = Requests::default();
-    let mut newer = disks.clone();
-    let cluster = newer.clusters.get_mut("db").unwrap();
-    (cluster.metadata.generation, cluster.spec.members) = (2, 7);
-    for (first, rest) in [(&disks, &newer), (&newer, &disks)] {
-        let mut story = Story::empty();
-        rejoin_unevenly(&mut story, first, rest);
-        assert_eq!((story.cluster().metadata.generation, story.cluster().spec.members), (2, 7));
+fn the_labels_are_enough_if_every_keeper_has_lost_its_copy() {
+    let mut before = Story::with_cluster();
+    let stale = before.objects().clone();
+    before.command(pause(true)).unwrap();
+    let mut story = Story::empty();
+    for zone in ZONES {
+        let disks = if zone == "c" { before.objects() } else { &stale };
+        story.send(Request::Join(Join { records: Vec::new(), ..join_with(zone, disks) })).unwrap();
     }
+    story.pass(3, &[]);
+    assert!(story.cluster().requests.paused && story.objects().volumes.len() == 10);
+    assert!(
+        story.command(pause(false)).unwrap().serial > Some(highest_serial(before.objects().records.values()))
+    );
+}
+
+#[test]
+fn a_keeper_that_has_lost_its_copy_does_not_count_as_read() {
+    let mut story = Story::with_cluster();
+    let disks = story.objects().clone();
+    story.restart();
+    story.join("a", Vec::new());
+    ["b", "c"].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+    story.pass(7, &["d-1", "e-1"]);
+    assert_eq!(story.command(pause(true)).unwrap().serial, None);
+    rejoin_zone(&mut story, "d", &disks);
+    assert!(story.command(pause(true)).unwrap().serial.is_some());
+}
+
+#[test]
+fn a_lost_store_gets_back_the_volumes_that_never_got_their_folders() {
+    let disks = Story::with_cluster().objects().clone();
+    let mut story = Story::empty();
+    story.send(Request::Join(Join { volumes: Vec::new(), ..join_with("a", &disks) })).unwrap();
+    ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+    let uids = |objects: &Objects| Vec::from_iter(objects.volumes.values().map(|it| it.metadata.uid));
+    assert_eq!(uids(story.objects()), uids(&disks));
 }
 
 #[test]
@@ -431,23 +450,6 @@ fn a_new_host_does_not_inherit_the_retirement_of_a_forgotten_namesake() {
 }
 
 #[test]
-fn the_coordinators_are_asked_about_a_pause_if_a_host_never_shows_its_labels() {
-    let mut story = Story::with_cluster();
-    let state = OperatorState { initialised: true, ..story.cluster().state.clone() };
-    story.write([Write::SetState(state.into())]).unwrap();
-    let disks = story.objects().clone();
-    story.restart();
-    rejoin(&mut story, &disks);
-    assert!(!story.cluster().requests.hold_removals());
-    story.restart();
-    ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
-    story.pass(7, &["a-1"]);
-    assert!(story.cluster().requests.pause_unchecked);
-}
-
-/// An open bug. The host may then get members, until it is retired again.
-#[test]
-#[should_panic(expected = "the retirement is lost")]
 fn a_retirement_from_before_every_cluster_outlives_a_lost_store() {
     let mut before = Story::with_hosts();
     before.send(Request::Join(Join::new("a-2", "a"))).unwrap();
@@ -458,5 +460,5 @@ fn a_retirement_from_before_every_cluster_outlives_a_lost_store() {
     let mut story = Story::empty();
     rejoin(&mut story, before.objects());
     story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
-    assert!(story.objects().hosts["a-2"].retiring, "the retirement is lost");
+    assert!(story.objects().hosts["a-2"].retiring);
 }

@@ -24,6 +24,8 @@ struct Story {
     disk: BTreeMap<String, Entry>,
     now: Now,
     lease: u64,
+    saved: BTreeMap<String, Serial>,
+    silent: Vec<String>,
     observed: Observations,
     /// For the next restart.
     settings: Settings,
@@ -37,6 +39,8 @@ impl Story {
             disk: BTreeMap::new(),
             now,
             lease: 0,
+            saved: BTreeMap::new(),
+            silent: Vec::new(),
             observed: Observations::new(),
             settings: Settings::default(),
         }
@@ -80,10 +84,36 @@ impl Story {
     /// Also checks that a request that fails leaves no trace.
     fn send(&mut self, request: Request) -> Result<Reply> {
         let before = self.objects().clone();
+        let joining = if let Request::Join(join) = &request { Some(join.host.clone()) } else { None };
         let result = self.core.handle(request, &self.observed, self.now);
         let (reply, entries) = result.inspect_err(|_| assert_eq!(self.objects(), &before))?;
         self.persist(entries);
+        self.saved
+            .extend(joining.filter(|_| matches!(reply, Reply::Version(_))).map(|it| (it, Serial::default())));
+        self.save_records();
         Ok(reply)
+    }
+
+    /// The hosts that have joined and are up report each change of the records as saved.
+    fn save_records(&mut self) {
+        let is_due = |story: &Story, name: &String| {
+            let host =
+                story.objects().hosts.get(name).filter(|it| it.ready && !story.silent.contains(name))?;
+            let saved = highest_serial(story.objects().records_for(name));
+            let report = Report {
+                host: name.clone(),
+                fingerprint: host.fingerprint.clone(),
+                saved,
+                ..Report::default()
+            };
+            (story.saved[name] != saved).then_some(report)
+        };
+        while let Some(report) = self.saved.keys().find_map(|name| is_due(self, name)) {
+            self.saved.insert(report.host.clone(), report.saved);
+            if let Ok((_, entries)) = self.core.handle(Request::Report(report), &self.observed, self.now) {
+                self.persist(entries);
+            }
+        }
     }
 
     fn persist(&mut self, entries: Vec<Entry>) {
@@ -102,7 +132,7 @@ impl Story {
 
     /// With empty lists, which change no volume.
     fn rejoin(&mut self) {
-        ZONES.into_iter().for_each(|zone| self.join(zone, Vec::new(), Vec::new()));
+        ZONES.into_iter().for_each(|zone| self.join(zone, Vec::new()));
     }
 
     /// Returns why it is refused.
@@ -125,8 +155,8 @@ impl Story {
         Ok(self.command(command)?.clusters.remove(0))
     }
 
-    fn join(&mut self, zone: &str, volumes: Vec<VolumeLabel>, pods: Vec<Pod>) {
-        self.send(Request::Join(Join { volumes, pods, ..join_of(zone) })).unwrap();
+    fn join(&mut self, zone: &str, pods: Vec<Pod>) {
+        self.send(Request::Join(Join { pods, ..join_of(zone) })).unwrap();
     }
 
     fn take_lease(&mut self) {
@@ -154,7 +184,8 @@ impl Story {
         let status =
             PodStatus { pid, address: Some(([127, 0, 0, 1], member as u16).into()), ..Default::default() };
         let pods = vec![PodReport { name: metadata.name, uid: metadata.uid, status }];
-        self.send(Request::Report(Report { host, pods, ..Default::default() })).unwrap();
+        let saved = self.saved[&host];
+        self.send(Request::Report(Report { host, pods, saved, ..Default::default() })).unwrap();
     }
 
     fn advance(&mut self, time: Duration) {
@@ -165,6 +196,7 @@ impl Story {
 
     /// Lets time pass, with heartbeats from every host but the silent ones.
     fn pass(&mut self, seconds: u32, silent: &[&str]) {
+        self.silent = silent.iter().map(|host| host.to_string()).collect();
         for _ in 0..seconds {
             let hosts: Vec<_> = self
                 .objects()
@@ -174,15 +206,29 @@ impl Story {
                 .cloned()
                 .collect();
             for host in hosts {
-                self.send(Request::Report(Report { host, ..Default::default() })).unwrap();
+                let saved = self.saved[&host];
+                self.send(Request::Report(Report { host, saved, ..Default::default() })).unwrap();
             }
             self.advance(Duration::from_secs(1));
         }
+        self.silent.clear();
     }
 }
 
 fn join_of(zone: &str) -> Join {
     Join::new(&format!("{zone}-1"), zone)
+}
+
+/// What the zone's first host would have on disk and running if `disks` were the truth.
+fn join_with(zone: &str, disks: &Objects) -> Join {
+    let join = join_of(zone);
+    let volumes = disks.volumes.values().filter(|volume| volume.host == join.host);
+    Join {
+        records: disks.records_for(&join.host).cloned().collect(),
+        volumes: volumes.map(|volume| VolumeLabel::new(volume, disks).unwrap()).collect(),
+        pods: disks.pods.values().filter(|pod| pod.host == join.host).cloned().collect(),
+        ..join
+    }
 }
 
 #[track_caller]

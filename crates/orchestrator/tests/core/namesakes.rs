@@ -7,14 +7,11 @@ const NAME: &str = "e-1";
 /// What the machine that has the name in `disks` says when it joins.
 fn join_with_labels(disks: &Objects) -> Join {
     let host = &disks.hosts[NAME];
-    let label = |volume| VolumeLabel::new(volume, &disks.clusters["db"], &disks.secrets["db"], Some(host));
-    let volumes = disks.volumes.values().filter(|volume| volume.host == NAME).map(label).collect();
     Join {
         ip: host.ip,
         volume_root: host.volume_root.clone(),
         fingerprint: host.fingerprint.clone(),
-        volumes,
-        ..join_of("e")
+        ..join_with("e", disks)
     }
 }
 
@@ -30,8 +27,7 @@ fn is_taken(story: &mut Story, join: Join) -> bool {
 
 #[test]
 fn after_a_lost_store_an_empty_machine_yields_to_the_one_with_the_volumes() {
-    let mut disks = Story::with_cluster().objects().clone();
-    disks.hosts.get_mut(NAME).unwrap().history.note_edit(Uid(1));
+    let disks = Story::with_cluster().objects().clone();
     let mut story = Story::empty();
     assert!(is_taken(&mut story, other_machine()));
     assert!(is_taken(&mut story, join_with_labels(&disks)));
@@ -45,12 +41,18 @@ fn a_forgotten_hosts_successor_is_the_later_one_to_any_store() {
     for undo in [false, true] {
         story.command(Command::Retire { hosts: vec![NAME.into()], undo }).unwrap();
     }
-    let first = story.objects().hosts[NAME].history.clone();
+    let first = story.objects().clone();
     story.pass(6, &[NAME]);
     story.command(Command::Forget { host: NAME.into() }).unwrap();
     story.restart();
     assert!(is_taken(&mut story, other_machine()));
-    assert!(story.objects().hosts[NAME].history > first);
+    for order in [[&first, story.objects()], [story.objects(), &first]] {
+        let mut rebuilt = Story::empty();
+        for (zone, disks) in ["a", "b"].into_iter().zip(order) {
+            rebuilt.send(Request::Join(join_with(zone, disks))).unwrap();
+        }
+        assert_eq!(rebuilt.objects().hosts[NAME].place(), other_machine().place());
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_agent::{Action, Core, Found};
-use ebb_api::{Command, Place, Reply, Request, Touched};
+use ebb_api::{Change, Command, Place, Reply, Request, Touched};
 use ebb_orchestrator::Entry;
 use ebb_protocol::launch::Directory;
 use ebb_protocol::{MemberId, Time};
@@ -90,6 +90,14 @@ impl World {
         if earlier {
             assert!(self.delete_cluster(true));
         } else {
+            // One that had never run would give way by itself.
+            for entry in self.nemesis.control.namesakes_store.iter_mut().flatten() {
+                if let Entry::Change(change) = entry
+                    && let Change::Cluster(_, Some(cluster)) = &mut **change
+                {
+                    cluster.state.initialised = true;
+                }
+            }
             (self.orchestrator.core, self.orchestrator.store) = (None, without);
             self.orchestrator.start(&mut self.env);
             Vec::from_iter(self.hosts.keys().copied()).into_iter().for_each(|host| self.run_agent(host));
@@ -253,12 +261,14 @@ impl World {
         self.env.after(millis(500), Event::Control(ControlStep::Twin(twin)));
     }
 
-    /// After the orchestrator has accepted a person's command.
-    pub fn note_command(&mut self, command: &Command) {
+    /// After the orchestrator has accepted a person's command. A draft gives way to requests that the store has missed.
+    pub fn note_command(&mut self, command: &Command, is_draft: bool) {
         let Some(snapshot) = self.orchestrator.snapshot() else { return };
         let control = &mut self.nemesis.control;
         match command {
+            Command::Pause { paused: true, .. } if is_draft => {}
             Command::Pause { paused, .. } => control.pause = paused.then_some(control.pause == Some(true)),
+            Command::Apply { .. } | Command::Scale { .. } if is_draft => control.size = None,
             Command::Apply { .. } | Command::Scale { .. } => {
                 control.size = Some((snapshot.cluster.spec.members, self.orchestrator.store.len()));
             }
@@ -280,7 +290,7 @@ impl World {
 
     pub fn note_labels(&mut self) {
         let mut present = self.members.values().filter(|member| !self.hosts[&member.host].is_destroyed);
-        let is_everywhere = present.all(|member| member.label.requests.paused);
+        let is_everywhere = present.all(|member| member.label.cluster.requests.paused);
         self.nemesis.control.pause.iter_mut().for_each(|is_saved| *is_saved |= is_everywhere);
         let is_labelled = self.members.len() == self.scenario.spec.members as usize;
         if is_labelled && std::mem::take(&mut self.nemesis.control.loses_creation) {

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_api::{
-    Action, ClusterSpec, Command, Manifest, Period, Resize, Retirement, RolloutPace, RolloutState,
+    Action, ClusterSpec, Command, Manifest, Outcome, Period, Resize, Retirement, RolloutPace, RolloutState,
     RolloutSummary, Selection, Size,
 };
 use rand::seq::IndexedRandom;
@@ -103,23 +103,7 @@ impl Fleet {
         for name in self.clusters.keys() {
             self.model.database_of(name).serve_clients();
         }
-        let command = match self.job {
-            Job::Scale(members) => {
-                each(Action::Scale(Resize { members: Some(members), ..Resize::default() }))
-            }
-            Job::Reconfigure => {
-                let mut spec = self.spec.clone();
-                spec.config.cache_size = NEW_CACHE_SIZE;
-                self.apply_to_all(spec)
-            }
-            Job::ShrinkAndRetire => each(Action::Scale(Resize {
-                members: Some(3),
-                retire: Some(Retirement::Auto),
-                ..Resize::default()
-            })),
-            Job::Retire => retire(&[RETIRED_HOST.into()], false),
-        };
-        let freed = self.model.ask(Command::Rollout { command: command.into(), pace: self.pace }).freed_hosts;
+        let freed = self.roll_out().freed_hosts;
 
         let chance_of_a_fault = *[0.005, 0.02, 0.05].choose(&mut self.random).expect("there are chances");
         while self.rollout().state != RolloutState::Done {
@@ -139,6 +123,26 @@ impl Fleet {
         let empty = objects.hosts.keys().filter(|host| objects.volumes.values().all(|it| it.host != **host));
         require!(Rollouts, empty.eq(&freed), "it was to free {freed:?}");
         Summary { length: self.model.elapsed, ..self.summary }
+    }
+
+    fn roll_out(&mut self) -> Outcome {
+        let command = match self.job {
+            Job::Scale(members) => {
+                each(Action::Scale(Resize { members: Some(members), ..Resize::default() }))
+            }
+            Job::Reconfigure => {
+                let mut spec = self.spec.clone();
+                spec.config.cache_size = NEW_CACHE_SIZE;
+                self.apply_to_all(spec)
+            }
+            Job::ShrinkAndRetire => each(Action::Scale(Resize {
+                members: Some(3),
+                retire: Some(Retirement::Auto),
+                ..Resize::default()
+            })),
+            Job::Retire => retire(&[RETIRED_HOST.into()], false),
+        };
+        self.model.ask(Command::Rollout { command: command.into(), pace: self.pace })
     }
 
     fn apply_to_all(&self, spec: ClusterSpec) -> Command {
@@ -197,6 +201,10 @@ impl Fleet {
             self.step();
             self.restart_orchestrator(before);
             self.hold_for_a_while("it was cancelled, and the store put back");
+            require!(Rollouts, self.rollout().state == RolloutState::Cancelled, "its cancel is lost");
+            // The next rollout owes nothing to the soaks of this one.
+            self.clusters.values_mut().for_each(|truth| truth.has_finished = truth.has_started);
+            self.roll_out();
         }
     }
 

@@ -34,7 +34,7 @@ pub struct Model {
     /// Hosts that lack the memory for any config.
     pub cramped: BTreeSet<String>,
     pub operator_runs: bool,
-    /// Whether agents bring their volumes' labels up to date.
+    /// Whether agents bring their labels and records up to date.
     pub saves_labels: bool,
     /// Everything that the orchestrator has stored, in order.
     pub saved: Vec<Entry>,
@@ -45,6 +45,7 @@ pub struct Model {
     pub(super) lease: Option<u64>,
     hosts: BTreeMap<String, String>,
     folders: BTreeMap<Uid, VolumeLabel>,
+    records: BTreeMap<String, Vec<RequestRecord>>,
     pub(super) elapsed: Duration,
     /// In the last step. It doesn't while hosts rejoin.
     pub(super) has_looked_at_rollouts: bool,
@@ -112,6 +113,7 @@ impl Model {
             lease: None,
             hosts: hosts.collect(),
             folders: BTreeMap::new(),
+            records: BTreeMap::new(),
             elapsed: Duration::ZERO,
         };
         model.restore_store(0);
@@ -132,11 +134,17 @@ impl Model {
         self.saved.truncate(length);
         let seed = self.elapsed.as_millis() as u64;
         self.core = Core::restore(self.saved.clone(), Settings::default(), seed, clock(self.elapsed));
-        for (host, zone) in self.hosts.clone() {
-            let volumes = self.folders.values().filter(|label| label.volume.host == host).cloned().collect();
-            let pods = running.iter().filter(|pod| pod.host == host).cloned().collect();
-            self.handle(Request::Join(Join { volumes, pods, ..Join::new(&host, &zone) })).unwrap();
+        for host in Vec::from_iter(self.hosts.keys().filter(|host| !self.dark.contains(*host)).cloned()) {
+            self.join(&host, &running);
         }
+    }
+
+    fn join(&mut self, host: &str, running: &[Pod]) {
+        let volumes = self.folders.values().filter(|label| label.volume.host == host).cloned().collect();
+        let pods = running.iter().filter(|pod| pod.host == host).cloned().collect();
+        let records = self.records.get(host).cloned().unwrap_or_default();
+        self.handle(Request::Join(Join { records, volumes, pods, ..Join::new(host, &self.hosts[host]) }))
+            .unwrap();
     }
 
     pub(super) fn database_of(&mut self, name: &str) -> &mut ToyDatabase {
@@ -267,14 +275,16 @@ impl Model {
         let mut reports: BTreeMap<&String, Report> = BTreeMap::new();
         let lit = self.hosts.keys().filter(|host| !self.dark.contains(*host));
         reports.extend(lit.map(|host| (host, Report { host: host.clone(), ..Default::default() })));
-        for volume in objects.volumes.values().filter(|_| self.saves_labels) {
-            let label = VolumeLabel::new(
-                volume,
-                &objects.clusters[&volume.cluster],
-                &objects.secrets[&volume.cluster],
-                objects.hosts.get(&volume.host),
-            );
-            self.folders.insert(volume.metadata.uid, label);
+        for (host, report) in &mut reports {
+            let records = self.records.entry((*host).clone()).or_default();
+            let serial = |record: &RequestRecord| record.serial;
+            if self.saves_labels && !objects.records_for(host).map(serial).eq(records.iter().map(serial)) {
+                *records = objects.records_for(host).cloned().collect();
+            }
+            report.saved = highest_serial(&*records);
+        }
+        for volume in objects.volumes.values().filter(|volume| self.saves_labels && !volume.is_pending) {
+            self.folders.extend(VolumeLabel::new(volume, objects).map(|label| (volume.metadata.uid, label)));
         }
         for (&uid, gone) in &objects.tombstones {
             let (_, database) = self.databases().find(|(name, _)| *name == gone.cluster).unwrap();
@@ -285,7 +295,9 @@ impl Model {
                 report.removed.push(uid);
             }
         }
-        for pod in objects.pods.values().filter(|pod| pod.status == PodStatus::default()) {
+        for pod in
+            objects.pods.values().filter(|pod| pod.status.pid.is_none() && pod.status.last_exit.is_none())
+        {
             let report = PodReport {
                 name: pod.metadata.name.clone(),
                 uid: pod.metadata.uid,
@@ -297,7 +309,11 @@ impl Model {
             reports.get_mut(&pod.host).into_iter().for_each(|to| to.pods.push(report.clone()));
         }
         for report in reports.into_values().collect::<Vec<_>>() {
-            self.handle(Request::Report(report)).unwrap();
+            let host = report.host.clone();
+            if let Err(error) = self.handle(Request::Report(report)) {
+                assert_eq!(error.kind, ErrorKind::NotJoined);
+                self.join(&host, &[]);
+            }
         }
     }
 
@@ -338,8 +354,11 @@ impl Model {
         let orders = |model: &Model| (model.database.seen.fence, model.database.seen.policy.clone());
         let (settled, effects, standing_orders) = (self.snapshot(), self.effects, orders(self));
         // Convergence doesn't wait for one `SetPolicy`, which fences a predecessor or ends a pause or a rest.
+        // Nor does it wait for the number of a request that began no operation.
+        let noted = self.database.seen.request;
         self.step();
-        let allowed = usize::from(orders(self) != standing_orders);
+        let allowed =
+            usize::from(orders(self) != standing_orders) + usize::from(self.database.seen.request != noted);
         self.run_for(1);
         assert!(self.snapshot() == settled, "it did not stay converged");
         assert_eq!(self.effects - effects, allowed, "the operator acted on a converged cluster");

@@ -1,0 +1,122 @@
+//! The host's copy of the record of requests.
+//!
+//! It is in two files, which are overwritten one after the other. So a crash or a bad block leaves one whole, and a disk
+//! that has filled up can still save the request that is to relieve it.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ebb_api::{RequestRecord, highest_serial};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tracing::warn;
+
+use super::{Agent, checksummed};
+use crate::host_dir::HostDir;
+use crate::off_thread;
+
+const FORMAT: u32 = 1;
+/// A file is padded to a multiple of this, and never shortened.
+const PADDING: usize = 16 << 10;
+const RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    records: Vec<RequestRecord>,
+}
+
+fn paths(host: &HostDir) -> [PathBuf; 2] {
+    ["records.json", "records.spare"].map(|name| host.0.join(name))
+}
+
+fn read_file(path: &Path) -> Result<Vec<RequestRecord>> {
+    let (format, json) = checksummed::decode(std::fs::read_to_string(path)?.trim_end())?;
+    checksummed::check_format(format, FORMAT)?;
+    Ok(serde_json::from_value::<Contents>(json)?.records)
+}
+
+/// For [`ebb_api::Join::records`]. A host without a sound copy is not counted as a keeper until it has been sent one.
+pub(super) fn read(host: &HostDir) -> Vec<RequestRecord> {
+    let read = |path: &PathBuf| {
+        read_file(path).inspect_err(|error| warn!("cannot read {}: {error:#}", path.display())).ok()
+    };
+    paths(host).iter().filter(|path| path.exists()).find_map(read).unwrap_or_default()
+}
+
+fn save(host: &HostDir, records: Vec<RequestRecord>) -> Result<()> {
+    let (mut bytes, mut paths) =
+        (checksummed::encode(FORMAT, &Contents { records })?.into_bytes(), paths(host));
+    // The only sound copy must be the last to be overwritten.
+    if read_file(&paths[1]).is_err() {
+        paths.reverse();
+    }
+    let needed = bytes.len();
+    for path in &paths {
+        let mut write = || {
+            let file = ebb_files::open_private(path)?;
+            let length = file.metadata()?.len() as usize;
+            bytes
+                .resize(if needed <= length { length } else { (2 * needed).next_multiple_of(PADDING) }, b' ');
+            file.write_all_at(&bytes, 0)?;
+            file.sync_data()?;
+            if needed > length { ebb_files::sync_folder_of(path) } else { Ok(()) }
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// Saves the newest records that it is sent, and reports each time that they are on disk.
+pub(super) fn keep(agent: Arc<Agent>) -> watch::Sender<Vec<RequestRecord>> {
+    let (sender, mut wanted) = watch::channel(Vec::new());
+    tokio::spawn(async move {
+        let mut has_failed = false;
+        loop {
+            match timeout(RETRY, wanted.changed()).await {
+                Ok(Err(_stopped)) => return,
+                Err(_elapsed) if !has_failed => continue,
+                _ => {}
+            }
+            let (dir, records) = (agent.dir.clone(), wanted.borrow_and_update().clone());
+            let serial = highest_serial(&records);
+            let outcome = off_thread(move || save(&dir, records)).await;
+            match &outcome {
+                Ok(()) => agent.reporter.saved(serial),
+                Err(error) if !has_failed => warn!("{error:#}"),
+                Err(_) => {}
+            }
+            has_failed = outcome.is_err();
+        }
+    });
+    sender
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_api::{Serial, Subject};
+
+    use super::*;
+
+    #[test]
+    fn either_file_is_enough_and_a_damaged_one_is_not_believed() {
+        let scratch = tempfile::tempdir().unwrap();
+        let host = HostDir(scratch.path().into());
+        let records =
+            |count| vec![RequestRecord { serial: Serial::new(7, 0), subject: Subject::Term }; count];
+        let damage = |path: &PathBuf| {
+            std::fs::write(path, std::fs::read_to_string(path).unwrap().replace(": 7", ": 9")).unwrap()
+        };
+        save(&host, records(1000)).unwrap();
+        for path in &paths(&host) {
+            save(&host, records(2)).unwrap();
+            damage(path);
+            assert_eq!(read(&host), records(2));
+        }
+        damage(&paths(&host)[0]);
+        assert_eq!(read(&host), []);
+    }
+}

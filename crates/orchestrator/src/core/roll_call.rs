@@ -1,0 +1,99 @@
+//! Whom a store waits for after a start, and what it doesn't do meanwhile. It may be an old copy, which only the hosts
+//! can reveal. Pods are kept running throughout.
+
+use std::collections::BTreeSet;
+
+use ebb_api::{Error, ErrorKind, Host, Result};
+use ebb_protocol::{COPIES, guard::Guard};
+
+use super::{Transaction, keepers::Term};
+
+impl Transaction<'_> {
+    /// It has not shown its records since the start, or has folders whose cluster's name is no longer taken by another.
+    pub(super) fn must_rejoin(&self, host: &Host) -> bool {
+        let is_free = |folder: &ebb_api::SetAside| {
+            let holder = self.objects().clusters.get(&folder.cluster);
+            folder.namesake.is_some_and(|own| holder.is_none_or(|holder| holder.id == own))
+        };
+        !self.core.heard.contains_key(&host.metadata.name) || host.set_aside.iter().any(is_free)
+    }
+
+    /// It may hold a request that the store has missed.
+    fn may_know_more(&self, host: &Host) -> bool {
+        let is_in_doubt = host.unheard || !self.core.is_current || self.core.adopted_at.is_some();
+        is_in_doubt && !host.forgotten && self.must_rejoin(host)
+    }
+
+    /// In the store, since a leader that takes over has no other way to know what this one still waited for.
+    pub(super) fn note_unheard_hosts(&mut self) {
+        let has_changed = |host: &&Host| host.unheard != self.may_know_more(host);
+        for host in Vec::from_iter(self.objects().hosts.values().filter(has_changed).cloned()) {
+            self.put_host(Host { unheard: !host.unheard, ..host });
+        }
+    }
+
+    /// Nothing is decided until each host has joined or has been given up on. A store that has proved to be old doesn't
+    /// know which are up, so it gives them all a moment.
+    pub(super) fn awaited_host(&self) -> Option<String> {
+        let patience = self.core.settings.host_timeout / 2;
+        let is_early = self.core.adopted_at.is_some_and(|at| self.now.monotonic < at + patience);
+        let is_awaited = |host: &&Host| (host.ready || is_early) && self.may_know_more(host);
+        match self.objects().hosts.values().find(is_awaited) {
+            Some(host) => Some(format!("host {} has yet to rejoin after the restart", host.metadata.name)),
+            // Only the keepers can list the hosts.
+            None => {
+                (is_early && self.objects().keepers().is_none()).then(|| "the store is being rebuilt".into())
+            }
+        }
+    }
+
+    /// Whether the store has met every request that was acknowledged, or else all that is left of them.
+    pub(super) fn has_read_the_keepers(&self) -> bool {
+        let hosts = &self.objects().hosts;
+        let Some(keepers) = self.objects().keepers() else {
+            // Earlier releases saved a request on any hosts of so many zones.
+            let unheard = hosts.values().filter(|host| self.may_know_more(host));
+            return !hosts.is_empty() && BTreeSet::from_iter(unheard.map(|host| &host.zone)).len() < COPIES;
+        };
+        let has_shown_its_copy = |name: &str| {
+            hosts.get(name).is_some_and(|host| !host.forgotten && !self.may_know_more(host))
+                && !self.core.came_without_records.contains(name)
+        };
+        keepers.is_read_quorum(has_shown_its_copy)
+            || !keepers.hosts().any(|(name, _)| hosts.get(name).is_some_and(|host| self.may_know_more(host)))
+    }
+
+    /// Before a person's request.
+    pub(super) fn check_ready_for_requests(&self) -> Result<()> {
+        self.awaited_host()
+            .map_or(Ok(()), |why| Err(Error::new(ErrorKind::NotJoined, format!("{why}; try again"))))
+    }
+
+    /// Before a decision of the operator's, which also needs some label of the cluster to have been seen.
+    pub(super) fn check_store_is_current(&self, cluster: &str) -> Result<()> {
+        let objects = self.objects();
+        let hosts = || {
+            let hosts = objects.volumes_of(cluster).filter_map(|(_, volume)| objects.hosts.get(&volume.host));
+            hosts.filter(|host| !host.forgotten)
+        };
+        let is_unseen = objects.clusters.get(cluster).is_some_and(|cluster| cluster.state.initialised)
+            && hosts().next().is_some()
+            && hosts().all(|host| self.must_rejoin(host));
+        let unseen = is_unseen.then(|| format!("no host of {cluster} has rejoined after the restart"));
+        self.awaited_host()
+            .or(unseen)
+            .filter(|_| Guard::HostsRejoinFirst.holds())
+            .map_or(Ok(()), |why| Err(Error::conflict(why)))
+    }
+
+    /// Before a step that can't be taken back.
+    pub(super) fn check_no_request_is_missed(&self) -> Result<()> {
+        if self.core.term != Term::Reading || !Guard::HostsRejoinFirst.holds() {
+            return Ok(());
+        }
+        Err(Error::conflict(format!(
+            "hosts have yet to rejoin after the restart, and may know of a later request{}",
+            crate::lookup::advice_on_keepers(self.objects())
+        )))
+    }
+}
