@@ -23,18 +23,23 @@ const OK: Bytes = Bytes::from_static(b"+OK\r\n");
 enum Op {
     Get(u16),
     Set(u16, u32),
+    GetDel(u16),
 }
 
 impl Operation for Op {
     type Reply = ();
 
     fn slot(&self) -> u16 {
-        let (Op::Get(slot) | Op::Set(slot, _)) = self;
+        let (Op::Get(slot) | Op::Set(slot, _) | Op::GetDel(slot)) = self;
         *slot
     }
 
     fn may_write(&self) -> bool {
-        matches!(self, Op::Set(..))
+        !matches!(self, Op::Get(_))
+    }
+
+    fn may_return_values(&self) -> bool {
+        !matches!(self, Op::Set(..))
     }
 
     fn run(&self, _: &mut dyn Keys) -> Result<(), Damage> {
@@ -421,6 +426,25 @@ fn a_preview_is_the_reply_only_once_its_request_has_run() {
     assert_eq!(gateway.replies(), []);
     assert_eq!(gateway.answer(Verdict::AsPreviewed(2))[0].1.stamp.turn.unwrap().previewed, Some(2));
     assert_eq!(gateway.replies(), [Reply::Done("new".into())]);
+}
+
+#[test]
+fn a_write_runs_only_if_there_is_room_for_its_reply() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_reply_room(20 << 20);
+    gateway.submit(1, [Op::GetDel(1), Op::GetDel(2), Op::Set(3, 1)], &[]);
+    let wanted =
+        gateway.answer(Verdict::Done(OK)).into_iter().map(|it| it.1.stamp.turn.unwrap().wants_preview);
+    assert_eq!((Vec::from_iter(wanted), gateway.replies().len()), (vec![false, true, false], 3));
+
+    let value = Bytes::from(vec![0; 10_000]);
+    gateway.core.set_reply_room(15_000);
+    for _ in 0..2 {
+        gateway.submit(1, [Op::GetDel(1), Op::GetDel(2)], &[]);
+        gateway.answer(Verdict::Preview { reply: value.clone(), digest: 1 });
+        assert_eq!(gateway.answer(Verdict::AsPreviewed(1)).len(), 1);
+        assert!(matches!(&gateway.replies()[..], [Reply::Dropped(_), Reply::Done(it)] if *it == value));
+    }
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub const RENEWAL_SECONDS: u64 = 300;
 /// A session's receipts on a slot are bulky if there are more than this, or if a reply is longer than the next.
 pub const MANY_RECEIPTS: usize = 16;
 const SHORT_REPLY_BYTES: usize = 64;
+/// A gateway always has room for a reply of this size. A full window of them is still small.
+pub const SMALL_REPLY_BYTES: usize = 4 << 10;
 
 /// One shard's keys as its primary sees them: pending writes and the operation's own are included.
 pub trait Keys {
@@ -91,6 +93,10 @@ pub trait Operation {
 
     fn slot(&self) -> u16;
     fn may_write(&self) -> bool;
+    /// Whether its reply may be far larger than it.
+    fn may_return_values(&self) -> bool {
+        false
+    }
     fn run(&self, keys: &mut dyn Keys) -> Result<Self::Reply, Damage>;
 
     /// What a primary calls. An operation that may arrive twice uses the receipts around [`Self::run`].
@@ -152,6 +158,8 @@ pub struct Turn {
     pub serials: Serials,
     /// The digest of the reply that the gateway holds from a preview.
     pub previewed: Option<u64>,
+    /// The gateway may have no room for a reply of more than [`SMALL_REPLY_BYTES`].
+    pub wants_preview: bool,
 }
 
 /// Of one copy of a request, in the count that its member keeps of what it hears and says. That starts at 1.

@@ -71,11 +71,6 @@ impl Request {
         matches!(self.work, Work::Scan(_))
     }
 
-    /// Whether its reply may be far larger than it.
-    pub fn may_return_values(&self) -> bool {
-        self.is_scan() || self.calls().iter().any(|call| call.command.may_return_values())
-    }
-
     /// Whether it may write anything other than deletions.
     pub fn may_add_data(&self) -> bool {
         self.has_token() || self.calls().iter().any(|call| call.command.may_add_data())
@@ -121,6 +116,10 @@ impl Operation for Request {
 
     fn may_write(&self) -> bool {
         self.has_token() || self.calls().iter().any(|call| call.command.may_write())
+    }
+
+    fn may_return_values(&self) -> bool {
+        self.is_scan() || self.calls().iter().any(|call| call.command.may_return_values())
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {

@@ -27,16 +27,20 @@ pub const GIVEN_UP: &str =
 pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
 /// Two pushes, for the start and the end of a failover. redis-py then times its read anew, with the timeout that it had.
 const NOTICE: &[u8] = b">3\r\n+FAILING_OVER\r\n:0\r\n:1\r\n>2\r\n+FAILED_OVER\r\n:0\r\n";
-/// A longer reply may be dropped if its client leaves it unread.
+/// A longer reply to a read may be dropped if its client leaves it unread.
 const KEPT_REPLY_BYTES: usize = 1 << 10;
 
 enum Place {
     Awaited {
         request_bytes: usize,
         is_read: bool,
+        is_write: bool,
         came: Time,
     },
-    Ready(Bytes),
+    Ready {
+        reply: Bytes,
+        may_drop: bool,
+    },
     /// This many in a row, which are written out only as the client reads.
     Refused(usize, &'static str),
 }
@@ -120,10 +124,21 @@ impl Replies {
     }
 
     pub fn reserve(&mut self, request_bytes: usize, is_read: bool, now: Time) -> Tag {
-        self.places.push_back(Place::Awaited { request_bytes, is_read, came: now });
+        self.places.push_back(Place::Awaited { request_bytes, is_read, is_write: false, came: now });
         self.awaited_reads += usize::from(is_read);
         self.awaited_bytes += request_bytes;
         self.first_tag + self.places.len() as Tag - 1
+    }
+
+    pub fn note_write(&mut self, tag: Tag) {
+        if let Place::Awaited { is_write, .. } = &mut self.places[(tag - self.first_tag) as usize] {
+            *is_write = true;
+        }
+    }
+
+    /// A read can be sent again, but a write's reply may be the only copy of a value.
+    pub fn may_drop(&self, tag: Tag) -> bool {
+        !matches!(self.places[(tag - self.first_tag) as usize], Place::Awaited { is_write: true, .. })
     }
 
     pub fn push(&mut self, reply: Bytes) {
@@ -188,8 +203,10 @@ impl Replies {
     pub fn fill(&mut self, tag: Tag, reply: Bytes) -> Time {
         self.window = (self.window + 1).min(WINDOW_BYTES / 2 / reply.len().max(1)).clamp(1, WINDOW);
         self.ready_bytes += reply.len();
+        let may_drop = self.may_drop(tag);
         let place = &mut self.places[(tag - self.first_tag) as usize];
-        let Place::Awaited { request_bytes, is_read, came } = std::mem::replace(place, Place::Ready(reply))
+        let Place::Awaited { request_bytes, is_read, came, .. } =
+            std::mem::replace(place, Place::Ready { reply, may_drop })
         else {
             unreachable!("a request gets one reply");
         };
@@ -207,12 +224,12 @@ impl Replies {
             let withheld = usize::from(self.withholds && self.places.len() == 1);
             match self.places.front_mut() {
                 None | Some(Place::Awaited { .. }) => return,
-                Some(Place::Ready(reply)) => {
+                Some(Place::Ready { reply, may_drop }) => {
                     self.output.extend_from_slice(reply);
                     self.ready_bytes -= reply.len();
                     let place = self.entered..self.entered + reply.len();
                     self.entered = place.end;
-                    self.long_replies.extend((place.len() > KEPT_REPLY_BYTES).then_some(place));
+                    self.long_replies.extend((*may_drop && place.len() > KEPT_REPLY_BYTES).then_some(place));
                 }
                 Some(Place::Refused(count, error)) => {
                     let fitting = (UNREAD_BYTES.saturating_sub(self.output.len()) / (error.len() + 3))

@@ -102,6 +102,9 @@ impl<S: Socket> Connection<S> {
         self.has_sent_a_write |= may_write;
         self.hold.has_written |= may_write;
         let tag = self.replies.reserve(operation.bytes(), operation.may_return_values(), now);
+        if may_write {
+            self.replies.note_write(tag);
+        }
         if !operation.is_scan() {
             self.last_run = Some(tag);
         }

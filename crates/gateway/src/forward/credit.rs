@@ -6,10 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use super::RequestId;
+use ebb_protocol::operation::SMALL_REPLY_BYTES;
 
-/// A full window of these is still small.
-const SMALL_REPLY_BYTES: usize = 4 << 10;
+use super::RequestId;
 
 /// The bytes of a client's replies that its socket has not taken.
 #[derive(Clone, Copy, Default)]

@@ -21,12 +21,13 @@
 //! clients resend by themselves. A request that seems to stand alone may be part of a pipeline, whose later requests
 //! would overtake it, and whose uncertain ones at other gateways would be sent again with it.
 //!
-//! **Slow readers.** `credit.rs` bounds the replies that wait for one client.
+//! **Slow readers.** `credit.rs` bounds the replies that wait for one client, and `reply_room.rs` those of writes.
 
 mod credit;
 mod lane;
 mod link;
 mod redirects;
+mod reply_room;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -34,7 +35,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::operation::{HOLD, Operation, RENEWAL_SECONDS, Session, TOO_FEW_ZONES, Turn};
+use ebb_protocol::operation::{
+    HOLD, Operation, RENEWAL_SECONDS, SMALL_REPLY_BYTES, Session, TOO_FEW_ZONES, Turn,
+};
 use ebb_protocol::{MemberId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -44,6 +47,7 @@ pub use self::credit::Unread;
 use self::lane::Lane;
 use self::link::{Action, Arrival, Link};
 use self::redirects::Redirects;
+use self::reply_room::{ReplyRoom, Reserved};
 use self::stream::Stream;
 use crate::wire::{Answer, CopyId, Forward, Verdict};
 
@@ -55,6 +59,7 @@ const LAST_CALL: Duration = HOLD.saturating_mul(2);
 const SWEEP: Duration = Duration::from_millis(100);
 /// How long bulky receipts may stay, in case later writes replace them anyway.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
+const NO_ROOM: &str = "the gateway has no room for its reply";
 const NO_ANSWER: &str = "the shard's primary can't be reached; `ebb status` says what the cluster waits for";
 
 /// How long a client's requests may wait.
@@ -138,8 +143,9 @@ struct Request<O> {
     /// By then all its copies have expired.
     expired_at: Time,
     arrival: Option<(MemberId, Arrival)>,
-    /// The reply that a full shard would give, after its digest.
+    /// The reply that the shard would give, after its digest.
     preview: Option<(u64, Bytes)>,
+    reserved: Reserved,
 }
 
 struct Work<O> {
@@ -226,6 +232,7 @@ pub struct Forwarder<O> {
     sweep_at: Option<Time>,
     are_routes_stale: bool,
     unread_limit: usize,
+    reply_room: ReplyRoom,
 }
 
 impl<O: Operation + Serialize> Forwarder<O> {
@@ -248,6 +255,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             sweep_at: None,
             are_routes_stale: false,
             unread_limit: usize::MAX,
+            reply_room: ReplyRoom::UNLIMITED,
         }
     }
 
@@ -271,6 +279,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
     /// Sets how many bytes of replies may wait for each client.
     pub fn set_unread_limit(&mut self, bytes: usize) {
         self.unread_limit = bytes;
+    }
+
+    /// Sets how many more bytes of replies the gateway can hold.
+    pub fn set_reply_room(&mut self, bytes: usize) {
+        self.reply_room.bytes = bytes;
     }
 
     /// Due whenever a client's socket has taken replies. Returns whether that calls for a flush.
@@ -401,6 +414,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
             Verdict::Moved(primary) => stream.hint = primary,
             Verdict::Unavailable(reason) => (stream.hint, stream.trouble) = (None, Some(reason)),
             Verdict::Preview { reply, digest } => {
+                let fits = self.reply_room.reserve_preview(&mut request.reserved, reply.len());
+                if !fits && reply.len() > SMALL_REPLY_BYTES && request.copies_in_doubt == 0 {
+                    return self.finish(id, dropped(NO_ROOM));
+                }
                 request.preview = Some((digest, reply));
                 stream.note_progress();
             }
@@ -591,7 +608,18 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 let previewed = request.preview.as_ref().map(|(digest, _)| *digest);
                 let arrival = request.arrival.filter(|(at, _)| *at == member).map(|(_, arrival)| arrival);
                 let serials = self.links[&member].serials(arrival);
-                let turn = Turn { number, is_repeat, lifetime, serials, previewed, ..Turn::default() };
+                let wants_preview =
+                    request.work.as_ref().is_some_and(|work| work.operation.may_return_values())
+                        && !self.reply_room.reserve_any_value(&mut request.reserved);
+                let turn = Turn {
+                    number,
+                    is_repeat,
+                    lifetime,
+                    serials,
+                    previewed,
+                    wants_preview,
+                    ..Turn::default()
+                };
                 stream.stamp_numbered(slot, session, turn)
             }
         };
@@ -689,6 +717,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
 
     fn finish(&mut self, id: RequestId, reply: Reply) {
         let Some(request) = self.requests.remove(&id) else { return };
+        self.reply_room.release(request.reserved);
         let slot = request.slot;
         if !matches!(request.stage, Stage::Queued | Stage::Parked { .. }) {
             let stream = stream_of(&mut self.streams, slot, self.session);
@@ -739,6 +768,7 @@ impl<O> Request<O> {
             expired_at: Time::ZERO,
             arrival: None,
             preview: None,
+            reserved: Reserved::Nothing,
         }
     }
 }

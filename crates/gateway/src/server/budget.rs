@@ -127,6 +127,10 @@ impl Budget {
         self.used.total > 2 * self.limit
     }
 
+    pub fn room_before_overrun(&self) -> usize {
+        (2 * self.limit).saturating_sub(self.used())
+    }
+
     /// How much the client may read now, if it has a claim to this much of the reserve.
     pub fn readable(&self, client: usize, charge: Charge, claim: usize) -> usize {
         let is_full = self.used.total > self.limit + claim.min(self.limit / 4 * 3);

@@ -3,12 +3,14 @@
 //! A full shard must not store a value that `GETDEL` takes out a second time, as a receipt. So there a request with a
 //! long reply takes two steps. The first changes nothing and gives the gateway the reply, as a *preview*. The second
 //! takes effect if the reply is still the same, and its receipt has only a digest. Any shard tries that once with a huge
-//! reply, but stores one that has changed meanwhile, which may never stop changing.
+//! reply, or one for which the gateway may have no room, but stores one that has changed meanwhile, which may never stop changing.
 
 use bytes::{Bytes, BytesMut};
 use ebb_gateway::wire::Verdict;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::operation::{Fenced, Keys, Operation, Outcome, Recall, Receipt, Receipts, Stamp};
+use ebb_protocol::operation::{
+    Fenced, Keys, Operation, Outcome, Recall, Receipt, Receipts, SMALL_REPLY_BYTES, Stamp,
+};
 use ebb_protocol::store::Damage;
 use ebb_resp::Reply;
 use xxhash_rust::xxh3::xxh3_64;
@@ -134,7 +136,8 @@ impl<C: Command> Forwarded<C> {
         let mut receipt = outcome(shard)?;
         if let Some(turn) = turn {
             if let Some(whole @ Receipt::Reply(reply)) = &receipt
-                && (self.is_shard_full && whole.is_bulky() || reply.len() > HUGE_REPLY_BYTES)
+                && (self.is_shard_full && whole.is_bulky()
+                    || reply.len() > if turn.wants_preview { SMALL_REPLY_BYTES } else { HUGE_REPLY_BYTES })
             {
                 let digest = xxh3_64(reply);
                 if turn.previewed == Some(digest) {

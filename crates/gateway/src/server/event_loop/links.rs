@@ -48,6 +48,7 @@ impl EventLoop {
         let service = self.services.get_mut(&link.service).expect("a service outlives its links");
         let (member, forwarder) = (link.member, service.feed(self.sockets.now));
         forwarder.set_unread_limit(self.sockets.budget.unread_limit());
+        forwarder.set_reply_room(self.sockets.budget.room_before_overrun());
         match link.read(&mut self.scratch, |answer| forwarder.receive(member, answer)) {
             Ok(()) => self.sockets.due_links.extend(link.is_readable.then_some(key)),
             Err(_) => self.close_link(key),
@@ -77,6 +78,7 @@ impl EventLoop {
         {
             let Service { contacts, map, forwarder, links, metrics, due, .. } = service;
             forwarder.set_time(now);
+            forwarder.set_reply_room(self.sockets.budget.room_before_overrun());
             *due = forwarder.flush(&mut Outlet { contacts, map, links, metrics, sockets: &mut self.sockets });
         }
     }
@@ -118,7 +120,10 @@ impl Shell<Request> for Outlet<'_> {
             asker.connection.note_given_up();
         }
         let mut reply = service::encode(reply, asker.source, self.map, self.metrics);
-        if reply.len() > ALLOWANCE && self.sockets.budget.is_overrun() {
+        if reply.len() > ALLOWANCE
+            && self.sockets.budget.is_overrun()
+            && asker.connection.replies.may_drop(tag)
+        {
             reply = Bytes::from_static(REPLY_DROPPED);
             self.metrics.uncertain += 1;
         }
