@@ -178,6 +178,7 @@ fn the_schema_lists_every_key_and_forbids_others() {
         coordinator_zones: Some(3),
         shards: Some(1),
         min_members: Some(3),
+        once_window: "1h".parse().ok(),
         ..ClusterSpec::new(9)
     };
     let keys = |object: &serde_json::Value| {
