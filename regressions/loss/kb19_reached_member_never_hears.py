@@ -24,7 +24,7 @@ with Lab() as lab:
     os.kill(agent, signal.SIGSTOP)
     lab.ebb("chaos", "revive", *voters)
     time.sleep(3)
-    done = lab.ebb("recover", "db", "--accept-data-loss", "db", check=False)
+    done = lab.recovery(check=False)
     assert "started again" in done.stdout + done.stderr, done.stderr
     lab.expect(has_heard := lab.until(lambda: lineage() != before, 5), f"{apart} has heard of the recovery")
     lab.figure = f"it has heard: {has_heard}"

@@ -37,7 +37,7 @@ with Lab() as lab:
     lab.say(done.stderr + "\n".join(done.stdout.splitlines()[-3:]))
     lab.expect(done.returncode == 3, "the command is refused while members are away")
     if done.returncode:
-        lab.ebb(*words, "--give-up", "unknown")
+        lab.ebb(*words, "--give-up", "unknown", "--switched-off")
     lab.ebb("chaos", "heal")
     time.sleep(10)
     lab.ebb("wait", "db", "--timeout", "20s", check=False)

@@ -26,7 +26,7 @@ with Lab() as lab:
     lab.ebb("chaos", "heal")
     lab.ebb("delete", "pods", "ebb-operator")
     time.sleep(3)
-    done = lab.ebb("recover", "db", "--accept-data-loss", "db", check=False)
+    done = lab.recovery(check=False)
     if not lab.expect(done.returncode == 0, f"`ebb recover` asks for no destroyed member {done.stderr}".strip()):
         lab.recover(leavers)
     held = lab.converges(45, 6)

@@ -15,7 +15,7 @@ with Lab() as lab:
     lab.until(lambda: "ebb recover" in str(lab.status()["blockers"]), 30)
     if "--control" not in sys.argv:
         lab.ebb("chaos", "freeze", "operator")
-    lab.ebb("recover", "db", "--accept-data-loss", "db", check=False)
+    lab.recovery()
     time.sleep(3)
     status = lab.status()
     seated, writable = len(status["coordinators"]), status["shards"]["writable"]

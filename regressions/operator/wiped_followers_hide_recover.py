@@ -22,6 +22,6 @@ with Lab() as lab:
     lab.expect(held, "within 40 s the cluster is back, or `status` names `ebb recover`")
     lab.figure = f"{lab.status()['state']}: {[(it['cause'], it['help']) for it in lab.status()['blockers']]}"
     for flags in ["--dry-run"], ["--accept-data-loss", "db"]:
-        done = lab.ebb("recover", "db", *flags, check=False)
+        done = lab.recovery(*flags, check=False)
         lab.expect(done.returncode == 0, f"ebb recover {flags[0]}: exit {done.returncode} {done.stderr.strip()}")
     lab.converges(30)

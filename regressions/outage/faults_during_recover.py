@@ -10,7 +10,7 @@ from harness import *
 control = "--control" in sys.argv
 with Lab() as lab:
     lab.start("--hosts", "a=2,b=2,c=2", mib=2, members=6, coordinators=3, shards=16)
-    words = ["recover", "db", "--accept-data-loss", "db"]
+    words = ["recover", "db", "--accept-data-loss", "db", "--give-up", "unknown", "--switched-off"]
     recoveries = lambda: lab.ebb("events", "db").stdout.count("Recovered")
     for steps in range(3):
         members = list(lab.get("volumes"))
@@ -18,7 +18,7 @@ with Lab() as lab:
         for volume in lab.get("volumes").values():
             shutil.rmtree(volume["path"] + "/coordinator", ignore_errors=True)
         lab.ebb("chaos", "revive", *members)
-        assert lab.until(lambda: "no quorum" in lab.ebb("recover", "db", "--dry-run", check=False).stdout, 30)
+        assert lab.until(lambda: "no quorum" in lab.recovery("--dry-run", switched_off=True, check=False).stdout, 30)
         before = recoveries()
         command = subprocess.Popen([EBB, "--home", lab.home, *words], env=lab.env)
         assert lab.until(lambda: recoveries() >= before + steps, 30, 0.01)

@@ -20,7 +20,7 @@ with Lab() as lab:
         shutil.rmtree(lab.get("volumes")[voter]["path"] + "/coordinator")
     lab.ebb("chaos", "revive", *voters)
     time.sleep(3)
-    done = lab.ebb("recover", "db", "--accept-data-loss", "db", check=False)
+    done = lab.recovery(check=False)
     if not lab.expect(done.returncode == 0, f"`recover` goes on {done.stderr.strip()}"):
         lab.say("`ebb forget`: " + lab.ebb("forget", host, check=False).stderr)
         lab.recover(give_up=[member for member, stages in lab.stages().items() if "destroyed" in stages])

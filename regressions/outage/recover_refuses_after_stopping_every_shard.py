@@ -27,8 +27,8 @@ with Lab() as lab:
         return sum(Client(lab.url, 0.3).call("GET", key) == value_of(key, 8192) for key in list(lab.filled)[:20])
 
     before = serves()
-    lab.ebb("recover", "db", "--dry-run")
-    done = lab.ebb("recover", "db", "--accept-data-loss", "db", check=False)
+    lab.recovery("--dry-run")
+    done = lab.recovery(check=False)
     after = serves()
     lab.expect(done.returncode == 0, f"`recover` succeeds, as its dry run did {done.stderr.strip()}")
     lab.expect(after >= before, f"no fewer keys can be read than before it ({before} of 20 before, {after} after)")

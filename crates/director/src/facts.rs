@@ -140,7 +140,7 @@ impl<'a> View<'a> {
     /// Otherwise no lease is renewed, as far as the leader can tell.
     pub fn has_most_members(self) -> bool {
         let weights = self.map.weights();
-        weights.most(|member| self.roster.is_up(member)) || weights.members().len() == 0
+        weights.most(|member| self.roster.is_up(member)) || weights.is_empty()
     }
 
     pub fn holds_moves(self) -> bool {

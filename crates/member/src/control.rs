@@ -71,7 +71,12 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 member.feed().enter_lineage(lineage);
             }
             Some(LinkEvent::Order(order)) => {
+                let weights = member.node.borrow().weights().digest();
                 obey(&member, order);
+                // A recovery can count on a new member only once all have said that they weigh it.
+                if member.node.borrow().weights().digest() != weights {
+                    heartbeat_due.as_mut().reset(Instant::now());
+                }
                 let latest = member.node.borrow().map_version();
                 map_version.send_if_modified(|kept| std::mem::replace(kept, latest) != latest);
             }

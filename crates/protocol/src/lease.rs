@@ -40,8 +40,12 @@ impl Weights {
         Self { half: zones.len() as u64 * ZONE_WEIGHT / 2, digest: xxhash_rust::xxh3::xxh3_64(&ids), shares }
     }
 
-    pub fn members(&self) -> impl ExactSizeIterator<Item = MemberId> {
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
         self.shares.keys().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.shares.is_empty()
     }
 
     /// Equal for equal sets of members.

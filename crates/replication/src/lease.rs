@@ -21,6 +21,8 @@ const SHARE_UP_TO_AGE: Duration = Duration::from_millis(2500);
 const RESEND: Duration = Duration::from_millis(500);
 /// How long the usual way is tried alone, and how much longer until a member that hears nobody polls.
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// The same if the source answers, but has no lease yet. After a restart of every pod, more polls would only slow it.
+const PATIENCE_WITH_A_POLL: Duration = Duration::from_secs(8);
 /// These many at the head of the order poll when the usual way fails, and so does each whose place is a power of two.
 const FIRST_POLLERS: usize = 8;
 
@@ -90,7 +92,7 @@ impl Lease {
 
     /// Where nobody has weight, no recovery can count on a lease either.
     pub fn holds(&self, now: Time) -> bool {
-        now < self.until || self.weights.members().len() == 0
+        now < self.until || self.weights.is_empty()
     }
 
     pub fn weights(&self) -> &Weights {
@@ -98,7 +100,7 @@ impl Lease {
     }
 
     fn is_older_than(&self, age: Duration, now: Time) -> bool {
-        self.until + age <= now + LEASE && self.weights.members().len() > 0
+        self.until + age <= now + LEASE
     }
 
     /// After each update of the map, with the weights if they may have changed.
@@ -124,6 +126,9 @@ impl Lease {
     }
 
     fn ask_around(&mut self, now: Time) {
+        if self.weights.is_empty() {
+            return;
+        }
         let (me, weight) = (self.me, self.weights.of(self.me));
         let start =
             |widens_at| Renewal { since: now, widens_at, resend_at: now, grantors: [me].into(), weight };
@@ -178,8 +183,11 @@ impl Lease {
                 self.waiting.insert(from, (boot, at));
                 // It may have started after this poll did.
                 let is_missed = self.renewal.as_ref().is_some_and(|it| !it.grantors.contains(&from));
-                if is_missed && self.source == self.me && !self.holds(now) {
-                    self.ask(now, from);
+                if !self.holds(now) {
+                    self.grant(now, from, (boot, at));
+                    if is_missed && self.source == self.me {
+                        self.ask(now, from);
+                    }
                 }
                 self.ask_around(now);
             }
@@ -196,6 +204,8 @@ impl Lease {
                 self.count_poll(now);
                 if !left.is_zero() {
                     self.extend(now, at + left, from);
+                } else if from == self.source && self.is_patient(now) {
+                    self.renewal.iter_mut().for_each(|it| it.widens_at = it.since + PATIENCE_WITH_A_POLL);
                 }
             }
             LeaseMessage::Grant { .. } => {}

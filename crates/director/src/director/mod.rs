@@ -143,7 +143,7 @@ impl Director {
         if !self.facts.roster.has_met_most {
             let weights = map.weights();
             self.facts.roster.has_met_most =
-                weights.most(|member| self.met.contains(&member)) || weights.members().len() == 0;
+                weights.most(|member| self.met.contains(&member)) || weights.is_empty();
             self.dirty.extend(self.facts.unfinished.iter().take_while(|_| self.facts.roster.has_met_most));
         }
         for (stall, lasted) in self.facts.health.overdue_stalls(self.facts.now, &self.facts.roster) {

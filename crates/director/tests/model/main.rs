@@ -4,6 +4,7 @@ mod congestion;
 mod copies;
 mod damage;
 mod failover;
+mod leases;
 mod moves;
 mod random;
 mod rebalancing;

@@ -86,7 +86,7 @@ impl BothSides {
     fn cut(&mut self, world: &mut World) {
         let shard = world.env.pick(&world.checks.records).expect("there are shards").id;
         self.far.extend(world.replicas_of(shard));
-        let (odds_of_voters, odds) = (world.env.pick([0.0, 0.8]), world.env.pick([0.0, 0.0, 0.3]));
+        let (odds_of_voters, odds) = (world.env.pick([0.0, 0.5, 1.0]), world.env.pick([0.0, 0.0, 0.3]));
         for id in world.members.keys() {
             let odds = if world.checks.voters.contains(id) { odds_of_voters } else { odds };
             self.far.extend(world.env.chance(odds.expect("there were choices")).then_some(id));
@@ -102,6 +102,7 @@ impl BothSides {
             .into();
         self.cuts.iter().for_each(|cut| world.env.cut(*cut));
         world.story.person.given_up.members.clone_from(&self.far);
+        world.story.person.given_up.unknown = true;
         let now = world.env.now;
         (self.stage, self.heals_at) = (Stage::Recovering, now + CUT_LASTS);
         self.due = now + world.env.between(millis(1000), millis(8000));

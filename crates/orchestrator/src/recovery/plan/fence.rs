@@ -84,14 +84,19 @@ impl Plan<'_> {
 
     pub fn cannot_fence(&self, given_up: &GivenUp) -> Error {
         let running = self.maybe_running(given_up);
-        let who = match self.has_strangers && !given_up.are_switched_off {
-            true => "members that the store can't name".into(),
-            false => self.list(&running),
+        let why = match self.has_strangers && !given_up.are_switched_off {
+            true => {
+                "members that the store can't name may still be serving, and nothing is sure to stop them"
+                    .into()
+            }
+            false => format!(
+                "{} may only be cut off and still serving, and too little of the cluster answers to stop them",
+                self.list(&running)
+            ),
         };
         Error::refused(format!(
-            "{who} may only be cut off and still serving, and too little of the cluster answers to stop them. If their \
-             machines are switched off, and will stay off until they can reach the others again, say so with \
-             `--give-up {} --switched-off`",
+            "{why}. If their machines are switched off, and will stay off until they can reach the others again, \
+             say so with `--give-up {} --switched-off`",
             self.give_up_argument(&(&given_up.members | &running)),
         ))
     }
