@@ -73,7 +73,6 @@ impl BothSides {
                 self.cuts.drain(..).for_each(|cut| world.env.heal(cut));
                 if self.stage == Stage::Recovering {
                     world.story.person.given_up.members.clear();
-                    world.nemesis.losses.may_be_stuck |= self.has_restarted_quorum;
                 }
                 self.stage = Stage::Healed;
             }
@@ -159,6 +158,7 @@ impl BothSides {
         let lineage = world.take_seat(founder).0.core.survivor().map_or(0, |log| log.lineage);
         if lineage > 0 {
             world.checks.follow_lineage(lineage);
+            world.nemesis.losses.may_be_stuck = true;
             // It has one voter at first.
             (self.has_restarted_quorum, world.checks.coordinator_zones) = (true, 1);
             world.command(Command::RaiseLineage { cluster: cluster.into(), lineage });
