@@ -75,7 +75,14 @@ impl Situation<'_> {
         self.active().filter(|epoch| epoch.number >= unwritten.from && self.roster.has_met_most)?;
         let copies = self.known.holders.iter().filter(|(member, holder)| {
             let is_better = holder.last > unwritten.position && holder.last.epoch < unwritten.from;
-            is_better && holder.full && self.has_files(**member) && self.map.may_vote(**member)
+            // A later epoch may have dropped entries that reads have seen since. That is the lesser harm only where
+            // its writes were never fenced.
+            let only_adds = [0, holder.last.epoch].contains(&unwritten.position.epoch);
+            is_better
+                && (only_adds || unwritten.is_unfenced)
+                && holder.full
+                && self.has_files(**member)
+                && self.map.may_vote(**member)
         });
         let (source, holder) = copies.max_by_key(|(_, holder)| holder.last)?;
         Some(Decision { source: Some(*source), position: holder.last })

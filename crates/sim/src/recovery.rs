@@ -311,6 +311,7 @@ impl World {
             Caller::NOBODY,
             AdminRequest::SwitchedOff(self.story.person.given_up.members.clone()),
         );
+        self.checks.is_unfenced |= !self.story.person.given_up.members.is_empty();
         self.ask_leader(plan.request());
         self.strike_a_source();
     }

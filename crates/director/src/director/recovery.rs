@@ -62,7 +62,8 @@ impl Director {
             return false;
         };
         tracing::warn!(%shard, ?decision, "a better copy has come back, and nothing was written since the recovery");
-        let holders = Vec::from_iter(situation.known.holders.keys().copied());
+        let holders =
+            situation.known.holders.keys().copied().filter(|it| situation.replica(*it).is_none()).collect();
         self.proposer.push(Step::GoBack(ForcedEpoch { shard, holders, epoch }, decision));
         self.facts.known_mut(shard).in_flight = true;
         self.copies.withdraw(shard);

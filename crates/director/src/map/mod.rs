@@ -89,6 +89,8 @@ pub(crate) struct Unwritten {
     pub position: Position,
     /// Its first epoch after the recovery.
     pub from: EpochNumber,
+    /// Members were left out on a person's word that they were off, so they may have gone on serving.
+    pub is_unfenced: bool,
 }
 
 impl Member {

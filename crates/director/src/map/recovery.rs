@@ -158,7 +158,9 @@ impl ClusterMap {
                     Forced::Back { unwritten_from, .. } => unwritten_from,
                     _ => proposal.epoch.number,
                 };
-                self.unwritten.insert(shard, Unwritten { position, from });
+                let earlier = self.unwritten.get(&shard).filter(|earlier| earlier.from == from);
+                let is_unfenced = earlier.map_or(!self.switched_off.is_empty(), |it| it.is_unfenced);
+                self.unwritten.insert(shard, Unwritten { position, from, is_unfenced });
                 self.recovering.insert(shard);
                 // Their sources may have the history that is being given up.
                 self.shard_mut(shard).record.copies.clear();

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_api::{Snapshot, Stage, Volume};
 use ebb_coordinator::quorum::{Coordinator, Membership};
 use ebb_protocol::admin::Standing;
-use ebb_protocol::map::{Epoch, ShardRecord};
+use ebb_protocol::map::{Epoch, Forced, ShardRecord};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::Store;
@@ -52,6 +52,8 @@ pub struct Checks {
     pub volumes: BTreeMap<MemberId, ebb_api::Uid>,
     /// A person has accepted the loss of data, so earlier answers bind nobody.
     pub are_waived: bool,
+    /// The person has said that members are switched off, so a shard may go back to their history when they return.
+    pub is_unfenced: bool,
     /// Of the coordinators that count.
     lineage: u64,
 }
@@ -79,6 +81,7 @@ impl Checks {
             destroyed,
             volumes,
             are_waived: false,
+            is_unfenced: false,
             lineage: 0,
         }
     }
@@ -172,6 +175,9 @@ impl Checks {
                 known.clone_from(record);
                 if let Some(proposal) = record.proposed.as_ref().filter(|it| it.decision().is_some()) {
                     require!(Saved, self.are_waived, "shard {} is recovered unasked", record.id);
+                    if self.is_unfenced && matches!(proposal.forced, Forced::Back { .. }) {
+                        self.history.start_over(|write| self.logs.has_run(write));
+                    }
                     self.logs.note_decision(record.id, self.sharding.count(), proposal.epoch.number);
                 }
                 self.logs.note_record(record);
