@@ -29,7 +29,7 @@ does. The far side sees the same as if the survivors had died, when it must go o
 
 The command is refused if anyone within reach knows of a leader, the later lineage prevails at the first contact, and the other side's logs and copies are set aside.
 
-**Test.** `regressions/loss/kb19_two_groups_of_coordinators.py`, expected to fail.
+**Since closed for members**, by the third way: see [fencing](../fencing.md). `regressions/loss/kb19_two_groups_of_coordinators.py` tests it.
 
 ## Open: a copy of a machine's memory, at the same address
 

@@ -17,5 +17,11 @@ A log that gives way is kept as `log.before-*`.
 **What is left.** If nobody who answers knows of the last restart, the store is lost, and the clock has also been set back
 to before that restart, the earlier of the two prevails when they meet.
 
+Since [the fence](../fencing.md), two recoveries that each reach most members are ordered by one that both reach, whatever the
+clock says. The case above now also takes `--switched-off` for every member of the first. Dropping the clock would turn it into a
+coin's toss even where the clock is right. To the members the two orders look the same: each group was recovered while the other
+was off. Only the store that is running knows which came last. Letting it decide needs a working quorum to refuse a higher lineage
+and then move above it, which wasn't built.
+
 **Test.** The simulator's `old_quorum` restarts twice, the second time on a member that missed the first. It fails without
 `LineageOnlyRises`.

@@ -1,0 +1,45 @@
+# Old disks that pass for current after a restart
+
+Both cases are of block snapshots, which no stamp on a file shows.
+
+## Old coordinators beside late members
+
+**Problem.** A new leader waited about a second for members. With the five that knew better 10 s late, 30 of 30 reads were stale (`old_coordinators_beside_late_members`).
+
+The lease alone would stop those reads. But the old map would still open epochs, under numbers that lost ones had, and so erase the evidence. So a shard whose replicas have all
+restarted gets no epoch until the leader has met most of the weight. Repairs of other shards don't wait. The last shard of a restart opens no later than before, though the first may.
+`map-version` is now synced, at most once a second and only while the map changes.
+
+**No system can tell** this from a power cut before the lost commits, if most members were down for those commits or have gone back too.
+
+## Commits that nobody recorded
+
+**Problem.** Shards serve without the coordinators, so "the last 5 s" had no bound. 30 s of writes were reverted (`old_disks_while_coordinators_were_down`).
+
+| Way | Against |
+|---|---|
+| Stop writes while nothing is recorded | Healthy shards must serve |
+| A replica notes the gap on its own disk | A snapshot from before the outage has no note |
+| Send commits to a few other members | A restart may not hear those few |
+| Send them to all | Up to 160 KB a second to each of 1,000 members |
+| **Every member notes that it has had no leader for 3 s** | A shard with two sound disks and an empty third then waits for a person |
+
+Only the last was built. It costs two syncs a member for each outage. Since a leader meets most members first, it hears of the gap. It releases them once it has heard every primary and
+committed their word. A leader whose own commits hang warns everyone. If only a shard's replicas have lost the leader, their next request for a lease says so, which takes up to 5 s more.
+
+Commits are now recorded each second, where it was every 5 s. Under load that is 0.8 more syncs a second on each coordinator.
+
+**No system can tell** the last second, short of a fourth sync in each write. C loses its disk in both histories.
+
+| | A and B |
+|---|---|
+| 1 | Lose power at t |
+| 2 | Acknowledge one more write, lose power before anyone else has heard of it, and are put back to t |
+
+`old_disks_while_coordinators_were_down --brief` is history 2, and still fails. Recording at once after a quiet moment might make it pass, but would do nothing for a busy shard.
+
+## The witness rule
+
+It is now one function, in `witnesses.rs`. Its test gives each old replica one of eight true fates, and judges all 4,672 cases by what was acknowledged. Each of the rule's eight guards
+is needed by some case. The first assertion added beside it failed in 2 of 300 seeds: a follower that had dropped its copy, and was then sent a late append, acknowledged a sync
+that it had asked for before. It now forgets such syncs.
