@@ -20,6 +20,8 @@ pub enum Selection {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     Scale(Resize),
+    /// Moves members from crowded hosts to emptier ones, and then spreads the clients.
+    Rebalance,
     Cancel,
     Pause,
     Resume,

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, ClusterSpec, Config, Harm, Host, Operation, Pod, Role, Rollback, Safety, Stage, State, Volume,
+    Cluster, ClusterSpec, Config, Harm, Operation, Pod, Role, Rollback, Safety, Stage, State, Volume,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -325,20 +325,18 @@ pub struct HostRow {
     pub ready: bool,
     pub retiring: bool,
     pub maintenance_until: Option<Timestamp>,
-}
-
-impl From<&Host> for HostRow {
-    fn from(host: &Host) -> Self {
-        let Host { pid, ready, retiring, maintenance_until, .. } = *host;
-        HostRow {
-            name: host.metadata.name.clone(),
-            zone: host.zone.clone(),
-            pid: ready.then_some(pid),
-            ready,
-            retiring,
-            maintenance_until,
-        }
-    }
+    pub cordoned: bool,
+    pub version: Option<String>,
+    /// Of all clusters, leavers too.
+    pub members: u32,
+    /// The connections at its gateway. Like the disk's figures, it is `None` while the host doesn't report.
+    pub clients: Option<u64>,
+    pub disk_bytes: Option<u64>,
+    pub free_bytes: Option<u64>,
+    /// Cutting its power now loses no copy that is needed, and meets no write.
+    pub safe_to_stop: bool,
+    /// Why it isn't.
+    pub waiting_on: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -132,6 +132,10 @@ pub enum Command {
         duration: Duration,
     },
     Forget {
+        hosts: Vec<String>,
+    },
+    /// The host gets no new member, until a `Retire` with `undo`.
+    Cordon {
         host: String,
     },
     /// Has each gateway hand over the clients whose map would now name another.
@@ -176,7 +180,7 @@ pub enum Command {
         clusters: crate::Selection,
         action: crate::Action,
     },
-    /// Carries out an `Apply`, a `Retire` or the scaling of `Each` cluster a few clusters at a time.
+    /// Carries out an `Apply`, a `Retire` or the scaling or rebalancing of `Each` cluster a few clusters at a time.
     Rollout {
         command: Box<Command>,
         pace: crate::RolloutPace,
@@ -267,6 +271,7 @@ pub struct Join {
     pub zone: String,
     pub ip: IpAddr,
     pub pid: u32,
+    pub version: String,
     pub volume_root: PathBuf,
     /// See [`Place::fingerprint`].
     pub fingerprint: String,
@@ -295,6 +300,7 @@ impl Join {
             zone: zone.into(),
             ip: std::net::Ipv4Addr::LOCALHOST.into(),
             pid: 1,
+            version: env!("CARGO_PKG_VERSION").into(),
             volume_root: format!("/{host}").into(),
             fingerprint: String::new(),
             vacated: BTreeSet::new(),

@@ -171,6 +171,15 @@ pub enum Change {
         #[command(flatten)]
         mode: DryRun,
     },
+    /// Move members from crowded hosts to emptier ones, and spread clients over the gateways
+    Rebalance {
+        #[command(flatten)]
+        clusters: Clusters,
+        #[command(flatten)]
+        pace: Pace,
+        #[command(flatten)]
+        mode: DryRun,
+    },
     /// Go back to the spec that the running operation started from, and leave any rollout
     Cancel {
         #[command(flatten)]
@@ -182,20 +191,12 @@ pub enum Change {
     Pause(Clusters),
     /// Release what `pause` holds, and let a halted rollout go on
     Resume(Clusters),
-    /// Hand off these hosts' primaries, and hold back copies and replacement for a while
-    Maintenance {
+    /// Hand off these hosts' primaries and clients, and hold back copies and replacement for a while
+    Maintenance(crate::maintenance::Options),
+    /// Drop hosts that are gone for good; their members leave through the ledger
+    Forget {
         #[arg(required = true, value_name = "HOST")]
         hosts: Vec<String>,
-        /// For how long, such as 30m; 0s ends it
-        #[arg(long = "for", value_name = "TIME")]
-        period: Period,
-        /// Even if stopping these hosts would leave shards or the coordinators without service
-        #[arg(long)]
-        force: bool,
-    },
-    /// Drop a host that is gone for good; its members leave through the ledger
-    Forget {
-        host: String,
         /// The name is that of a controller which has stopped, as in `ebb get controllers`
         #[arg(long, conflicts_with = "dry_run")]
         controller: bool,
@@ -253,6 +254,9 @@ pub enum Read {
     Wait {
         #[command(flatten)]
         clusters: Clusters,
+        /// Instead, wait until each of these hosts is safe to stop
+        #[arg(long, value_name = "HOST", num_args = 1.., value_delimiter = ',', group = "Clusters")]
+        hosts: Vec<String>,
         /// Exit with 4 after this long [default: after 10m without progress]
         #[arg(long, value_name = "TIME")]
         timeout: Option<Period>,

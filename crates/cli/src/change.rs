@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::args::{Change, Delete, DryRun};
 use crate::output::{self, Format};
 use crate::selection::Clusters;
-use crate::view;
+use crate::{maintenance, view};
 
 const FOR_REAL: DryRun = DryRun { dry_run: false };
 const LARGEST_SPEC_FILE: u64 = 4 << 20;
@@ -58,15 +58,27 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Cancel { clusters, mode } => (each(clusters, Action::Cancel), mode),
         Change::Pause(clusters) => (each(clusters, Action::Pause), FOR_REAL),
         Change::Resume(clusters) => (each(clusters, Action::Resume), FOR_REAL),
-        Change::Maintenance { hosts, period, force } => {
-            (forced(Command::Maintenance { hosts, duration: period.0 }, force), FOR_REAL)
+        Change::Rebalance { clusters, pace, mode } => (pace.of(each(clusters, Action::Rebalance)), mode),
+        Change::Maintenance(maintenance::Options {
+            hosts,
+            period: Some(period),
+            force,
+            rolling: false,
+            mode,
+            ..
+        }) => (forced(Command::Maintenance { hosts, duration: period.0 }, force), mode),
+        Change::Maintenance(options) => {
+            return maintenance::roll(&Client::for_home(home)?, options, format).await;
         }
-        Change::Forget { host: name, controller: true, .. } => {
-            Client::for_home(home)?.forget_controller(&name).await?;
+        Change::Forget { hosts, controller: true, .. } => {
+            let [name] = &hosts[..] else {
+                return Err(Error::invalid("forget one controller at a time").into());
+            };
+            Client::for_home(home)?.forget_controller(name).await?;
             let outcome = Outcome { messages: vec![format!("forgot {name}")], ..Outcome::default() };
             return format.print(&outcome, view::change::outcome);
         }
-        Change::Forget { host, mode, .. } => (Command::Forget { host }, mode),
+        Change::Forget { hosts, mode, .. } => (Command::Forget { hosts }, mode),
         Change::Delete(Delete::Pods { all, pods, new_addresses }) => {
             let pods = if all { PodSelection::All } else { PodSelection::Named(pods) };
             (Command::DeletePods { pods, new_addresses }, FOR_REAL)

@@ -8,6 +8,7 @@ mod change;
 pub mod demo;
 mod install;
 pub mod lab;
+mod maintenance;
 pub mod output;
 mod read;
 mod role;

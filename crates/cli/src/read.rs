@@ -45,7 +45,11 @@ async fn warn_of_controllers(client: &Client) {
 
 pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
     match action {
-        Read::Wait { clusters, timeout } => wait::run(client, clusters.into(), timeout, format).await,
+        Read::Wait { hosts, timeout, .. } if !hosts.is_empty() => format.print(
+            &wait::safe_to_stop(client, &hosts, timeout.map(|limit| limit.0)).await?[..],
+            lists::hosts,
+        ),
+        Read::Wait { clusters, timeout, .. } => wait::run(client, clusters.into(), timeout, format).await,
         Read::Status { name: Some(name), watch, members } => {
             let as_text = |status: &_| view::status::cluster(status, members);
             show(format, watch, async || client.status(&name).await, as_text).await?;

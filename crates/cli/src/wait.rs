@@ -1,11 +1,12 @@
-//! Following clusters until they have converged.
+//! Following clusters until they have converged, and hosts until they are safe to stop.
 
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ebb_api::{
-    Client, Period, RolloutRow, RolloutState, RolloutSummary, Selection, Status, StepStage, VolumeRow,
+    Client, Error, HostRow, Period, RolloutRow, RolloutState, RolloutSummary, Selection, Status, StepStage,
+    VolumeRow,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -118,6 +119,49 @@ pub async fn run(client: &Client, clusters: Selection, limit: Option<Period>, fo
     failures.sort_by_key(|failure| failure.is::<TimedOut>());
     failures.into_iter().next().map_or(printed, Err)?;
     if clusters == Selection::All { check_stopped_clusters(client).await } else { Ok(()) }
+}
+
+/// Returns the hosts as they were in one answer in which all were safe to stop.
+pub async fn safe_to_stop(
+    client: &Client,
+    names: &[String],
+    limit: Option<Duration>,
+) -> Result<Vec<HostRow>> {
+    let (mut patience, mut progress, mut outage) = (Patience::new(limit), Progress::new(), Outage::default());
+    loop {
+        let look = async { tokio::try_join!(client.hosts(), client.rollouts()) };
+        let answer = timeout(patience.left().max(FIRST_LOOK), look).await;
+        let mut awaited = "the orchestrator doesn't answer; try `ebb up`".to_owned();
+        if let Some((hosts, rollouts)) = answer.map_or(Ok(None), |answer| outage.ride_out(answer))? {
+            let hosts = named_hosts(hosts, names)?;
+            let mut reasons = hosts.iter().filter_map(|host| Some((&host.name, host.waiting_on.as_ref()?)));
+            let Some((name, why)) = reasons.next() else { return Ok(hosts) };
+            let safe = hosts.len() - 1 - reasons.count();
+            awaited = format!("{safe} of {} hosts are safe to stop; {name} isn't: {why}", hosts.len());
+            for halted in rollouts.iter().filter(|row| row.summary.state == RolloutState::Halted) {
+                awaited += &format!("; {}", view::rollout::line(&halted.summary));
+            }
+            progress.show(|| awaited.clone(), || view::lists::hosts(&hosts));
+            if limit.is_none() && patience.left() < STANDSTILL / 2 {
+                // A drain may take hours before its first volume goes.
+                let moved = client.fleet().await.iter().flatten().map(|it| it.drain.bytes_moved).sum();
+                let members: u64 = hosts.iter().map(|host| u64::from(host.members)).sum();
+                patience.note([moved, u64::MAX - members, 0, 0]);
+            }
+        }
+        if patience.left().is_zero() {
+            bail!(TimedOut(format!("waited {}; {awaited}", patience.spent())));
+        }
+        sleep(2 * REFRESH).await;
+    }
+}
+
+pub fn named_hosts(mut hosts: Vec<HostRow>, names: &[String]) -> Result<Vec<HostRow>, Error> {
+    hosts.retain(|host| names.contains(&host.name));
+    match names.iter().find(|name| hosts.iter().all(|host| host.name != **name)) {
+        Some(name) => Err(Error::not_found(format!("there is no host {name:?}; `ebb get hosts` lists them"))),
+        None => Ok(hosts),
+    }
 }
 
 /// People switch retired hosts off once `wait --all` has returned, and nothing moves a stopped cluster's volumes.

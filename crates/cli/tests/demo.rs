@@ -37,7 +37,15 @@ fn it_shrinks_under_load_survives_the_deletion_of_every_pod_and_leaves_nothing_b
     let held = items(&report["checks"]).iter().filter(|check| check["held"] == true);
     assert_eq!(
         held.map(|check| text(&check["name"])).collect::<Vec<_>>(),
-        ["Saved", "Destroyed only on proof", "Linearizable", "Zone spread", "Convergence", "Mass deletion"]
+        [
+            "Saved",
+            "Destroyed only on proof",
+            "Linearizable",
+            "Zone spread",
+            "Convergence",
+            "Mass deletion",
+            "Hosts handed back"
+        ]
     );
     assert_eq!((number(&report["setup"]["members"]), number(&report["setup"]["to"])), (15, 9));
     assert!(number(&report["deletion"]["bytesMoved"]) > 0 && number(&report["deletion"]["bytesLeft"]) > 0);

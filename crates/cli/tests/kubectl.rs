@@ -212,3 +212,23 @@ fn the_pods_of_a_lost_host_turn_unknown() {
     pods.prints_line_with(&["db-3", "0/1", "Unknown"]);
     assert_eq!(kubectl.ok("get pod db-3 -o jsonpath={.status.phase}"), "Unknown");
 }
+
+#[test]
+fn a_cordoned_node_gets_no_new_member_and_a_drained_one_is_safe_to_stop() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    let kubectl = Kubectl::new(&ebb);
+    let host = |index: usize| ebb.list("get hosts").swap_remove(index);
+    kubectl.ok("cordon a-1");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 4");
+    assert!(host(0)["members"] == 0 && host(0)["retiring"] == false);
+    kubectl.fails("drain b-1", "zone b");
+    kubectl.fails("label node a-1 tier=gold", "belong to their agents");
+    kubectl.ok("uncordon a-1 b-1");
+
+    kubectl.ok("drain a-2 --timeout 2m");
+    assert!(host(1)["safeToStop"] == true && host(0)["members"] == 1);
+    kubectl.ok("wait node a-2 --for condition=SafeToStop");
+    assert!(kubectl.ok("get node a-2").contains("True"));
+    kubectl.ok("uncordon a-2");
+    assert!(host(1)["safeToStop"] == false && host(1)["retiring"] == false);
+}

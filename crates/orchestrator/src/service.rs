@@ -107,11 +107,14 @@ impl Service {
     async fn try_command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
         let kills =
             !dry_run && matches!(command.inner(), Command::DeletePods { .. } | Command::DeleteCluster { .. });
-        if let Command::Forget { host } = &command {
+        if let Command::Forget { hosts } = &command {
             // A host that died a moment ago still counts as ready, and would be refused.
-            tokio::select! {
-                _ = timeout(SILENCE_PATIENCE, self.until_unready(host)) => {}
-                () = self.relay.until_proved_alive(host) => {}
+            let deadline = Instant::now() + SILENCE_PATIENCE;
+            for host in hosts {
+                tokio::select! {
+                    _ = timeout_at(deadline, self.until_unready(host)) => {}
+                    () = self.relay.until_proved_alive(host) => break,
+                }
             }
         }
         let clusters = clusters_to_observe(&self.feed.read().objects, &command);
@@ -387,6 +390,19 @@ impl Service {
             row.pid = None;
         }
         rows
+    }
+
+    /// It asks only the clusters that have members in maintenance.
+    pub async fn hosts(&self) -> Vec<ebb_api::HostRow> {
+        let clusters = ebb_plan::clusters_in_maintenance(&self.feed.read().objects, jiff::Timestamp::now());
+        let ping = async |name: String| {
+            let seen = self.observer.observe_by(Evidence::Ping, Haste::Prompt, &name).await?;
+            Some((name, Arc::unwrap_or_clone(seen)))
+        };
+        let pinged = join_all(clusters.into_iter().map(ping)).await.into_iter().flatten().collect();
+        let objects = &self.feed.read().objects;
+        ebb_plan::HostNeeds::new(objects, &pinged, jiff::Timestamp::now())
+            .rows(|host| self.relay.has_joined(host))
     }
 
     pub async fn fleet(&self) -> Vec<Status> {

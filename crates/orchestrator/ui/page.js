@@ -94,14 +94,14 @@ function fleetView({ clusters, hosts, rollouts }) {
     status.blockers[0]?.cause ?? status.waitingOn[0] ?? "",
   ]);
   const heads = ["Name", "State", "Data", "Members", "Size", "Time left", "Waiting on"];
-  const hostTile = (host) =>
-    span(`member ${host.retiring ? "excluded" : "staying"} ${host.ready ? "" : "down"}`, host.name);
+  const hostStyle = (host) => (host.safeToStop ? "verified" : host.retiring ? "excluded" : "staying");
+  const hostTile = (host) => span(`member ${hostStyle(host)} ${host.ready ? "" : "down"}`, host.name);
   const zones = [...Map.groupBy(hosts, (host) => host.zone)].map(([zone, inZone]) =>
     zoneBox(zone, `${inZone.filter((host) => host.ready).length} of ${inZone.length} ready`, inZone.map(hostTile)));
   return [
     ...rolloutView(rollouts.filter(({ state }) => state !== "done" && state !== "cancelled")),
     section("Clusters", rows.length ? table(heads, rows) : "None yet. Create one with ebb apply -f FILE."),
-    section("Hosts", div("row", zones), legend([["staying", "ready"], ["excluded", "retiring"], ["down", "not reporting"]])),
+    section("Hosts", div("row", zones), legend([["staying", "ready"], ["excluded", "retiring"], ["verified", "safe to stop"], ["down", "not reporting"]])),
   ];
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use ebb_api::{Admission, Cluster, ClusterSpec, Error, Layout, Preview, Result, Revision, Scale, Snapshot};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Observation;
-use ebb_protocol::capacity::Claims;
+use ebb_protocol::capacity::{Claim, Claims};
 use jiff::Timestamp;
 
 use crate::capacity::Forecast;
@@ -93,6 +93,27 @@ pub fn replace(
     admit(&world, cluster.spec.clone(), (cluster.layout.zones.clone(), None), replace, Wording::ScaleFirst)
 }
 
+/// Replaces members of crowded hosts by ones on emptier hosts, whose places it claims.
+pub fn rebalance(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<Admission> {
+    let world = World::new(snapshot, seen, now);
+    let (name, mut after) = (world.cluster.name(), snapshot.clone());
+    let requests = &mut after.cluster.requests;
+    let is_changing = requests.origin.is_some() || world.running_operation().is_some();
+    if is_changing || requests.adopted || !Membership::plan(&world).is_empty() {
+        return Err(Error::refused(format!("{name} is still changing; run `ebb wait {name}` first")));
+    }
+    for (id, (member, host)) in (world.first_unused_id()..).zip(crate::balance::moves(&world)) {
+        requests.replace.insert(member.id);
+        requests.claims.insert(MemberId(id), Claim { host: host.into(), bytes: 0 });
+    }
+    let replace = requests.replace.clone();
+    if !replace.is_empty() {
+        check_room(&after, seen, now)?;
+    }
+    let (preview, claims) = preview(&world, &after);
+    Ok(Admission { spec: after.cluster.spec, layout: after.cluster.layout, replace, claims, preview })
+}
+
 /// Returns to an earlier spec, with these members still to be replaced.
 pub fn go_back(
     snapshot: &Snapshot,
@@ -165,7 +186,7 @@ pub fn check_hosts(
     Ok(preview(&world, &snapshot))
 }
 
-/// Judges a snapshot in which hosts have been retired together with a change of size, by the choices that it claims.
+/// Judges a snapshot with a new request in it, by the choices that it claims.
 pub fn check_room(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<()> {
     check_present_target(&World::new(snapshot, seen, now), true)
 }

@@ -14,6 +14,7 @@
 //! `judgement` says what is still missing.
 
 mod admission;
+mod balance;
 mod blockers;
 mod canary;
 mod capacity;
@@ -24,6 +25,7 @@ mod freeing;
 pub mod gate;
 mod gateways;
 mod guards;
+mod hosts;
 mod judgement;
 mod maintenance;
 mod membership;
@@ -43,9 +45,10 @@ mod waits;
 mod world;
 mod zones;
 
-pub use admission::{apply, check_hosts, check_room, go_back, reconcile_origin, replace, scale};
+pub use admission::{apply, check_hosts, check_room, go_back, rebalance, reconcile_origin, replace, scale};
 pub use freeing::hosts_to_free;
 pub use guards::{check_keeps_scale, scaled_away_after};
+pub use hosts::{HostNeeds, clusters_in_maintenance};
 pub use maintenance::check_maintenance;
 pub use names::name_members;
 pub use pods::{directory, missing_pods};

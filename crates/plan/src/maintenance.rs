@@ -15,22 +15,25 @@ use crate::world::{Member, World, ids};
 /// them stopped every shard must have a full live copy and zones to write in, and the coordinators a majority.
 pub fn check_maintenance(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<()> {
     let world = World::new(snapshot, seen, now);
-    let problem = match seen {
-        Some(seen) => lacks_copies(&world, seen)
-            .or_else(|| lacks_a_majority(&world, seen))
-            .or_else(|| lacks_zones(&world)),
-        None if world.state.initialised => {
-            Some("its coordinators don't answer, so nobody knows where its live copies are".into())
-        }
-        None => None,
-    };
-    problem.map_or(Ok(()), |problem| {
+    problem(&world).map_or(Ok(()), |problem| {
         Err(Error::refused(format!(
             "{}: {problem}; take fewer hosts, wait for repairs, end other maintenance with `--for 0s`, or use \
              `--force`",
             world.cluster.name()
         )))
     })
+}
+
+pub fn problem(world: &World) -> Option<String> {
+    match world.observation {
+        Some(seen) => {
+            lacks_copies(world, seen).or_else(|| lacks_a_majority(world, seen)).or_else(|| lacks_zones(world))
+        }
+        None if world.state.initialised => {
+            Some("its coordinators don't answer, so nobody knows where its live copies are".into())
+        }
+        None => None,
+    }
 }
 
 fn lacks_copies(world: &World, seen: &Observation) -> Option<String> {
@@ -46,6 +49,8 @@ fn lacks_copies(world: &World, seen: &Observation) -> Option<String> {
     }
     let rests = |id: &MemberId| world.members.get(id).is_some_and(|it| it.in_maintenance);
     let bare = seen.last_copies.values().filter(|holders| holders.iter().all(rests)).count();
+    // Those are the copies that the leader believes in. These shards have shown none.
+    let bare = bare.max(seen.shards.by_copies[0]);
     (bare > 0).then(|| format!("{} would have no full live copy", count(bare, "shard")))
 }
 

@@ -200,7 +200,7 @@ impl<'a> Membership<'a> {
         }
 
         marked.retain(|member| may_return(world, member));
-        marked.sort_by_key(|member| Reverse((fitness(world, member), cost_to_move(member, &voters))));
+        marked.sort_by_key(|member| Reverse((fitness(world, member), cost_to_move(world, member, &voters))));
         kept.extend(marked.into_iter().take(wanted - kept.len()));
         self.recalled.extend(kept.iter().filter(|member| member.stage.is_some()).map(|member| member.id));
 
@@ -225,9 +225,7 @@ impl<'a> Membership<'a> {
             let name = &host.metadata.name;
             *on_disk.entry(tenancy.disks.index(name)).or_default() += on_host.get(name).unwrap_or(&0);
         }
-        // An old store may not know of every id that was used.
-        let admitted = world.observation.map_or(0, |seen| seen.last_member.0);
-        let first = world.state.next_member.0.max(admitted + 1);
+        let first = world.first_unused_id();
         for _ in 0..count {
             let id = MemberId(first + self.joiners.len() as u32);
             let claimed = world.cluster.requests.claims.get(&id).map(|claim| claim.host.as_str());
@@ -274,7 +272,7 @@ impl<'a> Membership<'a> {
 }
 
 /// What the hosts of one zone carry, over all clusters, while this one's members there are chosen.
-struct Tenancy<'w, 'a> {
+pub struct Tenancy<'w, 'a> {
     world: &'w World<'a>,
     disks: &'w Disks<'a>,
     /// What each member is to hold, on average.
@@ -284,7 +282,7 @@ struct Tenancy<'w, 'a> {
 }
 
 impl<'w, 'a> Tenancy<'w, 'a> {
-    fn new(world: &'w World<'a>, disks: &'w Disks<'a>, members: &[&Member<'a>]) -> Self {
+    pub fn new(world: &'w World<'a>, disks: &'w Disks<'a>, members: &[&Member<'a>]) -> Self {
         let share =
             world.data_bytes().unwrap_or(0) * COPIES as u64 / u64::from(world.cluster.spec.members.max(1));
         let mut tenancy = Tenancy { world, disks, share, on_host: BTreeMap::new(), on_disk: BTreeMap::new() };
@@ -292,7 +290,7 @@ impl<'w, 'a> Tenancy<'w, 'a> {
         tenancy
     }
 
-    fn change(&mut self, host: &'a str, members: i32) {
+    pub fn change(&mut self, host: &'a str, members: i32) {
         *self.on_host.entry(host).or_default() += members;
         *self.on_disk.entry(self.disks.index(host)).or_default() += members;
     }
@@ -304,7 +302,15 @@ impl<'w, 'a> Tenancy<'w, 'a> {
         self.disks.fullness_with(disk, self.share.saturating_mul(members as u64))
     }
 
-    fn members(&self, host: &str) -> i32 {
+    /// Whether a move would leave the cluster no more bunched, and no disk fuller than the one that it relieves.
+    pub fn is_no_worse(&self, from: &str, to: &str) -> bool {
+        let own = |host| self.on_host.get(host).unwrap_or(&0);
+        own(to) < own(from)
+            && (self.disks.index(from) == self.disks.index(to)
+                || self.fullness(to, 1) <= self.fullness(from, 0))
+    }
+
+    pub fn members(&self, host: &str) -> i32 {
         let others = self.world.snapshot.host_load.get(host).copied().unwrap_or(0);
         others as i32 + self.on_host.get(host).unwrap_or(&0)
     }
@@ -331,7 +337,7 @@ fn take_surplus<'m, 'a>(
             (
                 fitness,
                 Reverse((tenancy.fullness(host, 0), tenancy.members(host))),
-                cost_to_move(member, &voters),
+                cost_to_move(world, member, &voters),
             )
         });
         let (member, _) = left.swap_remove(first_to_go.expect("there are more than are wanted"));
@@ -400,8 +406,9 @@ fn fitness(world: &World, member: &Member) -> [bool; 7] {
     [undone, included, !is_out(member), has_sound_disk, !is_slow, !newcomer, is_claimed]
 }
 
-fn cost_to_move(member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
-    (voters.contains(&member.id), member.bytes(), Reverse(member.id))
+fn cost_to_move(world: &World, member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
+    let has_clients = member.host.is_some_and(|host| host.gateway.clients_of(world.cluster.name()) > Some(0));
+    (voters.contains(&member.id), has_clients, member.bytes(), Reverse(member.id))
 }
 
 /// The zone's hosts that may take new members.

@@ -176,6 +176,7 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     warnings.extend(blockers::reported(world).filter(|_| converged).map(|wait| wait.text));
     warnings.extend(disks::warnings(world));
     warnings.extend(crate::gateways::warnings(world));
+    warnings.extend(converged.then(|| crate::balance::warning(world)).flatten());
     warnings.extend(crate::canary::warning(world));
     let unattended = world.members().filter(|member| member.is_up() && !member.host_is_ready());
     let unattended: BTreeSet<&str> = unattended.map(|member| member.volume.host.as_str()).collect();

@@ -73,7 +73,7 @@ impl Target {
         }
         let zone = self.as_if_accepted(world, |after| Membership::plan(after).lacks_a_host)?;
         Some(format!(
-            "zone {zone} would need new members, but has no staying host whose disk can be written to"
+            "zone {zone} would need new members, but has no staying host whose disk can be written to, and that isn't cordoned"
         ))
     }
 

@@ -165,6 +165,11 @@ impl<'a> World<'a> {
         self.state.operation.as_ref().filter(|operation| operation.finished_at.is_none())
     }
 
+    /// An old store may not know of every id that was used.
+    pub fn first_unused_id(&self) -> u32 {
+        self.state.next_member.0.max(self.observation.map_or(0, |seen| seen.last_member.0) + 1)
+    }
+
     pub fn is_newcomer(&self, member: &Member) -> bool {
         self.running_operation().is_some_and(|operation| member.id >= operation.first_member)
     }

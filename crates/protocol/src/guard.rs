@@ -87,6 +87,7 @@ pub enum Guard {
     HoldingsFollowSplits,
     SplitsAreRecovered,
     MembersConfirmStatus,
+    HostsAreSparedTogether,
     RolloutWaitsForAPlace,
     RolloutWaitsOutTrouble,
     RolloutHalts,
@@ -96,7 +97,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 90] = [
+    pub const ALL: [Guard; 91] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -181,6 +182,7 @@ impl Guard {
         Guard::HoldingsFollowSplits,
         Guard::SplitsAreRecovered,
         Guard::MembersConfirmStatus,
+        Guard::HostsAreSparedTogether,
         Guard::RolloutWaitsForAPlace,
         Guard::RolloutWaitsOutTrouble,
         Guard::RolloutHalts,

@@ -95,6 +95,7 @@ fn stormy(faults: Vec<Fault>, seed: u64) -> Scenario {
 
 fn faults_for(guard: Guard) -> Vec<Fault> {
     match guard {
+        Guard::HostsAreSparedTogether => vec![Fault::Request(crate::faults::UserRequest::Maintenance)],
         Guard::TwoRestartedWitnesses => vec![Fault::Scheme(Scheme::OldWitness)],
         Guard::ThirdWitnessIsAwaited => vec![Fault::Scheme(Scheme::TwoOldWitnesses)],
         Guard::CopiesTakeNewIds => vec![Fault::Scheme(Scheme::CopiedWitnesses)],

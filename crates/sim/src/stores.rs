@@ -272,7 +272,7 @@ impl Installation {
                     of(&host, &["maintenance"]),
                 )
             }
-            (11, Some(gone)) => (Command::Forget { host: gone.clone() }, of(&gone, &["listed"])),
+            (11, Some(gone)) => (Command::Forget { hosts: vec![gone.clone()] }, of(&gone, &["listed"])),
             _ => (Command::Retire { hosts, undo: yes }, of(&host, &["retiring"])),
         }
     }

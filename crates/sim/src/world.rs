@@ -104,6 +104,7 @@ impl World {
             self.begin_step();
             trace::enter(self.env.now, event.site(&self));
             self.handle(event);
+            self.check_retired_hosts();
         }
         self.summary()
     }

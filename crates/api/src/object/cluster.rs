@@ -93,6 +93,9 @@ pub struct Requests {
     pub called_back: BTreeSet<MemberId>,
     /// The newest accepted request that changes members or their config.
     pub latest: Asked,
+    /// The number of an `ebb rebalance`, whose clients are spread when it ends, if it is still the latest request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spreads_after: Option<u64>,
     /// Stopped, with its volumes kept. It has no pods until its spec is applied again.
     pub deleted: bool,
     /// Rebuilt from volume labels after the store was lost or put back, so the spec may be old and the roster

@@ -84,6 +84,7 @@ pub enum StepChange {
     Scale(Resize),
     /// Leave these retiring hosts.
     Vacate(Vec<String>),
+    Rebalance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

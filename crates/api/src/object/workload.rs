@@ -24,6 +24,9 @@ pub struct Host {
     pub ip: IpAddr,
     /// The agent's pid when it last joined.
     pub pid: u32,
+    /// Of that agent's program.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
     /// The folder that holds its volumes.
     pub volume_root: PathBuf,
     /// See [`Place::fingerprint`].
@@ -35,6 +38,9 @@ pub struct Host {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unheard: bool,
     pub retiring: bool,
+    /// It keeps its members, and gets no new one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cordoned: bool,
     /// Gone for good. The object stays until its last member has left through the ledger.
     pub forgotten: bool,
     pub maintenance_until: Option<Timestamp>,
@@ -93,11 +99,13 @@ impl Host {
             zone: zone.into(),
             ip: Ipv4Addr::LOCALHOST.into(),
             pid: 0,
+            version: None,
             volume_root: PathBuf::new(),
             fingerprint: String::new(),
             ready: true,
             unheard: false,
             retiring: false,
+            cordoned: false,
             forgotten: false,
             maintenance_until: None,
             disk: None,
@@ -128,7 +136,7 @@ impl Host {
 
     /// Whether it may be given a new member, now or once it is back.
     pub fn takes_members(&self) -> bool {
-        !self.is_leaving() && self.fault().is_none()
+        !self.is_leaving() && !self.cordoned && self.fault().is_none()
     }
 
     pub fn in_maintenance(&self, now: Timestamp) -> bool {

@@ -103,19 +103,20 @@ impl Subject {
 #[serde(rename_all = "camelCase", default)]
 pub struct HostRequests {
     pub retiring: bool,
+    pub cordoned: bool,
     pub forgotten: bool,
     pub maintenance_until: Option<Timestamp>,
 }
 
 impl HostRequests {
     pub fn of(host: &Host) -> HostRequests {
-        let Host { retiring, forgotten, maintenance_until, .. } = *host;
-        HostRequests { retiring, forgotten, maintenance_until }
+        let Host { retiring, cordoned, forgotten, maintenance_until, .. } = *host;
+        HostRequests { retiring, cordoned, forgotten, maintenance_until }
     }
 
     pub fn applied_to(&self, host: Host) -> Host {
-        let HostRequests { retiring, forgotten, maintenance_until } = *self;
-        Host { retiring, forgotten, maintenance_until, ..host }
+        let HostRequests { retiring, cordoned, forgotten, maintenance_until } = *self;
+        Host { retiring, cordoned, forgotten, maintenance_until, ..host }
     }
 }
 

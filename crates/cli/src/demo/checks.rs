@@ -6,7 +6,7 @@ use ebb_api::{Record, Stage};
 use serde::Serialize;
 
 use super::Options;
-use super::story::Evidence;
+use super::story::{Evidence, SwitchOff};
 use crate::view::units::{count, some_of};
 
 const STAGES: [Stage; 5] =
@@ -28,6 +28,7 @@ pub fn all(options: &Options, seen: &Evidence) -> Vec<Check> {
             (seen.zone_lost_at.is_some(), "the drain ended before the zone could be lost".into());
         judge("Zone loss", format!("every shard took writes without zone {zone}"), [requirement])
     }));
+    checks.push(switched_off(seen));
     checks
 }
 
@@ -123,6 +124,22 @@ fn convergence(options: &Options, seen: &Evidence) -> Check {
         (short.is_empty(), format!("shards {} lack 3 full copies in 3 zones", some_of(&short))),
     ];
     judge("Convergence", claim, requirements)
+}
+
+fn switched_off(seen: &Evidence) -> Check {
+    let SwitchOff { hosts, before, after } = &seen.switch_off;
+    // A request that was left hanging has failed only by the end.
+    let (hosts, end) = (count(hosts.len(), "freed host"), &seen.load.counts);
+    let harmed = (end.failed + end.uncertain) - (before.failed + before.uncertain);
+    let requirements = [
+        (after.writes > before.writes, "no write was acknowledged meanwhile".into()),
+        (harmed == 0, format!("{} failed, or had an unknown fate", count(harmed, "request"))),
+    ];
+    judge(
+        "Hosts handed back",
+        format!("it switched off {hosts} under load, and no request failed"),
+        requirements,
+    )
 }
 
 fn mass_deletion(seen: &Evidence) -> Check {

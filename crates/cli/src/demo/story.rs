@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use ebb_api::{Command, DrainRate, ErrorKind, PodRow, Record, Scale, ShardRow, Status, VolumeRow};
+use ebb_api::{
+    Action, Command, DrainRate, ErrorKind, PodRow, Record, Resize, Retirement, Scale, Selection, ShardRow,
+    Status, VolumeRow,
+};
 use ebb_chaos::Fault;
 use jiff::Timestamp;
 use tokio::sync::watch;
@@ -11,7 +14,7 @@ use tokio::time::sleep;
 
 use super::{Options, Report};
 use crate::lab::load::Load;
-use crate::lab::{Lab, leader, scale, timed};
+use crate::lab::{Lab, PATIENCE, leader, timed};
 use crate::output::{Progress, note};
 use crate::view::units::{bytes, seconds};
 
@@ -33,6 +36,7 @@ pub struct Evidence {
     pub samples: Vec<Sample>,
     pub deletion: Option<Deletion>,
     pub zone_lost_at: Option<f64>,
+    pub switch_off: SwitchOff,
     pub ledger: Vec<Record>,
     /// Folders of members that have left, which were still there when the cluster had converged.
     pub folders_left: usize,
@@ -64,6 +68,13 @@ pub struct Deletion {
     pub ledger: Vec<Record>,
     pub writable_seconds: f64,
     pub last_pod_started_seconds: f64,
+}
+
+/// The hosts that the shrink emptied, and the load's counts before they were retired and after they were off.
+pub struct SwitchOff {
+    pub hosts: Vec<String>,
+    pub before: ebb_check::Counts,
+    pub after: ebb_check::Counts,
 }
 
 struct Story<'a> {
@@ -101,6 +112,7 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
     let after = State::of(lab).await?;
     let folders_left =
         folders.iter().filter(|name| after.volumes.iter().all(|kept| kept.name != ***name)).count();
+    let switch_off = story.switch_off_freed_hosts(&before, &after).await?;
 
     note("Reading back every acknowledged write");
     let load = story.load.finish(Some(Progress::new())).await?;
@@ -116,6 +128,7 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
         samples,
         deletion,
         zone_lost_at,
+        switch_off,
         ledger,
         folders_left,
         load,
@@ -184,8 +197,7 @@ impl Story<'_> {
         }
     }
 
-    /// A shrink spares coordinators if it can, but takes its leavers from retiring hosts first. The pause
-    /// makes the two requests one operation.
+    /// A shrink spares coordinators if it can, but takes its leavers from retiring hosts first.
     async fn request_shrink(&self, status: &Status) -> Result<()> {
         let leader = leader(status)?;
         note(&format!(
@@ -197,12 +209,28 @@ impl Story<'_> {
         if let DrainRate::PerSecond(cap) = self.options.drain_rate() {
             note(&format!("Each member may copy {}/s (--drain-rate auto lifts the cap)", bytes(cap.0)));
         }
-        let pause = |paused| Command::Pause { cluster: NAME.into(), paused };
-        let retire = Command::Retire { hosts: vec![leader.host.clone()], undo: false };
-        for command in [pause(true), retire, scale(NAME, self.options.to()), pause(false)] {
-            self.lab.request(command).await?;
-        }
+        let retire = Some(Retirement::Hosts(vec![leader.host.clone()]));
+        let action = Action::Scale(Resize { members: Some(self.options.to()), retire, ..Resize::default() });
+        self.lab.request(Command::Each { clusters: Selection::Named(vec![NAME.into()]), action }).await?;
         Ok(())
+    }
+
+    async fn switch_off_freed_hosts(&self, before: &State, after: &State) -> Result<SwitchOff> {
+        let hosts = |state: &State| {
+            std::collections::BTreeSet::from_iter(state.volumes.iter().map(|it| it.host.clone()))
+        };
+        let hosts = Vec::from_iter(&hosts(before) - &hosts(after));
+        self.load.begin_phase("switch-off");
+        let before = self.load.progress().counts;
+        self.lab.request(Command::Retire { hosts: hosts.clone(), undo: false }).await?;
+        // Running out of time is a plain failure here, not the exit code of `wait`.
+        crate::wait::safe_to_stop(&self.lab.client, &hosts, Some(PATIENCE))
+            .await
+            .map_err(|it| anyhow::anyhow!("{it:#}"))?;
+        note(&format!("Switching off the hosts that are now safe to stop: {}", hosts.join(" ")));
+        self.lab.inject(Fault::Down, &Vec::from_iter(hosts.iter().map(String::as_str))).await?;
+        sleep(AFTER).await;
+        Ok(SwitchOff { hosts, before, after: self.load.progress().counts })
     }
 
     fn sample(&self, status: &Status) -> Sample {

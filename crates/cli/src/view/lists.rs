@@ -7,10 +7,39 @@ use super::units::{bytes, or_dash, time, yes_no};
 
 pub fn hosts(hosts: &[HostRow]) -> String {
     let rows = hosts.iter().cloned().map(|host| {
-        let until = or_dash(host.maintenance_until.map(time));
-        [host.name, host.zone, or_dash(host.pid), yes_no(host.ready), yes_no(host.retiring), until]
+        let is_asked =
+            host.retiring || host.maintenance_until.is_some_and(|until| until > jiff::Timestamp::now());
+        let why = host.waiting_on.filter(|_| is_asked).map_or(String::new(), |why| format!(": {why}"));
+        [
+            host.name,
+            host.zone,
+            or_dash(host.pid),
+            yes_no(host.ready),
+            if host.cordoned && !host.retiring { "cordoned".into() } else { yes_no(host.retiring) },
+            or_dash(host.maintenance_until.map(time)),
+            or_dash(host.version),
+            host.members.to_string(),
+            or_dash(host.clients),
+            or_dash(host.disk_bytes.map(bytes)),
+            or_dash(host.free_bytes.map(bytes)),
+            yes_no(host.safe_to_stop) + &why,
+        ]
     });
-    table(["NAME", "ZONE", "PID", "READY", "RETIRING", "MAINTENANCE UNTIL"], rows)
+    let header = [
+        "NAME",
+        "ZONE",
+        "PID",
+        "READY",
+        "RETIRING",
+        "MAINTENANCE UNTIL",
+        "VERSION",
+        "MEMBERS",
+        "CLIENTS",
+        "DISK",
+        "FREE",
+        "SAFE TO STOP",
+    ];
+    table(header, rows)
 }
 
 pub fn controllers(controllers: &[ControllerRow]) -> String {

@@ -128,3 +128,29 @@ fn small_clusters_take_turns_at_the_zones() {
     (0..10).for_each(|number| create(&mut model, &format!("c{number}"), "members: 3, coordinators: 3"));
     assert_eq!(BTreeSet::from_iter(loads(&model).into_values()), [2].into());
 }
+
+#[test]
+fn a_rebalance_fills_an_empty_host_once_and_status_says_when_it_would() {
+    for at_once in [1, usize::MAX] {
+        let (mut model, host) = (fleet(), ["b-1".to_owned()]);
+        let rebalance = paced(Command::Each { clusters: Selection::All, action: Action::Rebalance }, at_once);
+        let is_advised =
+            |model: &Model| model.status().warnings.iter().any(|it| it.contains("ebb rebalance db"));
+        model.ask(retire(&host, false));
+        assert!(model.refused(rebalance.clone()).contains("still changing"));
+        settle(&mut model, usize::MAX);
+        model.ask(retire(&host, true));
+        model.ask(Command::Cordon { host: host[0].clone() });
+        settle(&mut model, usize::MAX);
+        assert!(!is_advised(&model));
+        model.ask(retire(&host, true));
+        assert!(is_advised(&model));
+        for _ in 0..2 {
+            model.ask(rebalance.clone());
+            settle(&mut model, at_once);
+            assert_eq!(BTreeSet::from_iter(loads(&model).into_values()), [3].into());
+            assert_eq!(CLUSTERS.map(|name| members_ever(&model, name)), [17; 3]);
+            assert!(!is_advised(&model));
+        }
+    }
+}

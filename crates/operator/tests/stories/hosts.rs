@@ -150,7 +150,7 @@ fn a_forgotten_host_takes_with_it_the_members_that_an_old_store_does_not_know() 
     model.restore_store(old_copy);
     model.run_for(6);
     assert!(!model.members().contains(&unknown));
-    model.ask(Command::Forget { host });
+    model.ask(Command::Forget { hosts: vec![host] });
     model.run_for(2);
     assert_eq!(model.database.seen.given_up, lost);
     assert!(model.snapshot().cluster.requests.kept.is_superset(&lost));
@@ -164,7 +164,7 @@ fn a_host_that_never_joined_a_lost_store_can_be_forgotten() {
     model.lose_folder(dead);
     model.restore_store(0);
     model.run_for(6);
-    model.ask(Command::Forget { host: "d-1".into() });
+    model.ask(Command::Forget { hosts: vec!["d-1".into()] });
     model.run_for(2);
     assert!(model.database.seen.given_up.contains(&dead), "its member is not given up");
 }

@@ -196,7 +196,7 @@ fn the_members_of_a_forgotten_host_leave_through_the_ledger() {
     let lost = model.members_where(|volume| volume.host == "c-1");
     model.dark.insert("c-1".into());
     model.run_for(6);
-    model.ask(Command::Forget { host: "c-1".into() });
+    model.ask(Command::Forget { hosts: vec!["c-1".into()] });
     model.converge();
     assert_eq!(model.reached(Stage::Destroyed), lost);
 }
@@ -208,7 +208,7 @@ fn a_forgotten_host_that_comes_back_gets_its_pods() {
     model.ask(pause(true));
     model.dark.insert("c-1".into());
     model.run_for(6);
-    model.ask(Command::Forget { host: "c-1".into() });
+    model.ask(Command::Forget { hosts: vec!["c-1".into()] });
     model.ask(delete_all_pods());
     model.run_for(2);
     assert!(lost.iter().all(|member| !model.snapshot().pods.contains_key(member)));

@@ -40,7 +40,16 @@ impl Transaction<'_> {
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
-        let host = Host { zone, ip, pid, volume_root, fingerprint, ready: true, ..before };
+        let host = Host {
+            zone,
+            ip,
+            pid,
+            volume_root,
+            fingerprint,
+            ready: true,
+            version: Some(join.version),
+            ..before
+        };
         let stored = self.objects().hosts.get(&name).cloned();
         self.put_host(host.clone());
         if let Some(stored) =

@@ -15,7 +15,7 @@ use crate::lookup;
 /// The clusters whose fresh observations the planner would like for this command.
 pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<String> {
     match command.inner() {
-        Command::Each { clusters, action: Action::Scale(_) | Action::Cancel } => {
+        Command::Each { clusters, action: Action::Scale(_) | Action::Rebalance | Action::Cancel } => {
             super::select(objects, clusters).into_iter().flatten().collect()
         }
         Command::Maintenance { hosts, duration } if !duration.is_zero() => clusters_on(objects, hosts),
@@ -26,8 +26,7 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
         Command::Scale { cluster, .. } | Command::Replace { cluster, .. } | Command::Cancel { cluster } => {
             [cluster.clone()].into()
         }
-        Command::Retire { hosts, .. } => clusters_near(objects, hosts),
-        Command::Forget { host } => clusters_near(objects, std::slice::from_ref(host)),
+        Command::Retire { hosts, .. } | Command::Forget { hosts } => clusters_near(objects, hosts),
         _ => BTreeSet::new(),
     }
 }
@@ -109,7 +108,11 @@ impl Transaction<'_> {
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
             Command::Maintenance { hosts, duration } => self.maintain(&hosts, duration, asker)?,
-            Command::Forget { host } => self.forget(host, dry_run, asker)?,
+            Command::Forget { hosts } => self.forget(&hosts, dry_run, asker)?,
+            Command::Cordon { host } => {
+                self.notice(None, "Cordoned", format!("host {host}, by {by}"));
+                self.edit_hosts(&[host], |host| host.cordoned = true).map(|()| Outcome::default())?
+            }
             Command::SpreadClients { clusters } => self.spread_clients(&clusters, dry_run)?,
             Command::DeletePods { pods, new_addresses } => self.delete_pods(pods, new_addresses, by)?,
             Command::Note { cluster, reason, message } => {
@@ -222,7 +225,7 @@ impl Transaction<'_> {
         dry_run: bool,
         asker: Asker,
     ) -> Result<Outcome> {
-        self.edit_hosts(hosts, |host| host.retiring = !undo)?;
+        self.edit_hosts(hosts, |host| (host.retiring, host.cordoned) = (!undo, host.cordoned && !undo))?;
         self.note_retired(hosts);
         let waits = |cluster: &&Cluster| hosts.iter().any(|host| cluster.requests.stays_on.contains(host));
         for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(waits).cloned()) {
@@ -242,19 +245,23 @@ impl Transaction<'_> {
         Ok(Outcome { messages: vec![message], ..outcome })
     }
 
-    fn forget(&mut self, name: String, dry_run: bool, asker: Asker) -> Result<Outcome> {
-        if lookup::host(self.objects(), &name)?.ready {
+    fn forget(&mut self, hosts: &[String], dry_run: bool, asker: Asker) -> Result<Outcome> {
+        if let Some(name) =
+            hosts.iter().find(|name| self.objects().hosts.get(*name).is_some_and(|it| it.ready))
+        {
             return Err(Error::refused(format!(
                 "the agent of {name} has reported in the last {:?}, so the host is not gone; `ebb retire {name}` \
                  moves the members off a live one",
                 self.core.settings.host_timeout
             )));
         }
-        let hosts = std::slice::from_ref(&name);
+        let name = hosts.join(", ");
         self.edit_hosts(hosts, |host| host.forgotten = true)?;
         self.restore_listed_volumes(Some(&name));
         let mut outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
-        outcome.warnings.extend(self.keep_needed_volumes(&name, asker)?);
+        for host in hosts {
+            outcome.warnings.extend(self.keep_needed_volumes(host, asker)?);
+        }
         self.drop_emptied_hosts();
         self.warn(None, "HostForgotten", format!("host {name}, by {}", asker.by));
         let verb = if dry_run { "would forget" } else { "forgot" };

@@ -10,7 +10,7 @@ use ebb_api::{
     Result, Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
 };
 
-use super::commands::said;
+use super::commands::{judged, said};
 use super::{Transaction, specs::Asker};
 use crate::lookup;
 
@@ -84,7 +84,7 @@ impl Transaction<'_> {
     ) -> Result<Outcome> {
         let (mut outcomes, mut clusters) = (Vec::new(), clusters.clone());
         let steered = match &mut clusters {
-            _ if matches!(action, Action::Scale(_)) => Vec::new(),
+            _ if matches!(action, Action::Scale(_) | Action::Rebalance) => Vec::new(),
             Selection::Named(given) => {
                 given.extract_if(.., |name| rollout_named(self.objects(), name).is_some()).collect()
             }
@@ -110,12 +110,16 @@ impl Transaction<'_> {
         }
         let mut all = match action {
             Action::Scale(resize) => self.scale_together(&clusters, resize, asker)?,
+            Action::Rebalance if !names.is_empty() => {
+                said("This spreads the clients, once any members have moved".into())
+            }
             _ => Outcome::default(),
         };
         for name in names {
             outcomes.push(match action {
                 Action::Cancel => self.cancel_everything(&name, asker)?,
                 Action::Scale(_) => break,
+                Action::Rebalance => judged(vec![self.rebalance(&name, asker)?]),
                 Action::Pause | Action::Resume => self.pause(&name, *action == Action::Pause, asker.by)?,
             });
         }
@@ -135,6 +139,7 @@ impl Transaction<'_> {
         match change {
             StepChange::Apply(manifest) => self.apply((**manifest).clone(), None, asker),
             StepChange::Scale(resize) => self.scale_and_leave(name, resize, asker),
+            StepChange::Rebalance => self.rebalance(name, asker),
             StepChange::Vacate(hosts) => {
                 let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
                 cluster.requests.stays_on.retain(|host| !hosts.contains(host));
@@ -239,6 +244,10 @@ impl Transaction<'_> {
                 let what = resize.size().map_or("scale".into(), |size| format!("scale to {size} members"));
                 (what, steps)
             }
+            Command::Each { clusters, action: Action::Rebalance } => {
+                let names = select(self.objects(), &clusters)?.into_iter();
+                ("rebalance".into(), names.map(|name| (name, StepChange::Rebalance)).collect())
+            }
             Command::Retire { hosts, undo: false } => {
                 let Outcome { clusters: moving, warnings: stopped, .. } =
                     self.rehearse(|rehearsal| rehearsal.retire(&hosts, false, false, asker))?;
@@ -252,7 +261,11 @@ impl Transaction<'_> {
                 let step = |preview: Preview| (preview.name, StepChange::Vacate(hosts.clone()));
                 (format!("retire {}", hosts.join(", ")), moving.into_iter().map(step).collect())
             }
-            _ => return Err(Error::invalid("only `scale`, `apply` and `retire` can be rolled out")),
+            _ => {
+                return Err(Error::invalid(
+                    "only `scale`, `apply`, `retire` and `rebalance` can be rolled out",
+                ));
+            }
         })
     }
 

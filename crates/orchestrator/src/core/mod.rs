@@ -21,6 +21,7 @@ mod invariants;
 mod keepers;
 mod operate;
 mod operator_pod;
+mod rebalance;
 mod records;
 mod recovery;
 mod roll_call;
@@ -180,6 +181,11 @@ impl Core {
 
     pub fn objects(&self) -> &Objects {
         &self.objects
+    }
+
+    /// Whether the host has shown its volumes since the start.
+    pub fn has_joined(&self, host: &str) -> bool {
+        self.heard.contains_key(host)
     }
 
     /// A request that fails changes nothing and writes nothing.

@@ -127,6 +127,7 @@ impl Transaction<'_> {
                 (cluster.requests.origin, cluster.requests.claims) = Default::default();
                 cluster.requests.called_back.clear();
                 self.note_settled(cluster);
+                self.finish_rebalance(cluster)?;
             }
             Write::ConfirmAdoption => cluster.requests.adopted = false,
             Write::HoldForLostRequest { number } => {

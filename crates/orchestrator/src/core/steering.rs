@@ -164,6 +164,9 @@ impl Transaction<'_> {
             return Ok(stayed);
         }
         let Some(cluster) = self.changing_cluster(step) else { return Ok(None) };
+        if cluster.requests.spreads_after == Some(cluster.requests.latest.number) {
+            return self.cancel(&step.cluster, asker);
+        }
         // A step that an earlier release began has no origin of its own.
         let Some(mut origin) = step.origin.clone().or(cluster.requests.origin.clone()) else {
             return Ok(None);
@@ -217,7 +220,7 @@ impl Transaction<'_> {
     /// warning if a waiting change gives way.
     pub(super) fn note_asked(&mut self, name: &str, keys: Option<&Resize>, asker: Asker) -> Option<String> {
         let give_way = |step: &mut RolloutStep| match (&mut step.change, keys) {
-            (StepChange::Vacate(_), _) => {}
+            (StepChange::Vacate(_) | StepChange::Rebalance, _) => {}
             (StepChange::Scale(planned), Some(keys)) if planned.size().is_none() || keys.size().is_none() => {
                 planned.coordinator_zones.take_if(|_| keys.coordinator_zones.is_some());
                 planned.drain_rate.take_if(|_| keys.drain_rate.is_some());

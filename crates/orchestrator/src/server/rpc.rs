@@ -6,7 +6,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::post,
 };
-use ebb_api::{ClusterRow, Error, HostRow, QUERY_PATH, Query, REQUEST_PATH, Request, Result, VolumeRow};
+use ebb_api::{ClusterRow, Error, QUERY_PATH, Query, REQUEST_PATH, Request, Result, VolumeRow};
 use serde::Serialize;
 
 use super::{App, http_status};
@@ -44,7 +44,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
     let view = || service.feed.read();
     Ok(match query {
         Query::Ping => json(std::process::id()),
-        Query::Hosts => rows::<_, HostRow>(view().objects.hosts.values().filter(|host| !host.forgotten)),
+        Query::Hosts => json(service.hosts().await),
         Query::Pods => json(service.pods().await),
         Query::Volumes => rows::<_, VolumeRow>(in_member_order(&view().objects.volumes)),
         Query::Clusters => rows::<_, ClusterRow>(

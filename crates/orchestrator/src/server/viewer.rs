@@ -63,11 +63,9 @@ async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: 
 }
 
 async fn fleet(Extension(app): Extension<App>) -> Response {
-    let mut clusters = app.service.fleet().await;
+    let (mut clusters, hosts) = tokio::join!(app.service.fleet(), app.service.hosts());
     clusters.iter_mut().for_each(|status| status.members.clear());
     let objects = &app.service.feed.read().objects;
-    let hosts: Vec<ebb_api::HostRow> =
-        objects.hosts.values().filter(|host| !host.forgotten).map(Into::into).collect();
     Json(json!({"clusters": clusters, "hosts": hosts, "rollouts": objects.rollout_rows()})).into_response()
 }
 

@@ -123,7 +123,7 @@ fn a_host_keeps_its_name_and_zone() {
 #[test]
 fn only_a_silent_host_can_be_forgotten() {
     let mut story = Story::with_hosts();
-    let forget = Command::Forget { host: "e-1".into() };
+    let forget = Command::Forget { hosts: vec!["e-1".into()] };
     assert_fails(story.command(forget.clone()), ErrorKind::Refused, "ebb retire");
     story.pass(6, &["e-1"]);
     story.command(forget).unwrap();
@@ -139,7 +139,7 @@ fn a_zone_keeps_its_last_host_though_that_one_is_still_empty() {
     assert_fails(story.command(retire("b-2")), ErrorKind::Refused, "zone b");
     assert_fails(story.send(Request::Join(Join::new("b-2", "c"))), ErrorKind::Refused, "last host in zone b");
     story.pass(6, &["b-2"]);
-    assert_fails(story.command(Command::Forget { host: "b-2".into() }), ErrorKind::Refused, "zone b");
+    assert_fails(story.command(Command::Forget { hosts: vec!["b-2".into()] }), ErrorKind::Refused, "zone b");
 }
 
 #[test]

@@ -440,7 +440,7 @@ fn a_new_host_does_not_inherit_the_retirement_of_a_forgotten_namesake() {
     story.command(Command::Retire { hosts: vec!["a-2".into()], undo: false }).unwrap();
     let retired = story.objects().clone();
     story.pass(7, &["a-2"]);
-    story.command(Command::Forget { host: "a-2".into() }).unwrap();
+    story.command(Command::Forget { hosts: vec!["a-2".into()] }).unwrap();
     let disks = story.objects().clone();
     for mut story in [story, Story::empty()] {
         story.send(Request::Join(Join::new("a-2", "a"))).unwrap();

@@ -43,7 +43,7 @@ fn a_forgotten_hosts_successor_is_the_later_one_to_any_store() {
     }
     let first = story.objects().clone();
     story.pass(6, &[NAME]);
-    story.command(Command::Forget { host: NAME.into() }).unwrap();
+    story.command(Command::Forget { hosts: vec![NAME.into()] }).unwrap();
     story.restart();
     assert!(is_taken(&mut story, other_machine()));
     for order in [[&first, story.objects()], [story.objects(), &first]] {

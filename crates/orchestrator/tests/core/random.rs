@@ -36,7 +36,7 @@ fn random_command(random: &mut StdRng) -> Command {
             hosts: vec![host],
             duration: Duration::from_secs(u64::from(pick(&[0, 9, u32::MAX])).pow(2)),
         },
-        7 => Command::Forget { host },
+        7 => Command::Forget { hosts: vec![host] },
         8 => Command::DeletePods { pods: PodSelection::All, new_addresses: true },
         _ => Command::DeleteCluster { cluster, destroy_data: None },
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ebb_api::{Safety, Snapshot, State, Status};
 use ebb_coordinator::quorum::{Membership, NodeId, member_of};
-use ebb_plan::Hindsight;
+use ebb_plan::{Hindsight, HostNeeds};
 use ebb_protocol::admin::{AdminRequest, Observation};
 use ebb_protocol::map::{Epoch, ShardRecord};
 use ebb_protocol::neglect::Neglect;
@@ -66,6 +66,7 @@ struct Question {
     served: BTreeMap<(ShardId, u64), Epoch>,
     replicas: BTreeSet<(ShardId, MemberId)>,
     full: BTreeSet<(ShardId, MemberId)>,
+    primaries: BTreeSet<(ShardId, MemberId)>,
 }
 
 impl Question {
@@ -100,10 +101,19 @@ impl World {
             self.check_lagging_claims(None);
         }
         let Some(((leader, _), _)) = leader else { return };
-        let ((memberships, awake, served, replicas, full), sharding) =
+        let ((memberships, awake, served, replicas, full, primaries), sharding) =
             (Default::default(), self.checks.sharding);
-        self.checks.reports.question =
-            Some(Question { caller, asked_at: now, sharding, memberships, awake, served, replicas, full });
+        self.checks.reports.question = Some(Question {
+            caller,
+            asked_at: now,
+            sharding,
+            memberships,
+            awake,
+            served,
+            replicas,
+            full,
+            primaries,
+        });
         Vec::from_iter(self.members.keys().copied()).into_iter().for_each(|id| self.note_truth(id));
         let event = Event::Member(leader, None, Input::Admin(caller, AdminRequest::Ping));
         self.env.send_in_order(Site::Orchestrator, Site::Member(leader), (caller.call, true), event);
@@ -133,6 +143,7 @@ impl World {
             let active = active.iter().map(|it| &it.epoch);
             let replicas = active.clone().flat_map(|epoch| &epoch.replicas);
             question.replicas.extend(replicas.map(|replica| (*shard, replica.member)));
+            question.primaries.extend(active.clone().map(|epoch| (*shard, epoch.primary)));
             let is_served = |epoch: &&Epoch| process.node.served_epoch(own) == Some(epoch.number);
             for epoch in active.chain(proposed.iter().map(|it| &it.epoch)).filter(is_served) {
                 question.served.entry((*shard, epoch.number)).or_insert_with(|| epoch.clone());
@@ -151,6 +162,7 @@ impl World {
         if let Some(truth) = self.checks.reports.question.take_if(|open| open.caller == caller) {
             self.checks.reports.last = Some((truth.asked_at, Some(seen.clone())));
             self.check_fresh_claims(&truth, seen);
+            self.check_hosts_in_maintenance(&truth, seen);
             self.check_lagging_claims(Some(seen));
             let records = Vec::from_iter(&self.checks.records);
             if let Err(neglect) = self.checks.reports.neglect.check(self.env.now, seen, &records) {
@@ -185,6 +197,75 @@ impl World {
         }
         if status.converged {
             self.checks.reports.converged_at = Some(truth.asked_at);
+        }
+    }
+
+    /// The hosts that are safe to stop once their gateways are sealed, which the runs of connections check.
+    fn spared_hosts(&self, seen: Option<&Observation>) -> BTreeSet<HostId> {
+        let (Some(core), now) = (&self.orchestrator.core, self.orchestrator.now(&self.env).wall) else {
+            return BTreeSet::new();
+        };
+        let is_asked =
+            |host: &&ebb_api::Host| if host.in_maintenance(now) { seen.is_some() } else { host.retiring };
+        let mut asked = core.objects().hosts.values().filter(is_asked).peekable();
+        if asked.peek().is_none() {
+            return BTreeSet::new();
+        }
+        let pinged = BTreeMap::from_iter(seen.map(|seen| (crate::scenario::CLUSTER.into(), seen.clone())));
+        let needs = HostNeeds::new(core.objects(), &pinged, now);
+        let spared =
+            asked.filter(|it| it.ready && core.has_joined(&it.metadata.name) && needs.of(it).is_none());
+        spared
+            .filter_map(|host| self.hosts.keys().copied().find(|id| id.to_string() == host.metadata.name))
+            .collect()
+    }
+
+    /// After each step. A retired host is judged by the store alone.
+    pub fn check_retired_hosts(&self) {
+        let spared = self.spared_hosts(None);
+        for (id, member) in self.members.iter().filter(|(_, member)| spared.contains(&member.host)) {
+            let is_needed =
+                self.checks.voters.contains(id) || self.checks.records.iter().any(|it| it.names(*id));
+            require!(
+                TrueReports,
+                !is_needed,
+                "host {} is called safe to stop, but {id} is needed",
+                member.host
+            );
+        }
+    }
+
+    fn check_hosts_in_maintenance(&self, truth: &Question, seen: &Observation) {
+        let spared = self.spared_hosts(Some(seen));
+        let stays = |member: &MemberId| !self.members.get(member).is_some_and(|it| spared.contains(&it.host));
+        if self.members.keys().all(stays) {
+            return;
+        }
+        let holders = |facts: &BTreeSet<(ShardId, MemberId)>, record: &ShardRecord| {
+            let lineage = self.lineage(truth, record.id);
+            Vec::from_iter(
+                facts.iter().filter(|(shard, _)| lineage.contains(shard)).map(|(_, member)| *member),
+            )
+        };
+        let shards = || self.checks.records.iter().filter(|record| record.active.is_some());
+        let votes = |id: &MemberId| truth.was_awake(*id) && stays(id);
+        let keeps_a_majority = |half: &BTreeSet<NodeId>| {
+            half.is_empty() || 2 * half.iter().copied().map(member_of).filter(votes).count() > half.len()
+        };
+        let claims = [
+            ("a copy of each shard", shards().all(|it| holders(&truth.full, it).iter().any(stays))),
+            ("every primary", shards().all(|it| holders(&truth.primaries, it).iter().any(stays))),
+            (
+                "a quorum",
+                truth
+                    .memberships
+                    .iter()
+                    .any(|it| keeps_a_majority(&it.voters) && keeps_a_majority(&it.outgoing)),
+            ),
+            ("three zones", self.zones_of(self.members.keys().copied().filter(votes)).len() >= COPIES),
+        ];
+        for (claim, holds) in claims {
+            require!(TrueReports, holds, "{spared:?} are called safe to stop, but the others lack {claim}");
         }
     }
 

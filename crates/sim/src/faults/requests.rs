@@ -162,7 +162,7 @@ impl World {
         let gone = self.hosts.iter().find(|(_, host)| host.is_destroyed).map(|(id, _)| id.to_string());
         let Some(host) = gone.filter(|host| advice.contains(&format!("`ebb forget {host}`"))) else { return };
         if snapshot.hosts.get(&host).is_some_and(|known| !known.forgotten) {
-            self.command(Command::Forget { host });
+            self.command(Command::Forget { hosts: vec![host] });
         }
     }
 
@@ -207,7 +207,7 @@ impl World {
         for (name, host) in &snapshot.hosts {
             let is_gone = self.hosts.iter().any(|(id, real)| real.is_destroyed && id.to_string() == *name);
             if is_gone && !host.ready && !host.forgotten {
-                self.command(Command::Forget { host: name.clone() });
+                self.command(Command::Forget { hosts: vec![name.clone()] });
             } else if host.retiring && !host.forgotten {
                 self.command(Command::Retire { hosts: vec![name.clone()], undo: true });
             }

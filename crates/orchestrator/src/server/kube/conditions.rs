@@ -1,15 +1,22 @@
-//! A cluster's phase and conditions. They come from the same fresh judgement as `ebb status`, so they can change
+//! The conditions of clusters and nodes. They come from the same fresh judgements as `ebb` shows, so they can change
 //! with no change in the store.
 
-use ebb_api::{State, Status};
+use ebb_api::{HostRow, State, Status};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::render::{Kind, Rendered};
 use crate::server::App;
 
-/// Completes those of the items that are clusters.
+/// Completes those of the items that are clusters or nodes.
 pub async fn add(app: &App, mut items: Vec<&mut Rendered>) {
+    let nodes = Vec::from_iter(items.extract_if(.., |item| item.object["kind"] == Kind::Node.name()));
+    let hosts = if nodes.is_empty() { Vec::new() } else { app.service.hosts().await };
+    for node in nodes {
+        if let Ok(index) = hosts.binary_search_by_key(&node.name(), |host| &host.name) {
+            complete_node(node, &hosts[index]);
+        }
+    }
     items.retain(|item| item.object["kind"] == Kind::Cluster.name());
     let mut judging = Vec::new();
     for item in &items {
@@ -22,6 +29,15 @@ pub async fn add(app: &App, mut items: Vec<&mut Rendered>) {
         item.object["status"]["conditions"] = conditions(&status);
         item.set_phase(phase(status.state));
     }
+}
+
+fn complete_node(node: &mut Rendered, host: &HostRow) {
+    let status = if host.safe_to_stop { "True" } else { "False" };
+    let condition = json!({"type": "SafeToStop", "status": status, "message": host.waiting_on});
+    node.object["status"]["conditions"].as_array_mut().expect("a node has conditions").push(condition);
+    let cells =
+        [("Members", json!(host.members)), ("Clients", json!(host.clients)), ("Safe-To-Stop", json!(status))];
+    cells.into_iter().for_each(|(heading, value)| node.set_cell(Kind::Node, heading, value));
 }
 
 fn phase(state: State) -> String {

@@ -6,14 +6,21 @@ use serde_json::{Value, json};
 const READ: [&str; 3] = ["get", "list", "watch"];
 
 pub fn routes() -> Router {
-    let group_version = json!({"groupVersion": "ebb/v1", "version": "v1"});
-    let group = json!({"name": "ebb", "versions": [group_version], "preferredVersion": group_version});
+    // Without `policy`, the `drain` of `kubectl` 1.20 deletes pods instead of evicting them.
+    let groups = ["ebb", "policy"].map(|name| {
+        let version = json!({"groupVersion": format!("{name}/v1"), "version": "v1"});
+        json!({"name": name, "versions": [version], "preferredVersion": version})
+    });
+    let budgets = resource("poddisruptionbudgets", "PodDisruptionBudget", &["pdb"], &[]);
+    let no_budgets = json!({"kind": "PodDisruptionBudgetList", "apiVersion": "policy/v1", "items": []});
     let version = concat!("v1.34.0+ebb.", env!("CARGO_PKG_VERSION"));
     let documents = [
         ("/version", json!({"major": "1", "minor": "34", "gitVersion": version})),
         ("/api", json!({"kind": "APIVersions", "versions": ["v1"]})),
-        ("/apis", json!({"kind": "APIGroupList", "apiVersion": "v1", "groups": [group]})),
+        ("/apis", json!({"kind": "APIGroupList", "apiVersion": "v1", "groups": groups})),
         ("/api/v1", core_resources()),
+        ("/apis/policy/v1", resource_list("policy/v1", &[budgets])),
+        ("/apis/policy/v1/poddisruptionbudgets", no_budgets),
         ("/apis/ebb/v1", ebb_resources()),
         (
             "/api/v1/namespaces/default",
@@ -46,9 +53,18 @@ fn resource_list(group_version: &str, resources: &[Value]) -> Value {
 fn core_resources() -> Value {
     let log =
         json!({"name": "pods/log", "singularName": "", "kind": "Pod", "namespaced": true, "verbs": ["get"]});
+    let eviction = json!({
+        "name": "pods/eviction", "singularName": "", "namespaced": true, "verbs": ["create"],
+        "group": "policy", "version": "v1", "kind": "Eviction",
+    });
     resource_list(
         "v1",
-        &[resource("pods", "Pod", &["po"], &["delete"]), log, resource("nodes", "Node", &["no"], &[])],
+        &[
+            resource("pods", "Pod", &["po"], &["delete"]),
+            log,
+            eviction,
+            resource("nodes", "Node", &["no"], &["patch"]),
+        ],
     )
 }
 

@@ -2,6 +2,7 @@
 
 mod conditions;
 mod discovery;
+mod nodes;
 mod patch;
 mod read;
 mod render;
@@ -28,9 +29,7 @@ pub fn routes() -> Router {
             .delete(move |app, name, options, body| write::delete(kind, app, name, options, body))
     };
     let mut router = discovery::routes();
-    for (kind, path) in
-        [(Kind::Pod, PODS), (Kind::Node, "/api/v1/nodes"), (Kind::Volume, "/apis/ebb/v1/volumes")]
-    {
+    for (kind, path) in [(Kind::Pod, PODS), (Kind::Volume, "/apis/ebb/v1/volumes")] {
         let refuse = move |name| write::read_only(kind, name);
         router = router
             .route(path, list(kind))
@@ -39,6 +38,9 @@ pub fn routes() -> Router {
     let cluster = item(Kind::Cluster).put(write::update_cluster).patch(write::update_cluster);
     let scale = get(write::get_scale).put(write::update_scale).patch(write::update_scale);
     router
+        .route("/api/v1/nodes", list(Kind::Node))
+        .route("/api/v1/nodes/{name}", item(Kind::Node).put(nodes::update).patch(nodes::update))
+        .route(&format!("{PODS}/{{name}}/eviction"), post(nodes::evict))
         .route("/api/v1/pods", list(Kind::Pod))
         .route("/api/v1/namespaces/{other}/pods", get(Json(Kind::Pod.as_list(Vec::new(), 0))))
         .route(&format!("{PODS}/{{name}}/log"), get(read::log))

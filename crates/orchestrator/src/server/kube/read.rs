@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{feed::View, server::App};
 
-/// How often a watch of clusters has them judged again.
+/// How often a watch of clusters or nodes has them judged again.
 const JUDGEMENT_POLL: Duration = Duration::from_millis(500);
 const PHASE: &str = "/status/phase";
 const LOG_POLL: Duration = Duration::from_millis(200);
@@ -135,7 +135,7 @@ struct Watcher {
     selector: Selector,
     table: bool,
     version: u64,
-    /// Each cluster's or pod's status as last sent.
+    /// Each object's status as last sent.
     statuses: BTreeMap<String, Value>,
 }
 
@@ -144,7 +144,7 @@ impl Watcher {
         let line = |(event, item): Event| {
             if event == "DELETED" {
                 self.statuses.remove(item.name());
-            } else if matches!(self.kind, Kind::Cluster | Kind::Pod) {
+            } else if self.kind != Kind::Volume {
                 self.statuses.insert(item.name().into(), item.object["status"].clone());
             }
             let object = if self.table { self.kind.as_table(vec![item], self.version) } else { item.object };
@@ -175,7 +175,8 @@ impl Watcher {
             let events: Vec<_> = recent.flat_map(|logged| kind.events(&view.objects, logged)).collect();
             (!events.is_empty()).then_some(Some(events))
         });
-        let patience = if kind == Kind::Cluster { JUDGEMENT_POLL } else { Duration::MAX };
+        let is_judged = matches!(kind, Kind::Cluster | Kind::Node);
+        let patience = if is_judged { JUDGEMENT_POLL } else { Duration::MAX };
         let mut events = match timeout(patience, stored).await {
             Ok(events) => self.selector.select(&self.app, events?).await,
             Err(_) => Vec::new(),
@@ -187,7 +188,7 @@ impl Watcher {
             });
         }
         let mut lines = self.lines(events);
-        if kind == Kind::Cluster {
+        if is_judged {
             let mut judged = self.selector.select(&self.app, every(kind, &self.app, "MODIFIED").0).await;
             // One that has changed in the store meanwhile comes in its turn.
             let stored_at =

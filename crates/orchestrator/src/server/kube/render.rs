@@ -32,9 +32,13 @@ impl Rendered {
 
     /// For a cluster.
     pub fn set_phase(&mut self, phase: String) {
-        let column = Kind::Cluster.columns().split(' ').position(|column| column == "Phase");
-        self.object["status"]["phase"] = phase.into();
-        self.cells[column.expect("a cluster has that column")] = self.object["status"]["phase"].clone();
+        self.object["status"]["phase"] = phase.clone().into();
+        self.set_cell(Kind::Cluster, "Phase", phase.into());
+    }
+
+    pub fn set_cell(&mut self, kind: Kind, heading: &str, value: Value) {
+        let column = kind.columns().split(' ').position(|column| column == heading);
+        self.cells[column.expect("its kind has that column")] = value;
     }
 }
 
@@ -54,7 +58,7 @@ impl Kind {
     fn columns(self) -> &'static str {
         match self {
             Kind::Pod => "Name Ready Status Restarts Zone Age | Address Node Pid",
-            Kind::Node => "Name Status Zone Age | IP Pid",
+            Kind::Node => "Name Status Zone Age Members Clients Safe-To-Stop Version | IP Pid",
             Kind::Volume => "Name Cluster Node Zone Size Age | Path",
             Kind::Cluster => "Name Desired Members Generation Phase Age | Endpoint",
         }
@@ -201,7 +205,7 @@ fn pod(objects: &Objects, pod: &Pod) -> Rendered {
         "name": role, "state": state, "image": "ebb", "imageID": "", "ready": running, "restartCount": status.restarts,
     });
     let ready = format!("{}/1", u8::from(running));
-    Kind::Pod.render(
+    let mut rendered = Kind::Pod.render(
         metadata,
         &labels,
         json!({"nodeName": host, "containers": [{"name": role, "image": "ebb"}]}),
@@ -212,20 +216,27 @@ fn pod(objects: &Objects, pod: &Pod) -> Rendered {
             "containerStatuses": [container],
         }),
         json!([metadata.name, ready, shown, status.restarts, zone, age(metadata), status.address, host, pid]),
-    )
+    );
+    // `kubectl drain` refuses a pod that nothing would recreate.
+    let cluster = pod.cluster().and_then(|name| objects.clusters.get(name));
+    let (kind, owner) = cluster.map_or(("Orchestrator", metadata), |it| ("Cluster", &it.metadata));
+    rendered.object["metadata"]["ownerReferences"] = json!([{"apiVersion": "ebb/v1", "kind": kind, "name": owner.name, "uid": owner.uid, "controller": true}]);
+    rendered
 }
 
+/// Without what only a judgement of the host says.
 fn node(host: &Host) -> Rendered {
     let Host { metadata, zone, ip, pid, ready, retiring, .. } = host;
     let mut shown = vec![if *ready { "Ready" } else { "NotReady" }];
+    shown.extend(host.cordoned.then_some("SchedulingDisabled"));
     shown.extend(retiring.then_some("Retiring"));
     shown.extend(host.in_maintenance(Timestamp::now()).then_some("Maintenance"));
     Kind::Node.render(
         metadata,
         &[(ZONE_LABEL, zone)],
-        json!({"unschedulable": retiring}),
+        json!({"unschedulable": *retiring || host.cordoned}),
         json!({"conditions": condition("Ready", *ready), "addresses": [{"type": "InternalIP", "address": ip}]}),
-        json!([metadata.name, shown.join(","), zone, age(metadata), ip, pid]),
+        json!([metadata.name, shown.join(","), zone, age(metadata), "", "", "", host.version, ip, pid]),
     )
 }
 

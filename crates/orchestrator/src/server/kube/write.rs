@@ -18,13 +18,13 @@ const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creat
 #[derive(Deserialize, Default)]
 #[serde(rename_all = "camelCase", default)]
 pub struct WriteOptions {
-    dry_run: Option<String>,
+    pub dry_run: Option<String>,
     field_manager: String,
     force: bool,
 }
 
 impl WriteOptions {
-    async fn run(&self, app: &App, command: Command) -> Answer<()> {
+    pub async fn run(&self, app: &App, command: Command) -> Answer<()> {
         // These start from the live object, so they can't hold an old value by mistake.
         let is_edit = ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str());
         let command = if self.force || is_edit { Command::Forced(command.into()) } else { command };
@@ -33,7 +33,7 @@ impl WriteOptions {
     }
 }
 
-fn current(app: &App, kind: Kind, name: &str) -> Answer<Value> {
+pub fn current(app: &App, kind: Kind, name: &str) -> Answer<Value> {
     Ok(kind.get(&app.service.feed.read().objects, name).ok_or_else(|| not_found(kind, name))?.object)
 }
 
@@ -42,7 +42,7 @@ fn invalid(error: impl ToString) -> Error {
 }
 
 /// The object after a PUT or any kind of PATCH.
-fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value> {
+pub fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value> {
     let version = object["metadata"]["resourceVersion"].clone();
     let content_type =
         headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();

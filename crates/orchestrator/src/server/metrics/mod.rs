@@ -25,10 +25,16 @@ use crate::{
 pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String {
     let names: Vec<_> = service.feed.read().objects.clusters.keys().cloned().collect();
     let ask = async |name: String| tokio::join!(service.status(&name), service.collector.members(&name));
-    let fleet = join_all(names.into_iter().map(ask)).await;
+    let (fleet, hosts) = tokio::join!(join_all(names.into_iter().map(ask)), service.hosts());
 
     let mut sheet = Sheet::default();
     installation(&mut sheet, &service.feed.read().objects);
+    for host in hosts {
+        sheet.labelled(&[("host", &host.name), ("zone", &host.zone)], |sheet| {
+            sheet.gauge("host_safe_to_stop", "Whether the host can be switched off now", host.safe_to_stop);
+            sheet.gauge("host_members", "Members of all clusters that have a volume there", host.members);
+        });
+    }
     for ControllerRow { name, leader, ready, .. } in controllers {
         sheet.labelled(&[("controller", name)], |sheet| {
             sheet.gauge("controller_ready", "Whether the controller has caught up, and votes", *ready);

@@ -1,0 +1,75 @@
+//! `cordon`, `uncordon` and `drain`.
+//!
+//! A member can't start elsewhere without its data, so an eviction retires the pod's host. It is then answered as if a
+//! disruption budget held it, which makes `kubectl drain` ask again, until that host is safe to stop.
+
+use axum::{
+    Extension, Json,
+    body::Bytes,
+    extract::{Path, Query},
+    http::{HeaderMap, StatusCode},
+};
+use ebb_api::Command;
+use serde_json::{Value, json};
+
+use super::write::{WriteOptions, current, read_only, updated};
+use super::{Answer, not_found, render::Kind, status};
+use crate::server::App;
+
+pub async fn update(
+    Extension(app): Extension<App>,
+    Path(name): Path<String>,
+    Query(options): Query<WriteOptions>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Answer {
+    let mut before = current(&app, Kind::Node, &name)?;
+    let mut after = updated(before.clone(), &headers, &body)?;
+    let take_flag = |node: &mut Value| node.get_mut("spec")?.as_object_mut()?.remove("unschedulable");
+    take_flag(&mut before);
+    let flag = take_flag(&mut after).map_or(Some(false), |flag| flag.as_bool());
+    let command = match flag.filter(|_| ["metadata", "spec"].iter().all(|key| before[key] == after[key])) {
+        Some(true) => Command::Cordon { host: name.clone() },
+        Some(false) => Command::Retire { hosts: vec![name.clone()], undo: true },
+        None => return read_only(Kind::Node, Path(name)).await,
+    };
+    options.run(&app, command).await?;
+    current(&app, Kind::Node, &name).map(Json)
+}
+
+pub async fn evict(
+    Extension(app): Extension<App>,
+    Path(pod): Path<String>,
+    Query(mut options): Query<WriteOptions>,
+    body: Bytes,
+) -> Answer<(StatusCode, Json<Value>)> {
+    let eviction: Value = serde_json::from_slice(&body).unwrap_or_default();
+    options.dry_run = options.dry_run.or(eviction["deleteOptions"]["dryRun"][0].as_str().map(Into::into));
+    let host = {
+        let objects = &app.service.feed.read().objects;
+        let name = objects.pods.get(&pod).map(|it| &it.host).or(objects.volumes.get(&pod).map(|it| &it.host));
+        name.and_then(|name| objects.hosts.get(name)).map(|host| (host.metadata.name.clone(), host.retiring))
+    };
+    if let Some((host, false)) = &host {
+        options.run(&app, Command::Retire { hosts: vec![host.clone()], undo: false }).await?;
+    }
+    if options.dry_run.is_some() && host.is_some() {
+        return Ok((
+            StatusCode::CREATED,
+            Json(json!({"kind": "Status", "apiVersion": "v1", "status": "Success"})),
+        ));
+    }
+    // Nothing says where a pod was once it is gone, so then every emptied host of a drain is waited for.
+    let awaited = app.service.hosts().await.into_iter().find(|row| match &host {
+        Some((host, _)) => row.name == *host,
+        None => row.retiring && row.ready && row.members == 0 && !row.safe_to_stop,
+    });
+    let row = awaited.ok_or_else(|| not_found(Kind::Pod, &pod))?;
+    let why = format!(
+        "{} is retiring, and {}",
+        row.name,
+        row.waiting_on.as_deref().unwrap_or("the pod has yet to move")
+    );
+    let code = StatusCode::TOO_MANY_REQUESTS;
+    Ok((code, Json(status(code.as_u16(), "TooManyRequests", &why))))
+}

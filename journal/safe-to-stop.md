@@ -1,0 +1,21 @@
+# One judgement of when a host can be switched off
+
+**The problem.** `ebb wait` spoke only for the data. After six hosts were retired it said `converged` with clients still on all six, and a reboot two seconds into a maintenance doubled writes. Patching a fleet took four steps for each host, in a loop that each user wrote.
+
+**The judgement** is a pure function of the store and of one round of pings for each cluster that has a member in maintenance. It reuses the check that admits a maintenance, which takes every such host for off.
+
+- It isn't stored. A stored flag would be cheaper to show, but it would be old evidence as soon as a third member died.
+- A host that doesn't report isn't safe, even if it was a moment ago. After a store is put back, only the host itself can show that it has no volume. So a host that has been switched off reads `false`.
+- A member in maintenance stays a follower until it goes down, so writes to its shards stall until the failover. Putting a stand-in in its place beforehand would spare that second, but would leave its shards on two full copies for the whole maintenance.
+
+The simulator checks after each step that no member which a shard or the quorum names is on a retired host that is called safe. At each round of pings it checks that the hosts which aren't called safe have a copy and the primary of each shard, a quorum, and three zones.
+With hosts judged without regard to their clusters, forced maintenance breaks that check.
+
+**`kubectl drain`** could have meant a maintenance or a retirement. A drained node is expected to stay safe for as long as one likes, and to have no pods, which only a retirement gives. An eviction is answered with 429 until the host is safe, as a disruption budget would. Accepting it at once
+would have let `kubectl` return when the pods went, before the volumes and the clients had.
+
+**Rolling maintenance** runs in the `ebb` command, since the user's program has to run where the user's keys are. It finds its batches by halving a zone until a dry run is accepted, so it has no rule of its own. It can't tell a command that has finished from one whose reboot is still to come, and the manual says so.
+
+**`ebb rebalance`** is a replacement whose successors' hosts are claimed in advance. A move needs a difference of two members between two hosts of a zone, so a second run moves nothing. Clients are spread when it ends, because a new host has no gateway until it has a member.
+
+**Cost.** Nothing on the write path. A list of hosts pings only clusters in maintenance.
