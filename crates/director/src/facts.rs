@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ebb_protocol::map::Proposal;
 use ebb_protocol::{MemberId, ShardId, Time};
 
+use crate::demand::Demand;
 use crate::health::Health;
 use crate::knowledge::{Harm, Knowledge};
 use crate::roster::Roster;
@@ -19,6 +20,7 @@ pub(crate) struct Facts {
     pub quorum_changing: bool,
     pub roster: Roster,
     pub health: Health,
+    pub demand: Demand,
     pub shards: Vec<Knowledge>,
     /// Shards that aren't at rest.
     pub unfinished: BTreeSet<ShardId>,
@@ -34,6 +36,7 @@ pub(crate) struct View<'a> {
     pub quorum_changing: bool,
     pub roster: &'a Roster,
     pub health: &'a Health,
+    pub demand: &'a Demand,
     pub shards: &'a [Knowledge],
     pub unfinished: &'a BTreeSet<ShardId>,
 }
@@ -47,6 +50,7 @@ impl Facts {
             quorum_changing: false,
             roster: Roster::new(now, map),
             health: Health::default(),
+            demand: Demand::default(),
             shards: map.shards.iter().map(|_| Knowledge::default()).collect(),
             unfinished: BTreeSet::new(),
         }
@@ -54,8 +58,8 @@ impl Facts {
 
     pub fn view<'a>(&'a self, map: &'a ClusterMap) -> View<'a> {
         let &Self { now, leader, quorum_changing, .. } = self;
-        let Self { settings, roster, health, shards, unfinished, .. } = self;
-        View { now, map, settings, leader, quorum_changing, roster, health, shards, unfinished }
+        let Self { settings, roster, health, demand, shards, unfinished, .. } = self;
+        View { now, map, settings, leader, quorum_changing, roster, health, demand, shards, unfinished }
     }
 
     pub fn known(&self, shard: ShardId) -> &Knowledge {
@@ -68,6 +72,7 @@ impl Facts {
 
     /// Whoever has any of the parent has the same of the child, or will as soon as it hears of the split.
     pub fn split(&mut self, parent: ShardId, child: ShardId) {
+        self.demand.restart(self.now);
         let known = self.known_mut(parent);
         known.bytes /= 2;
         let bytes = known.bytes;

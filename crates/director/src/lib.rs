@@ -17,6 +17,7 @@
 mod blockages;
 mod command;
 mod copies;
+mod demand;
 mod director;
 mod epochs;
 mod facts;

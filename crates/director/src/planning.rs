@@ -11,7 +11,7 @@ use crate::command::Step;
 use crate::copies::Copies;
 use crate::facts::View;
 use crate::health::grace;
-use crate::placement::{Goals, Item, Rebalance, Site, Slot, Tie, base_weight, place};
+use crate::placement::{Goals, Item, Reassignment, Rebalance, Site, Slot, Tie, base_weight, place};
 use crate::proposer::Proposer;
 use crate::room::Rooms;
 use crate::scramble;
@@ -21,6 +21,10 @@ use crate::situation::Situation;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Shards grow unevenly. Their homes are reviewed once one has changed by this much, or by a quarter.
 const NOTABLE_GROWTH_BYTES: u64 = 32 << 20;
+/// Primaries are chosen again once a member answers this many percent more requests than the mean.
+const NOTABLE_LOAD_PERCENT: u64 = 15;
+/// And at least this many more, which is about 100 a second.
+const NOTABLE_REQUESTS: u64 = 2000;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 
 /// How long planned epoch changes wait for a leader that is about to step down.
@@ -36,6 +40,8 @@ pub(crate) struct Planning {
     /// Whether the latest plan found no place for some replica.
     left_some_unplaced: bool,
     reviewed_at: Time,
+    /// When the primaries were last weighed by themselves.
+    weighed_at: Time,
     planned_at: Time,
     /// Each shard's size at that time.
     planned_bytes: Vec<u64>,
@@ -101,7 +107,31 @@ impl Planning {
             };
             self.plan(planner, &candidates, basis, rebalance, proposer);
         }
+        if !self.in_flight && self.is_time_to_weigh(planner) && !held {
+            self.propose_homes(
+                planner,
+                &candidates,
+                basis,
+                planner.as_planned(&candidates).finish(),
+                proposer,
+            );
+        }
         self.is_stale = false;
+    }
+
+    /// Whether the primaries are yet to be weighed by the requests that have come since a split.
+    pub fn awaits_recount(&self, view: View) -> bool {
+        view.demand.recounted_at() > self.weighed_at
+    }
+
+    fn is_time_to_weigh(&mut self, planner: Planner) -> bool {
+        let (view, was_split) = (planner.view, self.awaits_recount(planner.view));
+        let due = if was_split { view.demand.recounted_at() } else { self.weighed_at + REVIEW_INTERVAL };
+        if view.now < due {
+            return false;
+        }
+        self.weighed_at = view.now;
+        !self.left_some_unplaced && (was_split || view.unfinished.is_empty() && planner.has_a_busy_primary())
     }
 
     /// A stand-in may have been adopted, or a member retired, under a plan that was on its way. Or a leaver has lost
@@ -202,6 +232,33 @@ impl Candidates {
 }
 
 impl Planner<'_> {
+    /// The homes as they are, for a change that leaves most of them alone.
+    pub fn as_planned<'c>(&self, candidates: &'c Candidates) -> Reassignment<'c> {
+        let items = self.view.map.shards.iter().zip(self.view.shards).map(|(shard, known)| {
+            let incumbents =
+                Vec::from_iter(shard.home.iter().filter_map(|member| candidates.index.get(member).copied()));
+            Item {
+                bytes: known.bytes,
+                base_weight: base_weight(self.view.map.sharding(), shard.record.id),
+                requests: self.view.demand.of(shard.record.id),
+                slots: incumbents.iter().map(|&site| Slot { site, tie: Tie::Planned }).collect(),
+                incumbents,
+                ..Item::default()
+            }
+        });
+        Reassignment::new(&candidates.sites, items.collect())
+    }
+
+    fn has_a_busy_primary(&self) -> bool {
+        let mut loads = BTreeMap::<_, u64>::new();
+        for shard in &self.view.map.shards {
+            *loads.entry(shard.home.first()).or_default() += self.view.demand.of(shard.record.id);
+        }
+        let mean = loads.values().sum::<u64>() / self.view.map.active_members().count().max(1) as u64;
+        let notable = mean + NOTABLE_REQUESTS.max(mean * NOTABLE_LOAD_PERCENT / 100);
+        loads.values().any(|load| *load > notable)
+    }
+
     /// A replica that has nowhere to go stays where it is, or was.
     fn keep_unplaced(&self, situation: Situation, home: &mut Vec<MemberId>) {
         let mut former = situation.record.former.clone();
@@ -288,6 +345,7 @@ impl Planner<'_> {
         Item {
             bytes: situation.known.bytes,
             base_weight: base_weight(map.sharding(), record.id),
+            requests: self.view.demand.of(record.id),
             slots,
             needs_repair,
             live_zones: live.copied().collect(),

@@ -97,6 +97,8 @@ pub struct Heartbeat {
     pub commits_lag: bool,
     /// The digest of the [weights](crate::lease::Weights) that it goes by.
     pub weights: u64,
+    /// The clients' requests that it has answered for each shard since its last heartbeat.
+    pub requests: Vec<(ShardId, u32)>,
     /// The volume's file system.
     pub disk: DiskSpace,
     /// Bytes received in shard copies since this boot.

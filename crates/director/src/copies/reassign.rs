@@ -17,7 +17,6 @@ use ebb_protocol::{MemberId, ShardId, Time};
 
 use super::Copies;
 use crate::facts::View;
-use crate::placement::{Item, Reassignment, Slot, Tie};
 use crate::planning::{Planner, Planning};
 use crate::proposer::Proposer;
 
@@ -217,14 +216,7 @@ impl Planning {
         }
         let candidates = planner.present_candidates();
         backlogs.retain(|member, _| candidates.index.contains_key(member));
-        let items = view.map.shards.iter().zip(view.shards).map(|(shard, known)| {
-            let incumbents: Vec<usize> =
-                shard.home.iter().filter_map(|member| candidates.index.get(member).copied()).collect();
-            let slots = incumbents.iter().map(|&site| Slot { site, tie: Tie::Planned }).collect();
-            let base_weight = crate::placement::base_weight(view.map.sharding(), shard.record.id);
-            Item { bytes: known.bytes, base_weight, slots, incumbents, ..Item::default() }
-        });
-        let mut layout = Reassignment::new(&candidates.sites, items.collect());
+        let mut layout = planner.as_planned(&candidates);
         let (mut settled, mut has_changed, mut weighed) = (BTreeSet::new(), false, 0);
         while settled.len() < EXTREMES && weighed < MOST_WEIGHED {
             let mut members: Vec<MemberId> = backlogs.keys().copied().collect();

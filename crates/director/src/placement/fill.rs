@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 
 use ebb_protocol::COPIES;
 
-use super::{Item, Layout, SLACK_PERCENT};
+use super::level::TOLERATED_PERCENT;
+use super::{Item, Layout, SLACK_PERCENT, Tie, percent};
 use crate::scramble;
 
 /// A run comes from the same three sources, and one pair of machines carries far less than a machine can take. So a
@@ -19,7 +20,6 @@ impl Layout<'_> {
         let takers = self.sites.iter().filter(|site| site.takes).count().max(1);
         let copysets_per_site = (scatter_width / (COPIES - 1)).max(1);
         let usual_run = (self.items.len() * COPIES) as f64 / (takers * copysets_per_site) as f64;
-        let mut repairs = vec![0; self.sites.len()];
         let order = self.vacant_items();
         let copysets: Vec<_> = self.items.iter().map(Item::copyset).collect();
         for mut group in order.chunk_by(|a, b| copysets[*a] == copysets[*b]) {
@@ -33,7 +33,7 @@ impl Layout<'_> {
                 let run;
                 (run, group) = group.split_at(group.len() / runs_left);
                 let mut favourites = Vec::new();
-                run.iter().for_each(|item| self.fill(*item, &mut favourites, &mut repairs));
+                run.iter().for_each(|item| self.fill(*item, &mut favourites));
             }
         }
     }
@@ -55,33 +55,37 @@ impl Layout<'_> {
         order
     }
 
-    /// `repairs` counts those that each site has been given.
-    fn fill(&mut self, item: usize, favourites: &mut Vec<usize>, repairs: &mut [usize]) {
+    fn fill(&mut self, item: usize, favourites: &mut Vec<usize>) {
         let weight = self.items[item].weight();
         favourites.retain(|site| self.excess[*site] + weight / 2 <= self.quota[*site] * SLACK_PERCENT / 100);
         while self.items[item].vacancies() > 0 {
             let favourite = favourites.iter().copied().find(|site| self.accepts(*site, item, None));
-            let Some(site) = favourite.or_else(|| self.neediest(item, repairs)) else { return };
+            let Some(site) = favourite.or_else(|| self.neediest(item)) else { return };
             if favourite.is_none() {
                 favourites.push(site);
-            }
-            let (zone, repaired) = (self.sites[site].zone, &mut self.items[item]);
-            if repaired.lacks_a_zone() && !repaired.live_zones.contains(&zone) {
-                repaired.live_zones.push(zone);
-                repairs[site] += 1;
             }
             self.add(site, item);
         }
     }
 
     /// The zone that lacks most goes first, or a large one would run out of shards that it can take.
-    /// Repairs go to as many sites as possible, to be over soon.
-    fn neediest(&self, item: usize, repairs: &[usize]) -> Option<usize> {
+    /// Repairs go to as many sites as possible, to be over soon, though a new one lacks far more. It is filled afterwards.
+    fn neediest(&self, item: usize) -> Option<usize> {
         let candidates = (0..self.sites.len()).filter(|site| self.accepts(*site, item, None));
+        let short = &self.items[item];
+        let planned = short.slots.iter().filter(|slot| slot.tie == Tie::Planned);
+        let restored = planned.filter(|slot| short.is_repaired_in(self.sites[slot.site].zone)).count();
+        let is_repair = short.needs_repair && short.live_zones.len() + restored < COPIES;
         candidates.min_by_key(|&site| {
-            let is_covered = self.items[item].live_zones.contains(&self.sites[site].zone);
-            let queue =
-                self.items[item].lacks_a_zone().then(|| (self.excess[site] >= 0, is_covered, repairs[site]));
+            let is_covered = !self.items[item].is_repaired_in(self.sites[site].zone);
+            let is_overfull = || {
+                self.is_tight(site)
+                    || percent(self.excess[site], self.quota[site]) >= *TOLERATED_PERCENT.end()
+            };
+            let queue = is_repair.then(|| {
+                let repairs = self.repairs[site];
+                (is_overfull(), repairs / self.repair_batch, self.excess[site] >= 0, is_covered, repairs)
+            });
             let (zone, item) = (self.sites[site].zone, item as u64);
             let tie_breaks = (scramble(item, zone as u64), scramble(item, site as u64));
             (queue, self.zone_excess[zone], tie_breaks.0, self.excess[site], tie_breaks.1)

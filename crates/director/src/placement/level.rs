@@ -10,7 +10,7 @@ use ebb_protocol::COPIES;
 use super::{Item, Layout, Load, Rebalance, SLACK_PERCENT, Tie};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
-const TOLERATED_PERCENT: RangeInclusive<i64> = 60..=115;
+pub(super) const TOLERATED_PERCENT: RangeInclusive<i64> = 60..=115;
 /// The same while the members stay as they are. The gap between the two is for changes of size.
 const TOLERATED_AT_REST_PERCENT: RangeInclusive<i64> = 50..=130;
 
@@ -133,7 +133,12 @@ impl Layout<'_> {
     }
 
     fn helps(&self, item: usize, from: usize, to: usize, in_runs: bool) -> bool {
+        let repairs_it = |site: usize| self.items[item].is_repaired_in(self.sites[site].zone);
+        let ahead = if repairs_it(from) { self.repairs[from] - 1 } else { 0 };
+        let delays_a_repair =
+            repairs_it(to) && self.repairs[to] / self.repair_batch > ahead / self.repair_batch;
         self.items[item].weight() <= self.heaviest_move(from, to, in_runs)
+            && !delays_a_repair
             && self.accepts(to, item, Some(from))
     }
 

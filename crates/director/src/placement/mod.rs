@@ -46,11 +46,13 @@ pub(crate) struct Site {
 pub(crate) struct Item {
     pub bytes: u64,
     pub base_weight: u64,
+    /// Over the same recent time for every item.
+    pub requests: u64,
     /// The replicas that may stay, in distinct zones.
     pub slots: Vec<Slot>,
     /// Whether it is short of live copies.
     pub needs_repair: bool,
-    /// The zones of its live copies, leavers' too. A repair adds one.
+    /// The zones of its live copies, leavers' too.
     pub live_zones: Vec<usize>,
     /// The primaries that would cost no change, best first.
     pub incumbents: Vec<usize>,
@@ -128,6 +130,10 @@ struct Layout<'a> {
     /// Weight above the quota, for each site and for each zone.
     excess: Vec<i64>,
     zone_excess: Vec<i64>,
+    /// The repairs that each site is to receive.
+    repairs: Vec<usize>,
+    /// A little over an even share of those. No site gets a second such batch while another could take its first.
+    repair_batch: usize,
 }
 
 /// A site's load, in percent.
@@ -150,6 +156,11 @@ impl Item {
         self.needs_repair && self.live_zones.len() < COPIES
     }
 
+    /// Whether a replica there would be one more live copy.
+    fn is_repaired_in(&self, zone: usize) -> bool {
+        self.lacks_a_zone() && !self.live_zones.contains(&zone)
+    }
+
     fn vacancies(&self) -> usize {
         COPIES - self.slots.len()
     }
@@ -170,12 +181,13 @@ impl Item {
 impl<'a> Layout<'a> {
     fn new(sites: &'a [Site], items: Vec<Item>) -> Self {
         let (mut contents, mut bytes) = (vec![BTreeSet::new(); sites.len()], vec![0; sites.len()]);
-        let mut load = vec![0; sites.len()];
+        let (mut load, mut repairs) = (vec![0; sites.len()], vec![0; sites.len()]);
         for (index, item) in items.iter().enumerate() {
             for slot in &item.slots {
                 contents[slot.site].insert((item.weight(), index));
                 bytes[slot.site] += item.bytes;
                 load[slot.site] += item.weight();
+                repairs[slot.site] += usize::from(item.is_repaired_in(sites[slot.site].zone));
             }
         }
         // A disk is known by the first site on it.
@@ -185,8 +197,22 @@ impl<'a> Layout<'a> {
         let (disk_of, disks) = (disk_of.collect(), sites.iter().map(|site| site.disk).collect());
         let (quota, excess, zone_excess) = Default::default();
         let limit = Limit::Move;
-        let mut layout =
-            Self { sites, items, limit, contents, bytes, disks, disk_of, quota, excess, zone_excess };
+        let short = items.iter().filter(|item| item.lacks_a_zone()).count();
+        let repair_batch = 1 + short * 5 / 4 / sites.iter().filter(|site| site.takes).count().max(1);
+        let mut layout = Self {
+            sites,
+            items,
+            limit,
+            contents,
+            bytes,
+            disks,
+            disk_of,
+            quota,
+            excess,
+            zone_excess,
+            repairs,
+            repair_batch,
+        };
         layout.quota = layout.share_out(&load, layout.items.iter().map(Item::weight).sum());
         layout.excess = load.iter().zip(&layout.quota).map(|(load, quota)| load - quota).collect();
         layout.zone_excess = quota::sum_by_zone(sites, |site| layout.excess[site]);
@@ -248,6 +274,9 @@ impl<'a> Layout<'a> {
         let (bytes, weight) = (sign * self.items[item].bytes as i64, sign * self.items[item].weight());
         self.bytes[site] = self.bytes[site].saturating_add_signed(bytes);
         self.disks[self.disk_of[site]].iter_mut().for_each(|disk| disk.add_shard(bytes));
+        if self.items[item].is_repaired_in(self.sites[site].zone) {
+            self.repairs[site] = self.repairs[site].saturating_add_signed(sign as isize);
+        }
         self.excess[site] += weight;
         self.zone_excess[self.sites[site].zone] += weight;
     }

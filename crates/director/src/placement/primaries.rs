@@ -1,51 +1,95 @@
-//! Chooses each shard's primary among its replicas.
+//! Chooses each shard's primary among its replicas, so that sites answer about as many requests.
+//!
+//! A primary moves only from or to a site that is far from the mean, and only if that brings the two sites closer by
+//! more than chance could undo. So choosing again on the next count moves nothing.
+
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use super::{Item, Site};
 use crate::scramble;
 
+/// With fewer requests for each site than this, their counts say little, and every shard weighs the same.
+const FEWEST_REQUESTS: u64 = 30;
+
+/// What the shards weigh.
+struct Scale {
+    weights: Vec<u64>,
+    /// The loads of sites that have no cause to give or take.
+    tolerated: RangeInclusive<u64>,
+    /// How far a site's load may be off by chance.
+    noise: u64,
+}
+
+impl Scale {
+    fn new(sites: &[Site], items: &[Item]) -> Self {
+        let takers = sites.iter().filter(|site| site.takes).count().max(1) as u64;
+        let requests: u64 = items.iter().map(|item| item.requests).sum();
+        let is_idle = requests < FEWEST_REQUESTS * takers;
+        // A shard that is idle now may not stay so.
+        let least = 1 + requests / (20 * items.len().max(1) as u64);
+        let weights =
+            Vec::from_iter(items.iter().map(|item| if is_idle { 1 } else { item.requests + least }));
+        let mean = weights.iter().sum::<u64>() as f64 / takers as f64;
+        let noise = if is_idle { 0 } else { (3.0 * mean.sqrt()).max(mean / 50.0) as u64 };
+        Scale { weights, tolerated: (mean * 0.85).floor() as u64..=(mean * 1.1).ceil() as u64, noise }
+    }
+}
+
 /// Each shard's sites, the primary first.
 pub(super) fn choose(sites: &[Site], items: &[Item]) -> Vec<Vec<usize>> {
-    let mut homes: Vec<Vec<usize>> =
-        items.iter().map(|item| item.slots.iter().map(|slot| slot.site).collect()).collect();
-    let mean = items.len() as f64 / sites.iter().filter(|site| site.takes).count().max(1) as f64;
-    let mut led = vec![0; sites.len()];
+    let homes =
+        Vec::from_iter(items.iter().map(|item| Vec::from_iter(item.slots.iter().map(|slot| slot.site))));
+    let scale = Scale::new(sites, items);
     let mut order: Vec<usize> = (0..items.len()).filter(|item| !homes[*item].is_empty()).collect();
     // Shards with the same members take turns with the others, so that no member fills up early.
-    order.sort_by_key(|item| scramble(0, *item as u64));
+    order.sort_by_key(|item| (Reverse(scale.weights[*item]), scramble(0, *item as u64)));
+    let mut choice = Choice { sites, scale, homes, loads: vec![0; sites.len()] };
 
     let mut leaderless = Vec::new();
     for &item in &order {
-        match items[item].incumbents.iter().find(|site| homes[item].contains(site)) {
-            Some(&site) => promote(&mut homes[item], site, &mut led),
+        match items[item].incumbents.iter().find(|site| choice.homes[item].contains(site)) {
+            Some(&site) => choice.promote(item, site),
             None => leaderless.push(item),
         }
     }
     for item in leaderless {
-        let site = least_busy(&homes[item], sites, &led).unwrap_or(homes[item][0]);
-        promote(&mut homes[item], site, &mut led);
+        choice.promote(item, choice.least_busy(item).unwrap_or(choice.homes[item][0]));
     }
-
-    let tolerated = (mean * 0.85).floor() as usize..=(mean * 1.1).ceil() as usize;
-    let mut changed = true;
-    while std::mem::take(&mut changed) {
-        for &item in &order {
-            let from = homes[item][0];
-            let Some(to) = least_busy(&homes[item], sites, &led) else { continue };
-            if led[from] > led[to] + 1 && !(tolerated.contains(&led[from]) && tolerated.contains(&led[to])) {
-                led[from] -= 1;
-                promote(&mut homes[item], to, &mut led);
-                changed = true;
-            }
-        }
-    }
-    homes
+    while order.iter().filter(|item| choice.improve(**item)).count() > 0 {}
+    choice.homes
 }
 
-fn least_busy(home: &[usize], sites: &[Site], led: &[usize]) -> Option<usize> {
-    home.iter().copied().filter(|site| sites[*site].takes).min_by_key(|site| (led[*site], *site))
+struct Choice<'a> {
+    sites: &'a [Site],
+    scale: Scale,
+    homes: Vec<Vec<usize>>,
+    loads: Vec<u64>,
 }
 
-fn promote(home: &mut [usize], primary: usize, led: &mut [usize]) {
-    home.sort_by_key(|site| *site != primary);
-    led[primary] += 1;
+impl Choice<'_> {
+    /// Returns whether the item's primary moved.
+    fn improve(&mut self, item: usize) -> bool {
+        let (Scale { weights, tolerated, noise }, from) = (&self.scale, self.loads[self.homes[item][0]]);
+        let helps = |to: &usize| {
+            from > self.loads[*to] + weights[item] + noise
+                && !(tolerated.contains(&from) && tolerated.contains(&self.loads[*to]))
+        };
+        self.least_busy(item).filter(helps).inspect(|to| self.hand_over(item, *to)).is_some()
+    }
+
+    fn least_busy(&self, item: usize) -> Option<usize> {
+        let takers = self.homes[item].iter().copied().filter(|site| self.sites[*site].takes);
+        takers.min_by_key(|site| (self.loads[*site], *site))
+    }
+
+    fn hand_over(&mut self, item: usize, to: usize) {
+        self.loads[self.homes[item][0]] -= self.scale.weights[item];
+        self.promote(item, to);
+    }
+
+    fn promote(&mut self, item: usize, primary: usize) {
+        self.homes[item].sort_by_key(|site| *site != primary);
+        self.loads[primary] += self.scale.weights[item];
+    }
 }

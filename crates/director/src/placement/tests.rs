@@ -182,3 +182,72 @@ fn a_growth_copies_nothing_to_members_that_give_data_away() {
     }
     assert_eq!(wasted, [0u64; 0]);
 }
+
+fn even_cluster(members: usize, zones: usize, shards: usize) -> (Vec<Site>, Vec<Vec<usize>>) {
+    let sites = Vec::from_iter((0..members).map(|index| site(index % zones, index as u32, 1 << 30)));
+    let goals = Goals { scatter_width: crate::Settings::default().scatter_width, ..GOALS };
+    let homes = place(&sites, vec![item(10, &[]); shards], goals);
+    (sites, homes)
+}
+
+#[test]
+fn a_dead_members_repairs_go_to_many_members_though_an_empty_one_has_taken_its_place() {
+    for (zones, most) in [(5, 10), (3, 36)] {
+        let (sites, homes) = even_cluster(15, zones, 480);
+        let without_the_first = |home: &Vec<usize>| {
+            let left = Vec::from_iter(home.iter().copied().filter(|site| *site != 0));
+            let live_zones = left.iter().map(|site| sites[*site].zone).collect();
+            Item { needs_repair: left.len() < COPIES, live_zones, ..item(10, &left) }
+        };
+        let items = Vec::from_iter(homes.iter().map(without_the_first));
+        let mut repairs = vec![0; sites.len()];
+        for (item, home) in items.iter().zip(place(&sites, items.clone(), GOALS)) {
+            let added = home.into_iter().filter(|site| item.needs_repair && item.tie_to(*site).is_none());
+            added.for_each(|site| repairs[site] += 1);
+        }
+        assert!(repairs.iter().all(|count| *count <= most), "{repairs:?}");
+        let (bytes, _) = placed(&sites, items);
+        assert!(bytes.iter().all(|bytes| bytes.abs_diff(960) <= 100), "{bytes:?}");
+    }
+}
+
+#[test]
+fn primaries_share_skewed_requests_evenly_and_then_stay() {
+    use rand::{Rng, SeedableRng};
+    for (members, shards) in [(5, 64), (15, 64), (15, 256), (54, 512), (90, 1024)] {
+        let (mut worst_before, mut worst, mut moved) = (0.0f64, 0.0f64, 0);
+        for seed in 0..20 {
+            let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+            let (sites, by_count) = even_cluster(members, 5, shards);
+            // Keys with a Zipf exponent of 1.
+            let mut rates = vec![0.0; shards];
+            (1..100_000).for_each(|rank| rates[random.random_range(0..shards)] += 1e5 / f64::from(rank));
+            let mut weigh = |homes: &[Vec<usize>]| {
+                let counted = |(home, rate): (&Vec<usize>, &f64)| {
+                    let requests = (rate + random.random_range(-1.7..1.7) * rate.sqrt()) as u64;
+                    Item { requests, incumbents: vec![home[0]], ..item(10, home) }
+                };
+                primaries::choose(&sites, &Vec::from_iter(homes.iter().zip(&rates).map(counted)))
+            };
+            let least = rates.iter().copied().fold(rates.iter().sum::<f64>() / members as f64, f64::max);
+            let busiest = |homes: &[Vec<usize>]| {
+                let mut loads = vec![0.0; members];
+                homes.iter().zip(&rates).for_each(|(home, rate)| loads[home[0]] += rate);
+                loads.into_iter().fold(0.0, f64::max) / least
+            };
+            let weighed = weigh(&by_count);
+            (worst_before, worst) = (worst_before.max(busiest(&by_count)), worst.max(busiest(&weighed)));
+            // Later counts may show a few more moves to be worth making, but none to be worth undoing.
+            let (mut before, mut now) = (weighed.clone(), weigh(&weighed));
+            for _ in 0..5 {
+                let next = weigh(&now);
+                moved += (0..shards)
+                    .filter(|&it| next[it][0] == before[it][0] && next[it][0] != now[it][0])
+                    .count();
+                (before, now) = (now, next);
+            }
+        }
+        assert!(worst_before > 1.25 && worst < 1.25, "{members} members: {worst_before:.2}, then {worst:.2}");
+        assert_eq!(moved, 0, "primaries moved back");
+    }
+}

@@ -217,7 +217,7 @@ impl<C: Command> Admission<C> {
         let may_have_run = stamp.turn.is_some_and(|turn| turn.is_repeat) || adding.is_some_and(C::has_token);
         // A full disk shouldn't have to log each refusal.
         if lacks_room && !may_have_run {
-            self.meter.note(&Outcome::NoRoom, Some(true), Time::ZERO);
+            self.meter.note(shard, &Outcome::NoRoom, Some(true), Time::ZERO);
             return self.give(link, id, 0, Verdict::NoRoom);
         }
         let may_write = command.as_ref().map(C::may_write);
@@ -244,7 +244,7 @@ impl<C: Command> Admission<C> {
         self.read_bytes -= read_bytes;
         self.started_bytes -= bytes;
         *self.started_bytes_of.get_mut(&shard).expect("it was counted") -= bytes;
-        self.meter.note(&outcome, may_write, node.now().saturating_sub(arrived));
+        self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived));
         let verdict = match outcome {
             Outcome::Done(verdict) => verdict,
             Outcome::Moved { slot, .. } => {

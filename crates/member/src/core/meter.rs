@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ebb_gateway::wire::Verdict;
+use ebb_protocol::ShardId;
 use ebb_protocol::control::Answered;
 use ebb_protocol::metrics::Requests;
 use ebb_protocol::operation::Outcome;
@@ -11,16 +12,28 @@ use ebb_protocol::operation::Outcome;
 pub struct RequestMeter {
     requests: Requests,
     square_micros: u128,
+    /// By shard, since they were last taken.
+    recent: Vec<u32>,
 }
 
 impl RequestMeter {
     /// `may_write` is `None` for a request that no client made.
-    pub(super) fn note(&mut self, outcome: &Outcome<Verdict>, may_write: Option<bool>, took: Duration) {
+    pub(super) fn note(
+        &mut self,
+        shard: Option<ShardId>,
+        outcome: &Outcome<Verdict>,
+        may_write: Option<bool>,
+        took: Duration,
+    ) {
         let (requests, Some(may_write)) = (&mut self.requests, may_write) else { return };
         match outcome {
             Outcome::Done(Verdict::Done(_)) => {
                 if may_write { &mut requests.writes } else { &mut requests.reads }.record(took);
                 self.square_micros += Answered::square_of(took);
+                if let Some(index) = shard.map(|shard| usize::from(shard.0)) {
+                    self.recent.resize(self.recent.len().max(index + 1), 0);
+                    self.recent[index] = self.recent[index].saturating_add(1);
+                }
             }
             Outcome::NoRoom | Outcome::Done(Verdict::NoRoom) => requests.no_room += 1,
             Outcome::Uncertain | Outcome::Done(Verdict::Uncertain) => requests.uncertain += 1,
@@ -32,6 +45,11 @@ impl RequestMeter {
 
     pub fn requests(&self) -> &Requests {
         &self.requests
+    }
+
+    pub fn take_recent(&mut self) -> Vec<(ShardId, u32)> {
+        let counts = (0..).map(ShardId).zip(self.recent.iter_mut().map(std::mem::take));
+        counts.filter(|(_, count)| *count > 0).collect()
     }
 
     pub fn answered(&self) -> Answered {

@@ -178,8 +178,10 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();
         let (commits_lag, weights) = (self.node.commits().suspects_lag, self.node.weights().digest());
+        let requests = self.admission.meter.take_recent();
         Report::Heartbeat(Heartbeat {
             sizes,
+            requests,
             commits,
             commits_lag,
             weights,

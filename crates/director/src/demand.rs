@@ -1,0 +1,47 @@
+//! How many requests each shard has answered lately, by which primaries are weighed.
+
+use std::time::Duration;
+
+use ebb_protocol::{ShardId, Time};
+
+/// All counts are halved together, so that they always cover the same time.
+const HALF_LIFE: Duration = Duration::from_secs(15);
+/// Four heartbeats.
+const RECOUNT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Demand {
+    requests: Vec<u64>,
+    halved_at: Time,
+    recounted_at: Time,
+}
+
+impl Demand {
+    pub fn note(&mut self, now: Time, shard: ShardId, count: u32) {
+        if now >= self.halved_at + HALF_LIFE {
+            let halvings = (now - self.halved_at).div_duration_f32(HALF_LIFE).min(63.0) as u32;
+            self.requests.iter_mut().for_each(|requests| *requests >>= halvings);
+            self.halved_at = now;
+        }
+        let index = usize::from(shard.0);
+        self.requests.resize(self.requests.len().max(index + 1), 0);
+        self.requests[index] += u64::from(count);
+    }
+
+    /// After a split. Either half may be the busy one, and counts that began at different times can't be compared.
+    pub fn restart(&mut self, now: Time) {
+        if std::mem::take(&mut self.requests).iter().any(|requests| *requests > 0) || now < self.recounted_at
+        {
+            self.recounted_at = now + RECOUNT;
+        }
+    }
+
+    /// When the counts are good again, after the latest split that had any to void.
+    pub fn recounted_at(&self) -> Time {
+        self.recounted_at
+    }
+
+    pub fn of(&self, shard: ShardId) -> u64 {
+        self.requests.get(usize::from(shard.0)).copied().unwrap_or(0)
+    }
+}
