@@ -308,6 +308,29 @@ fn a_controller_with_an_old_or_empty_disk_catches_up_and_never_answers_from_it()
 }
 
 #[test]
+fn a_controller_whose_disk_is_rolled_back_catches_up_with_or_without_its_mark() {
+    let ebb = Ebb::with_three_members(4);
+    let (own, early) = (ebb.home().join("orchestrator/raft"), ebb.home().join("early"));
+    ebb.ok("up --controllers 3");
+    ebb.ok("chaos kill orchestrator");
+    copy(&own, &early);
+    ebb.ok("up");
+    ebb.ok("pause db");
+    for has_rebooted in [false, true] {
+        send(&await_ready(&ebb, 3)[0], Signal::KILL);
+        ebb.ok("get clusters");
+        copy(&early, &own);
+        ebb_files::stamp::Stamp::imitate_snapshot(&own).unwrap();
+        if has_rebooted {
+            fs::remove_file(ebb.home().join("orchestrator/marks/controller")).unwrap();
+        }
+        ebb.ok("up");
+        await_ready(&ebb, 3);
+        assert!(is_paused(&ebb) && !ebb.ok("events").contains("Adopted"), "{has_rebooted}");
+    }
+}
+
+#[test]
 fn the_last_controller_goes_on_alone_only_when_told_to() {
     let mut site = Site::grow(SMALL);
     site.person.ok("pause db");

@@ -23,7 +23,10 @@ pub enum ControllerFault {
     ClockJump,
     /// A leader's core stalls with jobs in hand, while the lead goes elsewhere and perhaps comes back.
     StalledCore,
+    /// Its blocks are rolled back.
     OldDisk,
+    /// Its files are put back from a backup.
+    CopiedDisk,
     /// The first controller returns on its log from before any other joined, with no mark.
     FoundersFirstDisk,
     EmptyDisk,
@@ -36,7 +39,7 @@ pub enum ControllerFault {
 }
 
 impl ControllerFault {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::Crash,
         Self::PowerLoss,
         Self::PowerLossEverywhere,
@@ -45,6 +48,7 @@ impl ControllerFault {
         Self::ClockJump,
         Self::StalledCore,
         Self::OldDisk,
+        Self::CopiedDisk,
         Self::FoundersFirstDisk,
         Self::EmptyDisk,
         Self::MachineDestroyed,
@@ -120,8 +124,11 @@ impl Group {
                 self.isolated.insert(id, self.now + millis(1200));
             }
             _ if !self.may_lose_disk() => info!("held back: the controllers aren't whole"),
-            ControllerFault::OldDisk => {
-                let Some(old) = self.machines[&id].backups.choose(&mut self.random).cloned() else { return };
+            ControllerFault::OldDisk | ControllerFault::CopiedDisk => {
+                let Some(mut old) = self.machines[&id].backups.choose(&mut self.random).cloned() else {
+                    return;
+                };
+                old.is_copy |= fault == ControllerFault::CopiedDisk;
                 let keeps_mark = self.random.random();
                 self.swap_disk(id, old, keeps_mark);
             }

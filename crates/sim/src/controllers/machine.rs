@@ -37,6 +37,8 @@ pub struct TermId {
 #[derive(Clone, Default)]
 pub struct Disk {
     pub log: Vec<u8>,
+    /// By its stamp, until the first write.
+    pub is_copy: bool,
     /// The home's list of controllers.
     listed: Vec<SocketAddr>,
 }
@@ -88,6 +90,7 @@ impl Machine {
         model::store(&mut self.disk.log, write);
         model::note_sync(&mut self.disk.log);
         self.mark.clone_from(&write.mark);
+        self.disk.is_copy = false;
     }
 }
 
@@ -122,7 +125,8 @@ impl Group {
     fn start(&mut self, id: MachineId) {
         let (pid, seed, clock) = (self.new_id() as u32, self.random.random(), Clock::starting(self.now));
         let machine = self.machine(id);
-        let found = model::open(&mut machine.disk.log, &machine.mark);
+        let mut found = model::open(&mut machine.disk.log, &machine.mark);
+        found.is_copy = machine.disk.is_copy;
         let replica = Replica::new(Time::ZERO, place_of(id), pid, seed, found, &machine.disk.listed);
         let (unwritten, term, cores, confirming, saving) = Default::default();
         let (replica, wakes_at) = (replica.expect("its own log"), Time::MAX);
