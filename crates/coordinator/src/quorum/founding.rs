@@ -74,14 +74,18 @@ impl Coordinator {
     /// What this member could contribute to restarting a lost quorum. `None` if it has no log.
     pub fn survivor(&self) -> Option<Survivor> {
         let LogPosition { term, index } = self.quorum.last();
+        let voters = members_of(self.membership().all_voters());
+        // A copied log serves a new node, and may lack whatever its member's voter went on to write.
+        let is_anothers = voters.contains(&self.member)
+            && self.membership().all_voters().all(|voter| *voter != self.quorum.node_id());
         self.quorum.has_log().then(|| Survivor {
             lineage: self.quorum.lineage(),
             term,
             index,
             member: self.member,
-            voters: members_of(self.membership().all_voters()),
+            voters,
             suspects_old_disk: self.quorum.suspects_old_disk(),
-            has_lost_writes: self.integrity() == Integrity::Lost,
+            has_lost_writes: self.integrity() == Integrity::Lost || is_anothers,
             abstention: self.quorum.abstention(),
         })
     }
