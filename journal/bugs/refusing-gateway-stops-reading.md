@@ -16,7 +16,7 @@ Found by an independent test of clients and gateways, by a model.
 | Keep every write's reply | No bound on memory: 32,768 requests may be under way, each with 8 MiB |
 | Drop the answer, and fetch it again from the receipt | The request's patience ends first, so it only puts the loss off |
 | Preview every large reply | An extra round trip for each, with no shortage at all |
-| Preview only past the room for the worst case | Built. None of the 200 was lost: 133 were taken, and 67 were refused and kept their keys |
+| Preview only past the room for the worst case | Built. None of the 200 was lost: 138 were taken, and 62 were refused and kept their keys |
 
 The first three were judged on paper. With an empty gateway, 32 writes that return values go out at once as before. Any more cost a round trip, but only if their reply has over 4 KiB.
 Each write carries one more byte. A client that never reads now keeps its writes' replies in the gateway until it goes.

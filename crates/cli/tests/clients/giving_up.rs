@@ -163,7 +163,7 @@ fn asyncio_redis_py_has_its_timeout_renewed_while_it_waits_and_is_still_answered
         stream.set_read_timeout(Some(4 * TIMEOUT)).unwrap();
         for (request, last) in [
             (format!("HELLO {protocol} AUTH default {password}").as_str(), "*0"),
-            ("CLIENT MAINT_NOTIFICATIONS ON", "-ERR"),
+            ("CLIENT MAINT_NOTIFICATIONS ON", "+OK"),
             ("CLIENT SETINFO LIB-NAME redis-py", "+OK"),
         ] {
             stream.write_all(format!("{request}\r\n").as_bytes()).unwrap();

@@ -15,6 +15,12 @@ use super::{Connection, Socket};
 
 /// A client that was told of its successor, and has sent nothing for this long, has gone there.
 const HAS_FOLLOWED: Duration = Duration::from_millis(300);
+/// A notice ends some clients' scans, so it waits this long for one to finish.
+const TO_END_A_SCAN: Duration = Duration::from_millis(650);
+/// A scan that asks for no page for this long has stopped, or goes on over another connection.
+const BETWEEN_PAGES: Duration = Duration::from_millis(200);
+/// A stream's first redirects wait this long for its next request.
+const TO_NEXT_REQUEST: Duration = Duration::from_millis(50);
 /// One that hasn't fallen silent after this long without replies isn't waiting for them.
 const STREAM_AFTER: Duration = Duration::from_millis(750);
 /// Past either of these only the last byte is kept back, so that the client neither times out nor fills the gateway.
@@ -59,8 +65,8 @@ pub struct Outstanding {
     pub may_write: bool,
     /// Closing it could make its client send a request again that has run.
     pub is_unsettled: bool,
-    /// It has not been redirected, so its client may not know that the gateway is going.
-    pub is_unaware: bool,
+    /// It is still scanning, or it has not been redirected, so that its client may not know that the gateway is going.
+    pub is_lingering: bool,
 }
 
 impl Outstanding {
@@ -69,7 +75,7 @@ impl Outstanding {
         self.may_be_overtaken |= other.may_be_overtaken;
         self.may_write |= other.may_write;
         self.is_unsettled |= other.is_unsettled;
-        self.is_unaware |= other.is_unaware;
+        self.is_lingering |= other.is_lingering;
     }
 }
 
@@ -83,10 +89,21 @@ pub(super) enum State {
     Sealed,
 }
 
+/// A client that has seen one `MOVED` sends new requests to the successor, ahead of any that are still on their way here.
+/// So its first redirects leave together, just after a request has come, when the next is furthest off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Burst {
+    Unready,
+    Ready(Time),
+    Sent,
+}
+
 pub(super) struct Departure {
     pub order: Order,
     pub state: State,
     pub is_redirected: bool,
+    burst: Burst,
+    ordered_at: Time,
     keeps_all_replies: bool,
     notified_at: Option<Time>,
     /// When the socket took the last reply to a request that ran.
@@ -110,6 +127,8 @@ impl<S: Socket> Connection<S> {
                     order,
                     state: State::Serving,
                     is_redirected: false,
+                    burst: Burst::Unready,
+                    ordered_at: now,
                     keeps_all_replies: true,
                     notified_at: None,
                     delivered_at: None,
@@ -122,6 +141,25 @@ impl<S: Socket> Connection<S> {
 
     /// Returns when to look again.
     pub(super) fn review_departure(&mut self, now: Time) -> Option<Time> {
+        self.departure.as_ref()?;
+        if let Some((page, _)) = self.replies.open_scan.filter(|(page, _)| self.replies.awaits(*page)) {
+            self.replies.open_scan = Some((page, now));
+        }
+        [self.review_burst(now), self.review_seal(now)].into_iter().flatten().min()
+    }
+
+    fn review_burst(&mut self, now: Time) -> Option<Time> {
+        let has_caught_up = !self.has_requests_to_start() && !self.has_bytes_to_read();
+        let departure = self.departure.as_mut().filter(|it| it.is_redirected && has_caught_up)?;
+        departure.burst = match departure.burst {
+            Burst::Unready => Burst::Ready(now),
+            Burst::Ready(at) if self.last_read <= at && now < at + TO_NEXT_REQUEST => Burst::Ready(at),
+            _ => Burst::Sent,
+        };
+        if let Burst::Ready(at) = departure.burst { Some(at + TO_NEXT_REQUEST) } else { None }
+    }
+
+    fn review_seal(&mut self, now: Time) -> Option<Time> {
         let mut departure = self.departure.take()?;
         if let Some(lifted_at) = departure.lifted_at {
             // The rest of a pipeline must not run ahead of the part that was sent away.
@@ -159,8 +197,10 @@ impl<S: Socket> Connection<S> {
 
     fn notify(&mut self, departure: &mut Departure, now: Time) {
         let Order { number, from, to: Some(to), .. } = departure.order else { return };
-        let is_greeted = self.has_run_requests() || self.is_idle();
-        if departure.notified_at.is_none() && self.takes_notices() && is_greeted {
+        // An unused connection goes last, since its client may be scanning over another.
+        let is_its_turn = self.has_run_requests() || self.is_idle() && departure.order.stage >= Stage::Drain;
+        let is_due = !self.is_scanning(now) || now >= departure.ordered_at + TO_END_A_SCAN;
+        if departure.notified_at.is_none() && self.takes_notices() && is_its_turn && is_due {
             self.replies.push_unasked(&ebb_resp::migration_notice(number, from, to));
             departure.notified_at = Some(now);
         }
@@ -204,6 +244,10 @@ impl<S> Connection<S> {
         self.session.has_asked_for_notices() && self.session.speaks_resp3() && self.follows_redirects()
     }
 
+    fn is_scanning(&self, now: Time) -> bool {
+        self.replies.open_scan.is_some_and(|(_, at)| now < at + BETWEEN_PAGES)
+    }
+
     pub fn stage(&self) -> Option<Stage> {
         Some(self.departure.as_ref()?.order.stage)
     }
@@ -225,8 +269,7 @@ impl<S> Connection<S> {
             State::Draining(_) if self.session.is_in_a_transaction() && self.needs_bytes => 0,
             State::Draining(_) if departure.keeps_all_replies && all <= MOST_KEPT_BYTES => all,
             State::Draining(_) => all.min(1),
-            // A client that has seen one `MOVED` sends new requests to the successor, ahead of those still here.
-            State::Sealed if departure.is_redirected && self.has_requests_to_start() => all,
+            State::Sealed if departure.is_redirected && departure.burst != Burst::Sent => all,
             _ => 0,
         }
     }
@@ -239,11 +282,13 @@ impl<S> Connection<S> {
         let may_write = !is_shut || self.has_requests_under_way();
         let is_read = |at| self.last_read > at || now >= at + TO_READ_REPLIES || !self.has_run_requests();
         Outstanding {
-            is_following: notified_at.is_some_and(|at| now < at.max(self.last_read) + HAS_FOLLOWED),
+            is_following: notified_at.map_or(self.takes_notices() && self.is_scanning(now), |at| {
+                now < at.max(self.last_read) + HAS_FOLLOWED
+            }),
             may_be_overtaken: notified_at.is_some() && may_write,
             may_write,
             is_unsettled: !delivered_at.is_some_and(is_read),
-            is_unaware: self.session.is_authenticated() && !departure.is_some_and(|it| it.is_redirected),
+            is_lingering: self.is_scanning(now) || !departure.is_some_and(|it| it.burst == Burst::Sent),
         }
     }
 

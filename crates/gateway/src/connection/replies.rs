@@ -29,6 +29,7 @@ pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no
 const NOTICE: &[u8] = b">3\r\n+FAILING_OVER\r\n:0\r\n:1\r\n>2\r\n+FAILED_OVER\r\n:0\r\n";
 /// A longer reply to a read may be dropped if its client leaves it unread.
 const KEPT_REPLY_BYTES: usize = 1 << 10;
+const LAST_PAGE: &[u8] = b"*2\r\n$1\r\n0\r\n";
 
 enum Place {
     Awaited {
@@ -62,6 +63,8 @@ pub struct Replies {
     read_window: usize,
     /// The last refusal is kept back until another reply follows it.
     withholds: bool,
+    /// The latest page of a scan, and when it was last awaited, unless it was the scan's last.
+    pub open_scan: Option<(Tag, Time)>,
 }
 
 impl Default for Replies {
@@ -80,6 +83,7 @@ impl Default for Replies {
             awaited_reads: 0,
             read_window: FIRST_READS,
             withholds: false,
+            open_scan: None,
         }
     }
 }
@@ -203,6 +207,7 @@ impl Replies {
     pub fn fill(&mut self, tag: Tag, reply: Bytes) -> Time {
         self.window = (self.window + 1).min(WINDOW_BYTES / 2 / reply.len().max(1)).clamp(1, WINDOW);
         self.ready_bytes += reply.len();
+        self.open_scan.take_if(|(page, _)| *page == tag && reply.starts_with(LAST_PAGE));
         let may_drop = self.may_drop(tag);
         let place = &mut self.places[(tag - self.first_tag) as usize];
         let Place::Awaited { request_bytes, is_read, came, .. } =

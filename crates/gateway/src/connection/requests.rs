@@ -105,7 +105,9 @@ impl<S: Socket> Connection<S> {
         if may_write {
             self.replies.note_write(tag);
         }
-        if !operation.is_scan() {
+        if operation.is_scan() {
+            self.replies.open_scan = Some((tag, now));
+        } else {
             self.last_run = Some(tag);
         }
         Submission { tag, operation, since, is_elsewhere: false, is_redirectable: false }

@@ -197,7 +197,7 @@ impl HandOver {
         }
         let is_overdue = now >= self.begins + CUT_OFF_AFTER;
         self.is_complete |=
-            !is_beginning && !all.may_write && (is_overdue || !all.is_unsettled && !all.is_unaware);
+            !is_beginning && !all.may_write && (is_overdue || !all.is_unsettled && !all.is_lingering);
         letters
     }
 
