@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open. It holds if the operator has just noted a milestone.
 """`bytesMoved` must not go back while the database is down, though the orchestrator has lost its last reading.
 
-That file is never synced, and other controllers don't have it. The script deletes it, and --control doesn't.
+That was once in a file which was never synced, and which other controllers lacked. The script deletes any such file, and --control
+doesn't.
 """
 
 from harness import *
@@ -18,7 +18,7 @@ with Lab() as lab:
     before = moved()
     lab.ebb("chaos", "kill", "orchestrator")
     if "--control" not in sys.argv:
-        (lab.home / "orchestrator" / "progress").unlink()
+        (lab.home / "orchestrator" / "progress").unlink(missing_ok=True)
     lab.ebb("up")
     after = moved()
     lab.figure = f"bytesMoved went from {before} to {after}"

@@ -96,10 +96,6 @@ impl Home {
         self.orchestrator_dir().join("store.redb")
     }
 
-    pub fn progress_file(&self) -> PathBuf {
-        self.orchestrator_dir().join("progress")
-    }
-
     pub fn advertise_file(&self) -> PathBuf {
         self.orchestrator_dir().join("advertise")
     }

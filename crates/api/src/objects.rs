@@ -14,8 +14,8 @@ use ebb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Host, Lease, Ledger, OperatorState, Pod, Record, RecordKey, RequestRecord, Rollout, Secret,
-    Stage, Turn, Uid, Volume, member_name, split_member_name,
+    Cluster, Host, Lease, Ledger, Moved, OperatorState, Pod, Record, RecordKey, RequestRecord, Rollout,
+    Secret, Stage, Turn, Uid, Volume, member_name, split_member_name,
 };
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
@@ -39,6 +39,8 @@ pub struct Objects {
     pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
     pub lease: Lease,
     pub rollouts: BTreeMap<String, Rollout>,
+    /// By cluster name. It is apart from the cluster so that it voids no plan, and no watch has it.
+    pub moved: BTreeMap<String, Moved>,
     /// A host's watch has those for its folder and its labels, and other watches none.
     pub records: BTreeMap<RecordKey, RequestRecord>,
 }
@@ -60,6 +62,7 @@ pub enum Change {
     Address(String, Option<SocketAddr>),
     Lease(Lease),
     Rollout(String, Option<Box<Rollout>>),
+    Moved(String, Option<Moved>),
     Request(RecordKey, Option<Box<RequestRecord>>),
 }
 
@@ -75,6 +78,7 @@ impl Change {
                 | Pod(_, None)
                 | Tombstone(_, None)
                 | Rollout(_, None)
+                | Moved(_, None)
                 | Request(_, None)
         )
     }
@@ -92,6 +96,7 @@ impl Change {
             | Change::LongGone(..)
             | Change::Lease(_)
             | Change::Rollout(..)
+            | Change::Moved(..)
             | Change::Request(..) => None,
         }
     }
@@ -115,6 +120,7 @@ impl Objects {
             Change::LongGone(cluster, members) => self.long_gone.entry(cluster).or_default().extend(members),
             Change::Address(name, address) => self.set_address(&name, address),
             Change::Lease(lease) => self.lease = lease,
+            Change::Moved(name, moved) => set(&mut self.moved, name, moved),
             Change::Request(key, record) => set(&mut self.records, key, record.map(|record| *record)),
             Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
         }
@@ -137,6 +143,7 @@ impl Objects {
             Change::Rollout(name, _) => {
                 Change::Rollout(name.clone(), self.rollouts.get(name).cloned().map(Box::new))
             }
+            Change::Moved(name, _) => Change::Moved(name.clone(), self.moved.get(name).copied()),
             Change::Request(key, _) => {
                 Change::Request(key.clone(), self.records.get(key).cloned().map(Box::new))
             }

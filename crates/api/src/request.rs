@@ -62,6 +62,11 @@ pub enum Request {
     Operate(Batch),
     /// From the orchestrator itself, again and again while a rollout is open.
     AdvanceRollouts,
+    /// From the orchestrator itself, before it shows that figure.
+    NoteMoved {
+        cluster: String,
+        moved: crate::Moved,
+    },
     TakeTicket {
         lease: u64,
         cluster: String,

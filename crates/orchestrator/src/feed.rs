@@ -237,7 +237,7 @@ pub fn host_of(change: &Change) -> Option<&str> {
 
 fn filtered(objects: &Objects, filter: &Filter, change: &Change, removed: Option<&Change>) -> Option<Change> {
     let wanted = match filter {
-        Filter::All => true,
+        Filter::All => !matches!(change, Change::Request(..) | Change::Moved(..)),
         Filter::Host(host) => match change {
             Change::Record(_, _, record) if record.stage == ebb_api::Stage::Verified => {
                 objects.volumes.get(&record.member).is_some_and(|volume| volume.host == *host)

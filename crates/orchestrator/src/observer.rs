@@ -30,7 +30,6 @@ use crate::{
     feed::Feed,
     lookup,
     probe::{self, Account},
-    progress::Progress,
     recovery::{Plan, survey_with_logs},
 };
 
@@ -69,8 +68,6 @@ pub struct Observer {
     followed: Mutex<BTreeSet<String>>,
     /// What each cluster said when it last answered.
     last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
-    /// The bytes that each had copied, also by an answer that lacked other figures.
-    pub progress: Progress,
     /// What each member said when it was last probed, since the cluster's last answer.
     probed: Mutex<BTreeMap<ClusterId, Accounts>>,
     /// The clusters for which that probe also found that `ebb recover` would lose nothing.
@@ -143,10 +140,10 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        let (lines, followed, last_words, progress, probed, lossless) = Default::default();
+        let (lines, followed, last_words, probed, lossless) = Default::default();
         // A search for the leader dials every coordinator.
         let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
-        Observer { feed, askers, lines, followed, last_words, progress, probed, lossless }
+        Observer { feed, askers, lines, followed, last_words, probed, lossless }
     }
 
     pub async fn observe(self: &Arc<Self>, cluster: &str) -> Option<Arc<Observation>> {
@@ -204,7 +201,6 @@ impl Observer {
         let probed = seen.as_ref().and_then(|_| self.probed().remove(&contact.id));
         let was_down = probed.iter().flat_map(BTreeMap::values).any(|(_, it)| it.is_leaderless);
         line.last = Some((if seen.is_some() { asked } else { Instant::now() }, seen.clone()));
-        seen.iter().for_each(|seen| self.progress.note(contact.id, seen.copied_bytes));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
             // A round of pings waits for members, so its time says less of the leader's speed.
             let slow = if evidence == Evidence::Heartbeats { SLOW_ANSWER } else { PING_TIMEOUT };
@@ -354,7 +350,6 @@ impl Observer {
             let exists = |id: &ClusterId| clusters.values().any(|cluster| cluster.id == *id);
             lines.retain(|(id, ..), _| exists(id));
             self.last_words().retain(|id, _| exists(id));
-            self.progress.retain(exists);
             self.probed().retain(|id, _| exists(id));
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());

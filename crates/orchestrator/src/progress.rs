@@ -1,43 +1,43 @@
-//! The bytes that each cluster had copied when it last answered, kept in a file so that `bytesMoved` doesn't fall if
-//! the orchestrator restarts while the database is down. It is for showing, so a file that is lost is no error.
+//! Keeps `bytesMoved` from ever going back. A figure is stored before it is shown, so whichever controller answers next
+//! has it, even while the database is down.
 
-use std::{collections::BTreeMap, os::unix::fs::FileExt, path::PathBuf};
+use std::time::Duration;
 
-use ebb_files::BlockFormat;
-use ebb_protocol::ClusterId;
-use tokio::{sync::watch, task::spawn_blocking};
+use ebb_api::{Cluster, Moved, Request, Status};
+use tokio::time::timeout;
 
-const FORMAT: BlockFormat = BlockFormat { tag: *b"EBP1", seed: 0 };
+use crate::{Observations, service::Service};
 
-#[derive(Default)]
-pub struct Progress(watch::Sender<BTreeMap<ClusterId, u64>>);
+/// On a slower disk, `status` shows the figure before.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// An operation's total is worth waiting for.
+const FINAL_PATIENCE: Duration = Duration::from_secs(5);
 
-impl Progress {
-    pub fn copied(&self, cluster: ClusterId) -> u64 {
-        self.0.borrow().get(&cluster).copied().unwrap_or(0)
+impl Service {
+    /// The most that has been shown for the cluster's latest operation.
+    pub fn stored_bytes_moved(&self, cluster: &Cluster) -> u64 {
+        let since = cluster.state.operation.as_ref().map(|operation| operation.started_at);
+        let objects = &self.feed.read().objects;
+        objects.moved.get(cluster.name()).filter(|moved| Some(moved.since) == since).map_or(0, |it| it.bytes)
     }
 
-    pub fn note(&self, cluster: ClusterId, copied: u64) {
-        self.0.send_if_modified(|all| all.insert(cluster, copied) != Some(copied));
-    }
-
-    pub fn retain(&self, exists: impl Fn(&ClusterId) -> bool) {
-        self.0.send_modify(|all| all.retain(|cluster, _| exists(cluster)));
-    }
-
-    /// Reads the file at once. The future keeps it current.
-    pub fn keep_in(&self, path: PathBuf) -> impl Future<Output = ()> + use<> {
-        let bytes = std::fs::read(&path).unwrap_or_default();
-        self.0.send_replace(
-            FORMAT.body(&bytes).and_then(|body| postcard::from_bytes(body).ok()).unwrap_or_default(),
-        );
-        let mut news = self.0.subscribe();
-        async move {
-            while news.changed().await.is_ok() {
-                let (block, path) = (FORMAT.encode(&*news.borrow_and_update()), path.clone());
-                // In place, since a rename waits for the disk.
-                let _ = spawn_blocking(move || ebb_files::open_private(&path)?.write_all_at(&block, 0)).await;
-            }
+    pub async fn store_bytes_moved(&self, cluster: &Cluster, status: &mut Status) {
+        let bytes = status.drain.bytes_moved;
+        // A request that the operator has yet to take up starts from zero.
+        let Some(operation) =
+            cluster.state.operation.as_ref().filter(|it| it.finished_at.is_none() || bytes > 0)
+        else {
+            return;
+        };
+        if bytes > self.stored_bytes_moved(cluster) {
+            let (cluster, moved) = (cluster.name().into(), Moved { since: operation.started_at, bytes });
+            let patience = if operation.finished_at.is_some() { FINAL_PATIENCE } else { PATIENCE };
+            let _ = timeout(
+                patience,
+                self.writer.submit(Request::NoteMoved { cluster, moved }, Observations::new()),
+            )
+            .await;
         }
+        status.drain.bytes_moved = self.stored_bytes_moved(cluster);
     }
 }

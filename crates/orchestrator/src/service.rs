@@ -277,7 +277,7 @@ impl Service {
 
     async fn confirmed_status(&self, haste: Haste, name: &str) -> Result<Status> {
         let observed = self.observer.observe_by(Evidence::Ping, haste, name).await;
-        self.status_from(observed.as_deref(), Evidence::Ping, None, name)
+        self.status_from(observed.as_deref(), Evidence::Ping, None, name).await
     }
 
     /// For a person. It waits out a slow round of pings only if the leader shows that it is there.
@@ -290,7 +290,7 @@ impl Service {
             }
             sleep_until(deadline).await;
             let (old, age) = self.observer.last_seen_if_overloaded(name).unzip();
-            self.status_from(old.as_deref(), Evidence::Heartbeats, age, name)
+            self.status_from(old.as_deref(), Evidence::Heartbeats, age, name).await
         };
         tokio::select! {
             biased;
@@ -299,7 +299,7 @@ impl Service {
         }
     }
 
-    fn status_from(
+    async fn status_from(
         &self,
         observed: Option<&Observation>,
         evidence: Evidence,
@@ -327,10 +327,11 @@ impl Service {
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
         let unseen = || snapshot.hosts.iter().filter(|(name, _)| !self.relay.has_joined(name));
         let awaited = unseen().find(|(_, host)| host.ready);
+        let copied_before = snapshot.cluster.state.operation.as_ref().map_or(0, |it| it.bytes_moved_before);
         let hindsight = ebb_plan::Hindsight {
             awaited_host: awaited.map(|(name, _)| name.as_str()),
             last_seen: last_seen.as_deref(),
-            last_copied: self.observer.progress.copied(snapshot.cluster.id),
+            last_copied: copied_before + self.stored_bytes_moved(&snapshot.cluster),
             operator_away: self.operator.away_for(),
             recovery_loses_nothing: self.observer.recovery_loses_nothing(snapshot.cluster.id),
             leaderless: &leaderless,
@@ -339,6 +340,7 @@ impl Service {
             overlooks_retiring_hosts: false,
         };
         let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
+        self.store_bytes_moved(&snapshot.cluster, &mut status).await;
         let lacking = self.lack_of_keepers();
         if status.converged { &mut status.warnings } else { &mut status.waiting_on }.extend(lacking);
         let silent = snapshot.cluster.endpoint.filter(|it| self.collector.endpoint_is_up(*it) == Some(false));
@@ -365,7 +367,7 @@ impl Service {
         });
         let _ = timeout(patience.min(LONG_POLL), progress).await;
         let observed = self.observer.observe(name).await;
-        let status = self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name)?;
+        let status = self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name).await?;
         if status.converged { self.confirmed_status(Haste::Patient, name).await } else { Ok(status) }
     }
 

@@ -159,6 +159,14 @@ pub struct Operation {
     pub failures: BTreeMap<String, u32>,
 }
 
+/// The most that `status` has shown as moved by one operation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Moved {
+    /// [`Operation::started_at`].
+    pub since: Timestamp,
+    pub bytes: u64,
+}
+
 /// How far a long drain had come a few seconds ago, for `status` to go by after a restart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", default)]

@@ -44,7 +44,6 @@ impl Term {
         let service = Arc::new(Service::new(feed, writer));
         let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });
         let (standing, own_ip) = (controller.standing.subscribe(), controller.place.endpoint_ip);
-        tokio::spawn(service.observer.progress.keep_in(controller.home.progress_file()));
         let duties = async move {
             tokio::select! {
                 never = service.restart_hung_operators(operator_timeout) => never,

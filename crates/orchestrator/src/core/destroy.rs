@@ -320,6 +320,7 @@ impl Transaction<'_> {
         self.save(Entry::Grave(grave));
         self.change(Change::Cluster(name.into(), None));
         self.change(Change::Secret(name.into(), None));
+        self.change(Change::Moved(name.into(), None));
         self.drop_emptied_hosts();
         destroyed
     }

@@ -257,6 +257,7 @@ impl Transaction<'_> {
                 self.set_endpoint(&cluster, address, replaces).map(|()| None)?
             }
             Request::Operate(batch) => self.operate(batch).map(|()| None)?,
+            Request::NoteMoved { cluster, moved } => self.note_moved(cluster, moved).map(|()| None)?,
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
             Request::Destroy { cluster, members, ticket, proof } => self
                 .destroy_proved(&cluster, &members, &ticket, &proof, observed.get(&cluster))

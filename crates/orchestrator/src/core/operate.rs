@@ -1,8 +1,8 @@
 //! The operator's lease, and the writes that it fences.
 
 use ebb_api::{
-    Batch, Change, Cluster, Config, Error, ErrorKind, Lease, OPERATOR_POD, OperatorState, Pod, PodStatus,
-    Record, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
+    Batch, Change, Cluster, Config, Error, ErrorKind, Lease, Moved, OPERATOR_POD, OperatorState, Pod,
+    PodStatus, Record, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
 };
 use ebb_protocol::{MemberId, guard::Guard};
 
@@ -71,6 +71,19 @@ impl Transaction<'_> {
         }
         if decides {
             self.put_cluster(working.cluster);
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_moved(&mut self, name: String, moved: Moved) -> Result<()> {
+        let operation = &lookup::cluster(self.objects(), &name)?.state.operation;
+        let is_more = self
+            .objects()
+            .moved
+            .get(&name)
+            .is_none_or(|it| it.since != moved.since || it.bytes < moved.bytes);
+        if is_more && operation.as_ref().is_some_and(|operation| operation.started_at == moved.since) {
+            self.change(Change::Moved(name, Some(moved)));
         }
         Ok(())
     }

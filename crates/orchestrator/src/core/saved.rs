@@ -45,6 +45,7 @@ impl Entry {
                 Change::Record(cluster, index, _) => record_key(*cluster, *index),
                 Change::Rollout(name, _) => format!("rollout/{name}"),
                 Change::Request(key, _) => format!("{RECORDS}{}", serde_json::json!(key)),
+                Change::Moved(name, _) => format!("moved/{name}"),
                 Change::Lease(_) => "lease".into(),
             },
         }
