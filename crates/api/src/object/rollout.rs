@@ -1,5 +1,7 @@
 //! A change to many clusters, made a few at a time.
 
+use std::collections::BTreeMap;
+
 use ebb_protocol::ClusterId;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -55,9 +57,12 @@ pub struct RolloutStep {
     /// The rollout's pause has paused its cluster, and no person has since.
     #[serde(default)]
     pub holds_cluster: bool,
-    /// What a cancel of the rollout goes back to: the spec before the change, with what people have changed since.
+    /// The generation that its change began from.
     #[serde(default)]
     pub origin: Option<Revision>,
+    /// The generation that its change made, which a cancel expects.
+    #[serde(default)]
+    pub made: Option<Revision>,
     pub started_at: Option<Timestamp>,
     /// The mean time of a request just before the change, if there were any.
     pub usual_micros: Option<u64>,
@@ -75,6 +80,10 @@ pub struct Admitted {
     pub id: ClusterId,
     pub generation: u64,
     pub spec: ClusterSpec,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
+    #[serde(default)]
+    pub annotations: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

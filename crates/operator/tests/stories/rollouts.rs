@@ -344,3 +344,25 @@ fn a_cluster_that_is_still_on_its_way_to_the_rollouts_spec_takes_a_place_and_is_
     settle(&mut model);
     assert_eq!([FIRST, NAME].map(|name| cluster(&model, name).spec.members), [10, 8]);
 }
+
+#[test]
+fn a_cancel_undoes_a_step_that_began_during_its_clusters_creation() {
+    let mut model = Model::with_zones("abcde");
+    model.ask(apply("members: 10, shards: 256"));
+    roll_out(&mut model, on_all(Action::Scale(size(15))), 0);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    model.ask(on(ROLLOUT, Action::Cancel));
+    assert_eq!(cluster(&model, NAME).spec.members, 10);
+}
+
+#[test]
+fn a_cancel_leaves_a_change_that_has_ended_though_the_rollout_has_yet_to_see_that() {
+    let mut model = Model::cluster("members: 10, shards: 256");
+    roll_out(&mut model, on_all(Action::Scale(size(15))), 0);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    model.run_until("the change to end", |model| cluster(model, NAME).requests.origin.is_none());
+    model.ask(on(NAME, Action::Scale(cap("5MiB"))));
+    assert_eq!(stage(&model, NAME), Some(StepStage::Changing));
+    model.ask(on(ROLLOUT, Action::Cancel));
+    assert_eq!(cluster(&model, NAME).spec.members, 15);
+}

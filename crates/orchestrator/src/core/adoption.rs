@@ -163,7 +163,6 @@ impl Transaction<'_> {
         cluster.state.adopted_micros = record.usual_micros;
         cluster.requests.adopted |= cluster.state.initialised;
         self.change(Change::Secret(name.clone(), Some(secret)));
-        known.inspect(|known| self.note_revised(name, &known.revision(), &cluster.revision()));
         if cluster.requests.deleted {
             self.remove_pods_of(name);
         }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use ebb_api::{
-    Action, Admitted, Change, Cluster, Command, Effect, Error, HostPreview, Objects, Outcome, Preview,
-    Result, Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
+    Action, Admitted, Change, Command, Effect, Error, HostPreview, Objects, Outcome, Preview, Result,
+    Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
 };
 
 use super::commands::{judged, said};
@@ -187,6 +187,8 @@ impl Transaction<'_> {
                 id: it.id,
                 generation: it.metadata.generation,
                 spec: it.spec.clone(),
+                labels: it.metadata.labels.clone(),
+                annotations: it.metadata.annotations.clone(),
             });
             let (bytes, seconds) = (preview.bytes_to_move, preview.eta_seconds.unwrap_or(0.0));
             let mut step = RolloutStep {
@@ -197,6 +199,7 @@ impl Transaction<'_> {
                 is_overtaken: false,
                 holds_cluster: false,
                 origin: None,
+                made: None,
                 started_at: None,
                 usual_micros: None,
                 bytes,
@@ -211,7 +214,6 @@ impl Transaction<'_> {
             // An earlier request is still taking it there, so the others wait for it. A cancel has nothing to undo.
             if under_way < pace.at_once as usize {
                 (step.stage, step.started_at) = (StepStage::Changing, Some(self.now.wall));
-                step.origin = running.map(Cluster::revision);
             }
             steps.insert(under_way, step);
             under_way += 1;

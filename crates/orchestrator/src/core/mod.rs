@@ -22,6 +22,7 @@ mod keepers;
 mod operate;
 mod operator_pod;
 mod rebalance;
+mod rebase;
 mod records;
 mod recovery;
 mod roll_call;
@@ -165,7 +166,8 @@ impl Core {
             }
         }
         core.restored_version = core.objects.version;
-        core.must_migrate = highest_serial(core.objects.records.values()).term == 0;
+        core.must_migrate =
+            core.objects.version > 0 && highest_serial(core.objects.records.values()).term == 0;
         // The first release kept only the graves.
         for cluster in core.objects.clusters.values_mut().filter(|cluster| cluster.predecessors.is_empty()) {
             let namesakes = core.graves.values().filter(|grave| grave.name == cluster.metadata.name);

@@ -125,9 +125,8 @@ impl Transaction<'_> {
             }
             Write::RollBack { spec, layout, reason } => {
                 let from_generation = cluster.metadata.generation;
-                let (to_generation, before) = (from_generation + 1, cluster.revision());
+                let to_generation = from_generation + 1;
                 (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);
-                self.note_revised(cluster.name(), &before, &cluster.revision());
                 self.warn(
                     Some(cluster.name()),
                     "RolledBack",
@@ -139,7 +138,6 @@ impl Transaction<'_> {
             Write::Finish => {
                 (cluster.requests.origin, cluster.requests.claims) = Default::default();
                 cluster.requests.called_back.clear();
-                self.note_settled(cluster);
                 self.finish_rebalance(cluster)?;
             }
             Write::ConfirmAdoption => cluster.requests.adopted = false,

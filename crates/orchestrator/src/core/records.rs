@@ -37,6 +37,7 @@ impl Transaction<'_> {
 
     /// Stores the records that were made up for an earlier release's store, and adds those that it lacks.
     pub(super) fn record_old_store(&mut self) {
+        self.migrate_rollouts();
         Vec::from_iter(self.objects().records.values().cloned())
             .into_iter()
             .for_each(|it| self.put_record(it));

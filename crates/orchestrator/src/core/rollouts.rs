@@ -16,7 +16,7 @@ use ebb_api::{
 use ebb_plan::gate::{self, Verdict};
 use ebb_protocol::{Time, guard::Guard};
 
-use super::{Observations, Transaction, specs::Asker};
+use super::{Observations, Transaction, rebase::change_for, specs::Asker};
 use crate::lookup;
 
 /// Longer than a cluster takes to get over the deletion of every pod.
@@ -131,7 +131,7 @@ impl Transaction<'_> {
             && places_taken(rollout) < rollout.pace.at_once as usize
             && let Some(index) = rollout.steps.iter().position(|step| step.stage == StepStage::Waiting)
         {
-            let RolloutStep { cluster, change, before, .. } = rollout.steps[index].clone();
+            let RolloutStep { cluster, before, .. } = rollout.steps[index].clone();
             if self.is_overtaken(&rollout.steps[index]) {
                 rollout.steps[index].stage = StepStage::Skipped;
                 let message = format!("left out of {}, because a later request stands", rollout.name());
@@ -145,12 +145,13 @@ impl Transaction<'_> {
             let asker = Asker { by: &by, observed, is_forced: true, is_rollout: true };
             let revision = |objects: &Objects| objects.clusters.get(&cluster).map(Cluster::revision);
             let origin = revision(self.objects());
+            let change = change_for(&rollout.steps[index], self.objects().clusters.get(&cluster));
             match self.attempt(|attempt| attempt.carry_out(&cluster, &change, asker)) {
                 Ok(preview) => {
                     let step = &mut rollout.steps[index];
                     (step.stage, step.started_at) = (StepStage::Changing, Some(self.now.wall));
                     (step.bytes, step.bytes_left) = (preview.bytes_to_move, preview.bytes_to_move);
-                    step.origin = origin.or_else(|| revision(self.objects()));
+                    (step.origin, step.made) = (origin, revision(self.objects()));
                     step.usual_micros = gate::usual_micros(observed.get(&cluster));
                     self.core.streaks.remove(&cluster);
                 }
@@ -167,6 +168,7 @@ impl Transaction<'_> {
             // A store that is old, or from an earlier release, has no note of the request.
             (None, now, _) => now.is_some(),
             (Some(before), Some(now), _) if before.id != now.id => true,
+            (Some(before), Some(now), _) if before.generation == now.metadata.generation => false,
             (Some(before), Some(now), StepChange::Apply(_)) => before.spec != now.spec,
             (Some(before), Some(now), StepChange::Scale(resize)) if resize.size().is_some() => {
                 (before.spec.members, &before.spec.zones) != (now.spec.members, &now.spec.zones)

@@ -40,7 +40,7 @@ impl Transaction<'_> {
         let name = &metadata.name;
         let known = self.objects().clusters.get(name).cloned();
         let mut cluster = known.unwrap_or_else(|| self.new_cluster(name, &spec));
-        let (generation, labelled) = (cluster.metadata.generation, cluster.metadata.clone());
+        let generation = cluster.metadata.generation;
         self.check_generation(name, if_generation)?;
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
         let (mut snapshot, observed) = self.view(cluster, asker);
@@ -56,11 +56,9 @@ impl Transaction<'_> {
             ebb_plan::scaled_away_after(&snapshot.cluster, &admission, asker.is_forced);
         let what =
             if generation == 0 { format!("create with {} members", spec.members) } else { "apply".into() };
-        let relabelled = snapshot.cluster.metadata.clone();
         let mut preview = self.accept(snapshot.cluster, admission, what, asker);
-        if preview.effect == Effect::Unchanged && preview.generation > generation {
-            self.note_relabelled(&labelled, &relabelled);
-        } else {
+        let is_only_relabelled = preview.effect == Effect::Unchanged && preview.generation > generation;
+        if !is_only_relabelled {
             preview.warnings.extend(self.note_asked(name, None, asker));
         }
         Ok(preview)
@@ -191,11 +189,6 @@ impl Transaction<'_> {
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
         cluster.state.rollback = None;
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
-        if effect == Effect::Created {
-            self.note_settled(&cluster);
-        } else {
-            self.note_revised(&name, &before, &cluster.revision());
-        }
         if effect != Effect::Unchanged {
             cluster.requests.claims = claims;
             let what = if what == "apply" { format!("apply generation {generation}") } else { what };

@@ -1,17 +1,13 @@
 //! What people's requests do to a rollout that is under way.
 //!
-//! A rollout takes back only what it did itself. Each step knows whether the rollout paused its cluster, and the spec
-//! that its change began from. A later request about a cluster is written into its step as it is accepted, so the
-//! rollout neither overrides it when the turn comes, nor undoes it on a cancel.
-
-use std::collections::BTreeMap;
+//! A rollout takes back only what it did itself. Each step knows whether the rollout paused its cluster, and which
+//! generation it expects. Only requests that may leave no trace in a generation are written into the step.
 
 use ebb_api::{
-    Cluster, Error, Metadata, Outcome, Preview, Resize, Result, Revision, Rollout, RolloutStep, StepChange,
-    StepStage,
+    Cluster, Error, Outcome, Preview, Resize, Result, Rollout, RolloutStep, StepChange, StepStage,
 };
 
-use super::{Transaction, specs::Asker};
+use super::{Transaction, rebase::undoing_for, specs::Asker};
 use crate::lookup;
 
 impl Transaction<'_> {
@@ -167,10 +163,7 @@ impl Transaction<'_> {
         if cluster.requests.spreads_after == Some(cluster.requests.latest.number) {
             return self.cancel(&step.cluster, asker);
         }
-        // A step that an earlier release began has no origin of its own.
-        let Some(mut origin) = step.origin.clone().or(cluster.requests.origin.clone()) else {
-            return Ok(None);
-        };
+        let Some(mut origin) = undoing_for(step, &cluster) else { return Ok(stayed) };
         if let Some(kept) = ebb_plan::reconcile_origin(&mut origin, &cluster) {
             warnings
                 .push(format!("{} keeps its present {kept}, which a later request depends on", step.cluster));
@@ -233,28 +226,6 @@ impl Transaction<'_> {
         Some(format!("this request takes the place of what {rollout} was to ask"))
     }
 
-    /// A person has changed only a cluster's labels or annotations, which a waiting file would put back.
-    pub(super) fn note_relabelled(&mut self, before: &Metadata, after: &Metadata) {
-        type Keys = BTreeMap<String, String>;
-        let follow_keys = |planned: &mut Keys, before: &Keys, after: &Keys| {
-            planned.retain(|key, _| after.contains_key(key) || !before.contains_key(key));
-            planned.extend(after.clone().into_iter().filter(|(key, value)| before.get(key) != Some(value)));
-        };
-        self.edit_step(&after.name, StepStage::Waiting, |step| {
-            if let StepChange::Apply(manifest) = &mut step.change {
-                follow_keys(&mut manifest.metadata.labels, &before.labels, &after.labels);
-                follow_keys(&mut manifest.metadata.annotations, &before.annotations, &after.annotations);
-            }
-        });
-    }
-
-    /// A request, a rollback or a newer label has changed a spec. A cancel of its rollout is to leave those keys alone.
-    pub(super) fn note_revised(&mut self, name: &str, before: &Revision, after: &Revision) {
-        self.edit_step(name, StepStage::Changing, |step| {
-            step.origin.iter_mut().for_each(|origin| follow(origin, before, after));
-        });
-    }
-
     /// A person has retired these hosts, or ended that, for every cluster at once. No rollout is to undo it.
     pub(super) fn note_retired(&mut self, hosts: &[String]) {
         for name in Vec::from_iter(self.objects().clusters.keys().cloned()) {
@@ -267,39 +238,24 @@ impl Transaction<'_> {
         self.edit_step(name, StepStage::Waiting, |step| step.is_overtaken |= step.before.is_none());
     }
 
-    /// The cluster's operation is over, or it is a new cluster, so its step has nothing left to undo.
-    pub(super) fn note_settled(&mut self, cluster: &Cluster) {
-        self.edit_step(cluster.name(), StepStage::Changing, |step| step.origin = Some(cluster.revision()));
+    /// Earlier releases kept each step up to date with its cluster, so it expects the generation that the cluster has.
+    pub(super) fn migrate_rollouts(&mut self) {
+        for cluster in Vec::from_iter(self.objects().clusters.values().cloned()) {
+            self.edit_step(cluster.name(), StepStage::Changing, |step| {
+                step.origin = step.origin.take().or(cluster.requests.origin.clone());
+                step.made.get_or_insert(cluster.revision());
+            });
+            self.edit_step(cluster.name(), StepStage::Waiting, |step| {
+                if let Some(before) = &mut step.before {
+                    before.labels.clone_from(&cluster.metadata.labels);
+                    before.annotations.clone_from(&cluster.metadata.annotations);
+                }
+            });
+        }
     }
 }
 
 fn step_mut<'a>(rollout: &'a mut Rollout, cluster: &str) -> &'a mut RolloutStep {
     let is_it = |step: &&mut RolloutStep| step.cluster == cluster && step.stage.is_open();
     rollout.steps.iter_mut().find(is_it).expect("the cluster is part of it")
-}
-
-/// Gives `origin` each key that differs between `before` and `after`.
-fn follow(origin: &mut Revision, before: &Revision, after: &Revision) {
-    macro_rules! take_changed {
-        ($($($key:ident).+),*) => {$(
-            if before.spec.$($key).+ != after.spec.$($key).+ {
-                origin.spec.$($key).+ = after.spec.$($key).+;
-            }
-        )*};
-    }
-    take_changed!(
-        coordinators,
-        coordinator_zones,
-        shards,
-        min_members,
-        volume_size,
-        drain_rate,
-        replace_after,
-        once_window
-    );
-    take_changed!(config.log_level, config.cache_size);
-    if before.layout.zones != after.layout.zones {
-        (origin.spec.members, origin.spec.zones) = (after.spec.members, after.spec.zones.clone());
-        origin.layout = after.layout.clone();
-    }
 }
