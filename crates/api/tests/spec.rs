@@ -179,6 +179,7 @@ fn the_schema_lists_every_key_and_forbids_others() {
         shards: Some(1),
         min_members: Some(3),
         once_window: "1h".parse().ok(),
+        deletion_protection: true,
         ..ClusterSpec::new(9)
     };
     let keys = |object: &serde_json::Value| {

@@ -114,6 +114,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("volumeSize", spec.volume_size.to_string()),
             ("drainRate", spec.drain_rate.to_string()),
             ("replaceAfter", spec.replace_after.to_string()),
+            ("deletionProtection", spec.deletion_protection.to_string()),
             ("onceWindow", spec.once_window().to_string()),
             ("config.logLevel", format!("{:?}", spec.config.log_level).to_lowercase()),
             ("config.cacheSize", spec.config.cache_size.to_string()),

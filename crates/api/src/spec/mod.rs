@@ -91,6 +91,9 @@ pub struct ClusterSpec {
     /// Any request for fewer members is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_members: Option<u32>,
+    /// Any request to delete the cluster is refused, whether or not it would destroy the data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deletion_protection: bool,
     /// The most that a member may hold, whatever its disk has.
     #[serde(default = "default_volume_size", deserialize_with = "units::volume_size")]
     pub volume_size: Size,
@@ -207,6 +210,7 @@ impl ClusterSpec {
             drain_rate: DrainRate::Auto,
             replace_after: default_replace_after(),
             once_window: None,
+            deletion_protection: false,
             config: Config::default(),
         }
     }

@@ -172,3 +172,16 @@ fn the_shards_of_a_stopped_cluster_cannot_be_lowered() {
     model.run_for(2);
     assert!(model.refused(apply("members: 5, shards: 70")).contains("never merge, and there are 100"));
 }
+
+#[test]
+fn a_protected_cluster_is_deleted_only_once_a_spec_has_lifted_that() {
+    let mut model = Model::cluster("members: 5");
+    model.ask(apply("members: 6, deletionProtection: true"));
+    model.ask(cancel());
+    let delete = |destroy_data| ebb_api::Command::DeleteCluster { cluster: NAME.into(), destroy_data };
+    for command in [delete(None), delete(Some(NAME.into())), ebb_api::Command::Forced(delete(None).into())] {
+        assert!(model.refused(command).contains("deletionProtection"));
+    }
+    model.ask(apply("members: 5"));
+    model.ask(delete(None));
+}

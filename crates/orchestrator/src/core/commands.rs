@@ -348,6 +348,11 @@ impl Transaction<'_> {
 
     fn delete_cluster(&mut self, name: &str, destroy_data: Option<String>, by: &str) -> Result<Outcome> {
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
+        if cluster.spec.deletion_protection {
+            return Err(Error::refused(format!(
+                "{name} has deletionProtection; to delete it, first apply its spec with `deletionProtection: false`"
+            )));
+        }
         let message = if let Some(repeated) = destroy_data {
             format!("destroyed {name} and its {} volumes", self.destroy_cluster(&cluster, &repeated)?)
         } else {

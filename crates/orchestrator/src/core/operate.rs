@@ -123,7 +123,8 @@ impl Transaction<'_> {
                     },
                 )?;
             }
-            Write::RollBack { spec, layout, reason } => {
+            Write::RollBack { mut spec, layout, reason } => {
+                spec.deletion_protection |= cluster.spec.deletion_protection;
                 let from_generation = cluster.metadata.generation;
                 let to_generation = from_generation + 1;
                 (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);

@@ -135,10 +135,12 @@ impl Transaction<'_> {
     pub(super) fn go_back(
         &mut self,
         cluster: Cluster,
-        origin: Revision,
+        mut origin: Revision,
         replace: BTreeSet<MemberId>,
         asker: Asker,
     ) -> Result<Preview> {
+        // Only a spec that says so lifts it.
+        origin.spec.deletion_protection |= cluster.spec.deletion_protection;
         let (snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
         Ok(self.accept(snapshot.cluster, admission, "cancel".into(), asker))
