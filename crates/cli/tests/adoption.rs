@@ -163,7 +163,8 @@ fn an_old_store_restarts_no_cluster_that_was_deleted_or_destroyed() {
     eventually("the destroyed folders to go", || (folders(&ebb) == 3).then_some(()));
 
     put_store_back(&ebb);
-    assert!(ebb.member_pods().is_empty() && ebb.list("get clusters").len() == 1 && folders(&ebb) == 3);
+    assert!(ebb.member_pods().is_empty() && folders(&ebb) == 3);
+    ebb.fails(1, "status gone");
     assert!(ebb.ok("events gone").contains("has seen gone destroyed"));
     ebb.create("db", THREE);
 }
