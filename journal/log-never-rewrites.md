@@ -46,7 +46,7 @@ window, which counts memory and so is usually well ahead of them.
   aren't put back in place: their entries are logged again.
 - **A flipped bit in a last frame** looked like a tear if the trailer hadn't reached the disk. Trying every flip against XXH3 is quadratic in the frame's size. So each frame also has a
   CRC-32, which locates the bit in one pass, and XXH3 confirms it.
-- **A start reads no mirror** unless the segment shows damage or the mirror is longer than its frames. That halves what it reads. It no longer notices rot in a mirror
+- **A start reads no mirror** unless the segment shows damage or the mirror is longer than its frames. That saves up to half of what it reads. It no longer notices rot in a mirror
   whose segment is sound.
 - **A start on a full disk** used to fit its first frame in the rest of the last block. It may now need a block, so that frame waits for room like any other.
 - **One bad sector** failed up to 256 blocks, because the kernel caches a file in large pieces. After the first error, the file's pages are dropped and reading ahead is

@@ -65,19 +65,24 @@ impl Writer {
     /// The payload isn't empty, and the frame before has been synced. Returns the header. After a failure the call can be repeated.
     pub fn append(&mut self, number: u64, payload: &[&[u8]]) -> io::Result<Vec<u8>> {
         let header = Header::of(number, payload).encode(self.salt);
-        let frame = [&[&header[..]], payload].concat();
+        self.append_frames(number, &[&[&header[..]], payload].concat())?;
+        Ok(header)
+    }
+
+    /// The same for frames that have their headers. If several share a sync, a torn write can pass for damage.
+    pub fn append_frames(&mut self, last: u64, parts: &[&[u8]]) -> io::Result<()> {
         let Tail { end, is_ahead, ref open_block, .. } = self.tail;
         // A block that ends up in its second place wastes the first, so it goes there only if it is likely to come back.
         let (place, frames) = if is_ahead { (end - 2 * BLOCK, 1) } else { (end, 2) };
-        if !open_block.is_empty() && open_block.len() + frames * length_of(&frame) <= BLOCK_BYTES {
-            let open_block = [&[&open_block[..]], &frame[..]].concat().concat();
+        if !open_block.is_empty() && open_block.len() + frames * length_of(parts) <= BLOCK_BYTES {
+            let open_block = [&[&open_block[..]], parts].concat().concat();
             let end = self.write(place, &[&open_block])?;
             (self.tail.end, self.tail.open_block, self.tail.is_ahead) = (end, open_block, !is_ahead);
         } else {
-            self.write_fresh(&frame)?;
+            self.write_fresh(parts)?;
         }
-        self.tail.last = number;
-        Ok(header)
+        self.tail.last = self.tail.last.max(last);
+        Ok(())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

@@ -30,8 +30,8 @@ pub fn keep_what_the_log_has_lost(volume: &Volume, found: &Recovered) -> io::Res
     let root = volume.dir().with_file_name(SET_ASIDE);
     let folder = root.join(format!("damaged-log-of-disk-{}", found.disk));
     fs::create_dir_all(&folder)?;
-    let both = |number| [Kind::Segment, Kind::Mirror].map(|kind| volume.path(kind, number));
-    let segments = volume.list(Kind::Segment)?.into_iter().flat_map(both);
+    let files = |number| [Kind::Segment, Kind::Mirror, Kind::Manifest].map(|kind| volume.path(kind, number));
+    let segments = volume.list(Kind::Segment)?.into_iter().flat_map(files);
     let tables = tables.into_iter().map(|number| volume.path(Kind::Table, number));
     for path in tables.chain(segments).chain([volume.dir().join("identity")]) {
         link_into(&folder, &path)?;

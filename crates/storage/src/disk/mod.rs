@@ -2,7 +2,8 @@
 //!
 //! The log is the only thing that changes in place. It holds the shards' entries, and also the manifests that
 //! say which tables make up each tree. So one sync orders everything: a table counts only once the entries in
-//! it are durable, and installing or discarding a shard is one record.
+//! it are durable, and installing or discarding a shard is one record. No peer has those records, so they are
+//! also saved in [files of their own](log::manifest_file).
 
 mod aside;
 mod backlog;
@@ -19,7 +20,6 @@ mod housekeeping;
 mod import;
 mod jobs;
 mod layers;
-mod lineage;
 mod log;
 mod mend;
 mod merges;
@@ -29,6 +29,7 @@ mod parts;
 mod read_back;
 mod rebuild;
 mod recovery;
+mod replay;
 mod replica;
 mod replicas;
 mod residency;
@@ -63,7 +64,7 @@ pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
 use self::log::segments::{MarkFile, Segments};
-use self::log::{Log, Orders};
+use self::log::{Log, Orders, Records, Start};
 use self::mend::Mends;
 pub use self::options::{Limits, Options};
 use self::parts::PartialCopies;
@@ -112,7 +113,7 @@ pub struct DiskStore {
     last_roll: SyncId,
     /// Commit points ride on the next sync, and never cause one.
     unlogged_commits: BTreeSet<ShardId>,
-    /// Tables that can go once a sync has finished.
+    /// Tables that can go once the manifest file has a sync's records.
     replaced_tables: VecDeque<(SyncId, Arc<Table>)>,
     suspects: Suspects,
     read_back: ReadBack,
@@ -129,8 +130,7 @@ impl DiskStore {
 
     pub fn open_with(options: Options, limits: Limits) -> io::Result<Self> {
         let start = std::time::Instant::now();
-        let (mut store, latest_sharding) =
-            Self::recover(&options, limits).map_err(in_context(&options.dir))?;
+        let mut store = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables().map_err(in_context(&options.dir))?;
         store.summarize();
         store.start_cold_if_deep();
@@ -139,17 +139,12 @@ impl DiskStore {
             store.catch_up(shard, budget as usize);
             budget = budget.saturating_sub(store.replicas[&shard].unflushed_cost);
         }
-        // The damage hid a split. If no member made it again, a restarted quorum would leave out the new halves.
-        if latest_sharding.has_split() && latest_sharding.count() > store.sharding.count() {
-            store.split(latest_sharding);
-        }
         tracing::info!("opened {} shards in {:.0?}", store.replicas.len(), start.elapsed());
         store.look_again_soon();
         Ok(store)
     }
 
-    /// Also gives the latest sharding that the log shows, which may lie past its damage.
-    fn recover(options: &Options, limits: Limits) -> io::Result<(Self, Sharding)> {
+    fn recover(options: &Options, limits: Limits) -> io::Result<Self> {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
         let mut found = recovery::recover(&table_cache)?;
@@ -167,15 +162,17 @@ impl DiskStore {
             tracing::error!("{why}, so it takes a new id: {}", mark.disk);
             aside::keep_what_the_log_has_lost(&volume, &found)?;
         }
-        let (fragments, latest_sharding) = fragments::recover(&volume, &found)?;
+        let fragments = fragments::add_to_stored(&volume, &found.fragments);
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
         let syncs = mark_file.syncs.clone();
-        let segments = Segments::new(volume.clone(), Reach { boot: options.boot, ..reach }, mark_file)?;
+        let last_local = found.abridged.last().map_or(0, |frame| frame.number);
+        let segments =
+            Segments::new(volume.clone(), Reach { boot: options.boot, ..reach }, last_local, mark_file)?;
         let log = start_log(&volume, segments, &mut found, mark.disk, options)?;
         let mut housekeeping = Housekeeping::default();
-        housekeeping.log_scrub.note_unfit(found.newest_unfit.unwrap_or(0).min(log.segment - 1));
+        housekeeping.log_scrub.note_unfit(found.newest_unfit.min(log.segment - 1));
         housekeeping.last_scrubbed = rand::random();
-        let store = Self {
+        Ok(Self {
             sync_cycle: Default::default(),
             last_roll: log.pending(),
             log,
@@ -204,8 +201,7 @@ impl DiskStore {
             read_back: ReadBack::default(),
             damage_news: Vec::new(),
             housekeeping,
-        };
-        Ok((store, latest_sharding))
+        })
     }
 
     /// Suspects tables that are missing, and removes those that a crash left unfinished or replaced.
@@ -272,9 +268,7 @@ impl DiskStore {
     /// Logs a replica's state and tables as they are now.
     fn log_manifest(&mut self, shard: ShardId) {
         let replica = self.replicas.change(shard);
-        // A start that has lost an earlier frame learns from this that no split was in it.
-        self.log.push(&Record::Split(self.sharding));
-        self.clock += self.log.push(&Record::Manifest(shard, replica.manifest()));
+        self.clock += push_local(&mut self.log, self.sharding, &Record::Manifest(shard, replica.manifest()));
         let tables: Vec<_> = replica.tables().cloned().collect();
         let numbers = |tables: &[Arc<Table>]| BTreeSet::from_iter(tables.iter().map(|it| it.meta.number));
         let (old_numbers, numbers) = (numbers(&replica.logged_tables), numbers(&tables));
@@ -327,6 +321,14 @@ impl DiskStore {
     }
 }
 
+/// A frame's local records begin with the sharding, which tells a start that has lost an earlier frame that no split was in it.
+fn push_local(log: &mut Log, sharding: Sharding, record: &Record) -> u64 {
+    if !log.has_local_records() {
+        log.push(&Record::Split(sharding));
+    }
+    log.push(record)
+}
+
 fn checkpoint(disk: DiskId, sharding: Sharding, replicas: &BTreeMap<ShardId, Replica>) -> Record<'static> {
     let known = replicas.iter().filter(|(_, replica)| replica.state != rules::UNKNOWN);
     Record::Checkpoint(disk, sharding, known.map(|(&shard, replica)| (shard, replica.manifest())).collect())
@@ -341,15 +343,16 @@ fn start_log(
     disk: DiskId,
     options: &Options,
 ) -> io::Result<Log> {
-    let (mut records, highest) = (Vec::new(), found.highest_segment);
-    found.to_repeat.drain(..).for_each(|(shard, it)| Record::Repeat(shard, &it.0).encode(&mut records));
+    let (mut records, highest) = (Records::default(), found.highest_segment);
+    found.to_repeat.drain(..).for_each(|(shard, it)| _ = records.push(&Record::Repeat(shard, &it.0)));
     let is_whole = disk == found.disk;
     let may_wait = is_whole && found.end.is_some() && !found.is_unproved;
-    let place = match found.end.take().unwrap_or_default() {
+    let (segment, segment_bytes) = match found.end.take().unwrap_or_default() {
         (segment, Some(end)) if is_whole && segment == highest => (segment, segments.resume(segment, end)?),
         (segment, end) => {
             end.map(|end| segments.resume(segment, end)).transpose()?;
-            checkpoint(disk, found.sharding, &found.replicas).encode(&mut records);
+            records.push(&checkpoint(disk, found.sharding, &found.replicas));
+            found.abridged.clear();
             let is_unused = segment < highest && !found.damaged;
             if is_unused {
                 // The name of a segment with no frame may not be durable either, so the segment is made again.
@@ -358,5 +361,7 @@ fn start_log(
             (highest + u64::from(!is_unused), 0)
         }
     };
-    Log::start(segments, place, (records, may_wait), options.wake.clone())
+    let abridged = std::mem::take(&mut found.abridged);
+    let start = Start { segment, segment_bytes, abridged, first_frame: records, may_wait };
+    Log::start(segments, start, options.wake.clone())
 }

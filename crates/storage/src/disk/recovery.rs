@@ -1,30 +1,29 @@
 //! Reads the log at start-up. The newest segment alone says what each replica holds. Older ones only supply
 //! the contents of recent entries, and since a position names one entry for good, any copy of it will do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::{DiskId, ShardId};
+use ebb_protocol::{DiskId, EpochNumber, ShardId};
 
 use super::backlog;
-use super::block::invalid;
 use super::entry::{Arena, Head, StoredEntry};
-use super::lineage::{Heirs, Lineage};
+use super::log::manifest_file::Abridged;
 use super::log::reading::{Reader, Segment, SegmentEnd};
-use super::log::record::{self, Manifest, Record};
+use super::log::record::{self, Record, unreadable};
+use super::replay::Replay;
 use super::replica::{Replica, Stamp};
 use super::split::first_ranks;
 use super::table::TableCache;
 use super::validate;
 use super::volume::Kind;
 use crate::mark::Reach;
-use crate::rules;
 
-#[derive(Default)]
 pub struct Recovered {
     pub replicas: BTreeMap<ShardId, Replica>,
     pub sharding: Sharding,
@@ -32,15 +31,17 @@ pub struct Recovered {
     pub reach: Reach,
     /// The segment in which the log ends, if there is a log, and how to go on in it, if it is fit for that.
     pub end: Option<(u64, Option<SegmentEnd>)>,
+    /// What its manifest file should have.
+    pub abridged: Vec<Abridged>,
     /// The last frame's sync may have failed, and only a new segment makes up for that.
     pub is_unproved: bool,
-    pub newest_unfit: Option<u64>,
+    pub newest_unfit: u64,
     pub highest_segment: u64,
     pub clock: u64,
     /// Something that was synced is missing.
     pub damaged: bool,
-    /// New halves that lack entries under their own ids.
-    pub heirs: Heirs,
+    /// Sound entries that the replicas' logs don't reach.
+    pub fragments: Fragments,
     /// Entries that no segment is sure to have under their shards' ids.
     pub to_repeat: Vec<(ShardId, StoredEntry)>,
 }
@@ -49,197 +50,69 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     let volume = &table_cache.volume;
     let mut reader = Reader::new(volume)?;
     let segments = reader.numbers.clone();
-    let mut recovered = Recovered {
-        disk: volume.first_disk_id,
-        highest_segment: segments.last().copied().unwrap_or(0),
-        ..Recovered::default()
-    };
-    let mut synced = 0;
+    let highest_segment = segments.last().copied().unwrap_or(0);
+    let (mut damaged, mut synced, mut end, mut is_unproved) = (false, 0, None, false);
     for &number in segments.iter().rev() {
         let segment = reader.read(number)?;
-        recovered.damaged |= segment.end_is_in_doubt;
+        let frames = &segment.frames.sound;
+        damaged |= segment.end_is_in_doubt;
         synced = synced.max(segment.frames.synced);
-        if let Some(mut manifests) = replay(number, segment, &mut recovered)? {
-            recovered.damaged |= synced > recovered.reach.syncs;
-            recovered.is_unproved = segment.frames.sound.last().is_some_and(|it| segment.is_unproved(it));
-            recovered.end = Some((number, segment.end()));
-            let mut past_damage =
-                PastDamage { sharding: &mut recovered.sharding, manifests: &mut manifests, split: None };
-            for &later in segments.iter().filter(|&&later| later >= number && recovered.damaged) {
-                let from = if later == number { recovered.reach.syncs } else { 0 };
-                past_damage.replay(reader.read(later)?.records_after(from))?;
-            }
-            let mut tables = BTreeMap::new();
-            let replicas = manifests
-                .into_iter()
-                .map(|(shard, it)| (shard, Replica::from_manifest(table_cache, it, &mut tables)));
-            recovered.replicas = replicas.collect();
+        if frames.first().is_some_and(|frame| frame.is_first()) {
+            is_unproved = frames.last().is_some_and(|last| segment.is_unproved(last));
+            end = Some((number, segment.end()));
             break;
         }
         // Only the segment that was being started can lack its checkpoint by a crash.
-        recovered.damaged |= number != recovered.highest_segment;
+        damaged |= number != highest_segment;
     }
-    recovered.damaged |= recovered.end.is_none() && (synced > 0 || !volume.list(Kind::Table)?.is_empty());
+    let mut replay = Replay::default();
+    for &number in segments.iter().filter(|&number| end.as_ref().is_none_or(|(first, _)| number >= first)) {
+        replay.add(number, reader.read(number)?)?;
+    }
+    let Replay { disk, sharding, manifests, mut fragments, reach, has_gaps, abridged, .. } = replay;
+    damaged |= has_gaps || synced > reach.syncs || (end.is_none() && !volume.list(Kind::Table)?.is_empty());
+    let mut tables = BTreeMap::new();
+    let replica = |(shard, manifest)| (shard, Replica::from_manifest(table_cache, manifest, &mut tables));
+    let mut replicas = BTreeMap::from_iter(manifests.into_iter().map(replica));
 
-    let mut found = Contents::wanted_by(&recovered.replicas);
+    let mut contents = Contents::wanted_by(&replicas);
     for &number in segments.iter().rev() {
-        if found.missing == 0 {
-            break;
+        if contents.missing > 0 {
+            contents.search(number, reader.read(number)?)?;
         }
-        found.search(number, reader.read(number)?, &mut recovered.to_repeat)?;
     }
-    // Even if a half inherits all that it lacks, since only a start that finds damage logs those entries again.
-    recovered.damaged |= found.missing > 0;
-    let mut lineage = Lineage::default();
-    for &number in segments.iter().filter(|_| found.missing > 0 && recovered.sharding.has_split()) {
-        lineage.search(reader.read(number)?.records_after(0)).map_err(unreadable)?;
+    for &number in segments.iter().rev() {
+        if contents.missing > 0 && !contents.forks.is_empty() {
+            contents.inherit(number, reader.read(number)?, sharding)?;
+        }
     }
-    let lacks_entries = |half| found.of(half).is_some_and(|it| found.wanted[it].lacks_entries());
-    recovered.heirs = lineage.heirs(recovered.sharding, lacks_entries);
-    for &number in segments.iter().rev().filter(|_| !recovered.heirs.is_empty()) {
-        let segment = reader.read(number)?;
-        recovered.to_repeat.extend(found.inherit(number, segment, &recovered.heirs, recovered.sharding)?);
-    }
-    // One that wasn't read may have failed under the last process.
-    recovered.newest_unfit =
-        reader.newest_unfit.max(segments.into_iter().rfind(|it| *it < reader.oldest_read));
-    recovered.clock = found.clock;
-    for ((shard, replica), wanted) in recovered.replicas.iter_mut().zip(found.wanted) {
-        if !fill(replica, wanted) {
+    for ((shard, replica), wanted) in replicas.iter_mut().zip(contents.wanted) {
+        if !fill(replica, wanted, &mut fragments) {
             tracing::error!(%shard, "entries are missing from the log, so the shard's log is cut before them");
-            recovered.damaged = true;
+            damaged = true;
         }
         // However many these are, their rows share their memory. A replica that put them off would register as no copy.
         if replica.backlog.is_recent(replica.tree.applied + 1) {
             replica.catch_up(usize::MAX).expect("recent entries are in memory");
         }
     }
-    Ok(recovered)
-}
-
-fn unreadable(error: postcard::Error) -> io::Error {
-    invalid(format!(
-        "the log has a sound record that this build can't read ({error}). Was it written by a later one?"
-    ))
-}
-
-/// The replicas at the end of a segment's unbroken frames, or `None` if it lacks even the first.
-fn replay(
-    number: u64,
-    segment: &Segment,
-    recovered: &mut Recovered,
-) -> io::Result<Option<BTreeMap<ShardId, Manifest>>> {
-    let mut manifests = None;
-    for frame in &segment.frames.sound {
-        // A frame is written only once the one before it is durable, so the gap is not a torn write.
-        if frame.preface.builds_on > 0 && (manifests.is_none() || frame.number - 1 != recovered.reach.syncs) {
-            tracing::error!(segment = number, frame = frame.number, "the log is damaged before its end");
-            recovered.damaged = true;
-            break;
-        }
-        recovered.reach = frame.reach();
-        for record in record::decode(segment.records(frame)) {
-            match (record.map_err(unreadable)?, &mut manifests) {
-                (Record::Checkpoint(disk, sharding, all), _) => {
-                    all.iter().try_for_each(|(_, manifest)| validate::check_manifest(manifest))?;
-                    (recovered.disk, recovered.sharding) = (disk, validate::check_sharding(sharding)?);
-                    manifests = Some(BTreeMap::from_iter(all));
-                }
-                (Record::Split(sharding), Some(_)) => {
-                    recovered.sharding = validate::check_sharding(sharding)?
-                }
-                (record, Some(manifests)) => change(manifests, record)?,
-                (_, None) => {}
-            }
-        }
-    }
-    Ok(manifests)
-}
-
-/// Takes each replica up again at its next manifest, since the files that its last one needs may have gone.
-struct PastDamage<'a> {
-    sharding: &'a mut Sharding,
-    manifests: &'a mut BTreeMap<ShardId, Manifest>,
-    /// A later sharding and its manifests. They wait until every half has one, or a half's tree would pass for the whole.
-    split: Option<(Sharding, BTreeMap<ShardId, Manifest>)>,
-}
-
-impl PastDamage<'_> {
-    fn replay<'a>(&mut self, frames: impl Iterator<Item = (&'a [u8], bool)>) -> io::Result<()> {
-        let (mut knows_sharding, mut taken_up) = (false, BTreeSet::new());
-        for (records, follows_a_gap) in frames {
-            if follows_a_gap {
-                (knows_sharding, taken_up) = (false, BTreeSet::new());
-            }
-            let mut has_manifest = false;
-            for record in record::decode(records) {
-                let record = record.map_err(unreadable)?;
-                match record {
-                    Record::Split(sharding) => {
-                        if sharding != self.split.as_ref().map_or(*self.sharding, |(later, _)| *later) {
-                            self.finish_split();
-                            self.split = Some((validate::check_sharding(sharding)?, BTreeMap::new()));
-                            taken_up.clear();
-                        }
-                        knows_sharding = true;
-                        continue;
-                    }
-                    Record::Manifest(shard, _) if knows_sharding => {
-                        taken_up.insert(shard);
-                        has_manifest = true;
-                    }
-                    Record::Append(shard, _) | Record::Commit(shard, _) if taken_up.contains(&shard) => {}
-                    _ => continue,
-                }
-                change(self.split.as_mut().map_or(&mut *self.manifests, |(_, later)| later), record)?;
-            }
-            if has_manifest {
-                self.finish_split();
-            }
-        }
-        Ok(())
-    }
-
-    fn finish_split(&mut self) {
-        let count = self.sharding.count();
-        let is_whole = |(later, halves): &mut (Sharding, BTreeMap<ShardId, Manifest>)| {
-            let mut held = self.manifests.iter().filter(|(_, manifest)| manifest.state != rules::UNKNOWN);
-            later.count() >= count
-                && held.all(|(parent, _)| {
-                    later
-                        .descendants(*parent, count)
-                        .all(|half| halves.contains_key(&half) && halves.contains_key(parent))
-                })
-        };
-        if let Some((later, halves)) = self.split.take_if(is_whole) {
-            *self.sharding = later;
-            self.manifests.extend(halves);
-        }
-    }
-}
-
-fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> io::Result<()> {
-    match record {
-        Record::Append(shard, entry) => {
-            let state = &mut manifests.entry(shard).or_default().state;
-            let position = Head::of(entry).map_err(unreadable)?.position;
-            validate::check_append(state, position)?;
-            rules::append(state, position)
-        }
-        Record::Commit(shard, index) => rules::commit(&mut manifests.entry(shard).or_default().state, index),
-        Record::Manifest(shard, manifest) => {
-            validate::check_manifest(&manifest)?;
-            manifests.insert(shard, manifest);
-        }
-        Record::Repeat(..) | Record::Checkpoint(..) | Record::Split(_) => {}
-        Record::ManifestV1(..)
-        | Record::CheckpointV1(..)
-        | Record::ManifestV2(..)
-        | Record::CheckpointV2(..) => {
-            unreachable!("they are upgraded as they are read")
-        }
-    }
-    Ok(())
+    // One that wasn't read may have failed under the last process.
+    let newest_unread = segments.into_iter().rfind(|number| *number < reader.oldest_read);
+    Ok(Recovered {
+        replicas,
+        sharding,
+        disk: disk.unwrap_or(volume.first_disk_id),
+        reach,
+        end,
+        abridged,
+        is_unproved,
+        newest_unfit: reader.newest_unfit.max(newest_unread).unwrap_or(0),
+        highest_segment,
+        clock: contents.clock,
+        damaged,
+        fragments,
+        to_repeat: contents.to_repeat,
+    })
 }
 
 /// The index of the last entry that the log doesn't have to supply.
@@ -262,21 +135,6 @@ impl Wanted {
     fn count(&self) -> u64 {
         (self.log.last().index + 1).saturating_sub(self.first_index)
     }
-
-    fn lacks_entries(&self) -> bool {
-        (self.entries.iter().flatten().count() as u64) < self.count()
-    }
-}
-
-fn entries_in(records: &[u8]) -> impl Iterator<Item = io::Result<(ShardId, Head, &[u8])>> {
-    let entries = record::decode(records).filter_map(|record| match record {
-        Ok(Record::Append(shard, entry) | Record::Repeat(shard, entry)) => {
-            Some(Head::of(entry).map(|head| (shard, head, entry)))
-        }
-        Ok(_) => None,
-        Err(error) => Some(Err(error)),
-    });
-    entries.map(|entry| entry.map_err(unreadable))
 }
 
 /// Segments are searched newest first, so that each entry's latest copy counts and old ones needn't be read.
@@ -286,6 +144,9 @@ struct Contents {
     missing: u64,
     /// The cost of the entries in the segments searched so far.
     clock: u64,
+    /// Each new half's parent, and the last epoch that they share.
+    forks: BTreeMap<ShardId, (ShardId, EpochNumber)>,
+    to_repeat: Vec<(ShardId, StoredEntry)>,
 }
 
 impl Contents {
@@ -300,26 +161,29 @@ impl Contents {
                 arena: Arena::default(),
             })
             .collect();
-        Self { missing: wanted.iter().map(Wanted::count).fold(0, u64::saturating_add), wanted, clock: 0 }
+        let missing = wanted.iter().map(Wanted::count).fold(0, u64::saturating_add);
+        Self { missing, wanted, clock: 0, forks: BTreeMap::new(), to_repeat: Vec::new() }
     }
 
-    fn search(
-        &mut self,
-        number: u64,
-        segment: &Segment,
-        to_repeat: &mut Vec<(ShardId, StoredEntry)>,
-    ) -> io::Result<()> {
+    fn search(&mut self, number: u64, segment: &Segment) -> io::Result<()> {
         let mut clock = 0;
         for frame in &segment.frames.sound {
             let may_be_lacking = segment.may_lack(frame);
-            for found in entries_in(segment.records(frame)) {
-                let (shard, Head { position, cost }, entry) = found?;
-                if let Some(vacancy) = self.vacancy(shard, position) {
-                    validate::check_entry(entry)?;
-                    let taken = self.take(vacancy, entry, Stamp { segment: number, clock });
-                    to_repeat.extend(may_be_lacking.then(|| (shard, taken.clone())));
+            for record in record::decode(segment.records(frame)) {
+                match record.map_err(unreadable)? {
+                    Record::Append(shard, entry) | Record::Repeat(shard, entry) => {
+                        let Head { position, cost } = Head::of(entry).map_err(unreadable)?;
+                        if let Some(vacancy) = self.vacancy(shard, position) {
+                            validate::check_entry(entry)?;
+                            self.take(vacancy, entry, Stamp { segment: number, clock }, may_be_lacking);
+                        }
+                        clock += cost;
+                    }
+                    Record::Fork { half, parent, last_shared } if parent < half => {
+                        self.forks.insert(half, (parent, last_shared));
+                    }
+                    _ => {}
                 }
-                clock += cost;
             }
         }
         let stamps = self.wanted.iter_mut().flat_map(|wanted| &mut wanted.oldest);
@@ -328,70 +192,77 @@ impl Contents {
         Ok(())
     }
 
-    /// Gives new halves their parts of their parents' entries, as the split did, and returns those.
-    fn inherit(
-        &mut self,
-        number: u64,
-        segment: &Segment,
-        heirs: &Heirs,
-        sharding: Sharding,
-    ) -> io::Result<Vec<(ShardId, StoredEntry)>> {
-        let mut inherited = Vec::new();
-        for found in segment.records_after(0).flat_map(|(records, _)| entries_in(records)) {
-            let (parent, Head { position, .. }, entry) = found?;
-            for half in heirs.of(parent, position) {
+    /// Gives new halves their parts of their ancestors' entries, as the split did.
+    fn inherit(&mut self, number: u64, segment: &Segment, sharding: Sharding) -> io::Result<()> {
+        let mut halves = BTreeMap::<_, Vec<_>>::new();
+        for (&half, &fork) in &self.forks {
+            let earlier = |(shard, _): &(ShardId, EpochNumber)| self.forks.get(shard).copied();
+            for (ancestor, last_shared) in std::iter::successors(Some(fork), earlier) {
+                halves.entry(ancestor).or_default().push((half, last_shared.min(fork.1)));
+            }
+        }
+        for record in segment.frames.sound.iter().flat_map(|frame| record::decode(segment.records(frame))) {
+            let (Record::Append(shard, entry) | Record::Repeat(shard, entry)) = record.map_err(unreadable)?
+            else {
+                continue;
+            };
+            let position = Head::of(entry).map_err(unreadable)?.position;
+            for &(half, _) in halves.get(&shard).into_iter().flatten().filter(|it| position.epoch <= it.1) {
                 let Some(vacancy) = self.vacancy(half, position) else { continue };
                 validate::check_entry(entry)?;
                 let part =
                     StoredEntry(Bytes::copy_from_slice(entry)).entry().within(&first_ranks(sharding, half));
-                let stamp = Stamp { segment: number, clock: 0 };
-                inherited.push((half, self.take(vacancy, part.encoded(), stamp).clone()));
+                self.take(vacancy, part.encoded(), Stamp { segment: number, clock: 0 }, true);
             }
         }
-        Ok(inherited)
-    }
-
-    fn of(&self, shard: ShardId) -> Option<usize> {
-        self.wanted.binary_search_by_key(&shard, |wanted| wanted.shard).ok()
+        Ok(())
     }
 
     /// The places of a shard and of its entry, if that is still wanted.
     fn vacancy(&self, shard: ShardId, position: Position) -> Option<(usize, usize)> {
-        let found = self.of(shard)?;
+        let found = self.wanted.binary_search_by_key(&shard, |wanted| wanted.shard).ok()?;
         let wanted = &self.wanted[found];
         let place = position.index.checked_sub(wanted.first_index)? as usize;
         (wanted.log.contains(position) && wanted.entries.get(place).is_none_or(Option::is_none))
             .then_some((found, place))
     }
 
-    fn take(&mut self, (found, place): (usize, usize), entry: &[u8], stamp: Stamp) -> &StoredEntry {
+    fn take(&mut self, (found, place): (usize, usize), entry: &[u8], stamp: Stamp, must_repeat: bool) {
         let wanted = &mut self.wanted[found];
         if place >= wanted.entries.len() {
             wanted.entries.resize(place + 1, None);
         }
         wanted.oldest = Some(wanted.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
         self.missing -= 1;
-        wanted.entries[place].insert(wanted.arena.copy(entry))
+        let stored = wanted.entries[place].insert(wanted.arena.copy(entry));
+        self.to_repeat.extend(must_repeat.then(|| (wanted.shard, stored.clone())));
     }
 }
 
-/// Gives a replica its recent entries. Returns false if its log had to be cut at one that is missing.
-fn fill(replica: &mut Replica, Wanted { mut entries, oldest, .. }: Wanted) -> bool {
+/// Gives a replica its recent entries. Returns false if its log had to be cut at one that is missing, which leaves fragments.
+fn fill(replica: &mut Replica, wanted: Wanted, fragments: &mut Fragments) -> bool {
+    let Wanted { shard, log, mut entries, oldest, .. } = wanted;
+    let mut leave_out = |stored: StoredEntry| {
+        let previous = log.position_at(stored.head().position.index - 1).expect("the log names it");
+        fragments.add(shard, previous, stored.entry());
+    };
     let mut last = last_not_recent(replica);
     let covered = replica.tree.flushed.saturating_sub(last) as usize;
     let mut whole = true;
     if !replica.treeless && (0..covered).any(|place| entries.get(place).is_none_or(Option::is_none)) {
-        entries.drain(..covered.min(entries.len()));
+        entries.drain(..covered.min(entries.len())).flatten().for_each(&mut leave_out);
         last = replica.tree.flushed;
         replica.lose_entries(last);
         whole = false;
     }
     replica.backlog.reserve(entries.len());
-    for entry in entries.into_iter().map_while(|entry| entry) {
+    let mut entries = entries.into_iter();
+    for entry in entries.by_ref().map_while(|entry| entry) {
         last += 1;
         replica.backlog.push(entry);
         replica.oldest = oldest;
     }
+    entries.flatten().for_each(leave_out);
     let state = &mut replica.state;
     if last == state.log.last().index {
         return whole;

@@ -19,13 +19,13 @@ use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
 use serde::{Deserialize, Serialize};
 
-use super::DiskStore;
 use super::backlog::Backlog;
 use super::log::record::Record;
 use super::replica::Replica;
 use super::shadow::Shadow;
 use super::table::Table;
 use super::tree::{Run, Tree};
+use super::{DiskStore, push_local};
 
 /// A replica is flushed before it gets more new shards than this at once.
 const MOST_UNFLUSHED_FORKS: usize = 7;
@@ -115,8 +115,7 @@ impl DiskStore {
                 self.flush_now(parent);
             }
         }
-        self.sharding = sharding;
-        self.log.push(&Record::Split(sharding));
+        push_local(&mut self.log, std::mem::replace(&mut self.sharding, sharding), &Record::Split(sharding));
         for parent in ebb_protocol::store::Store::shards(self) {
             let (old, own) = (before.ranks(parent), sharding.ranks(parent));
             if old == own {
@@ -133,8 +132,10 @@ impl DiskStore {
     }
 
     /// The child's recent entries are logged under its own id, with only the rows that it had when it was made. The
-    /// parent's stay whole, because a start that finds the log damaged may pair them with a state before the split.
+    /// parent's stay whole, so a start can make the child's from them if these are lost.
     fn fork(&mut self, parent: ShardId, child: ShardId, old_end: u64) {
+        let last_shared = self.replicas[&parent].state.log.last().epoch;
+        self.log.push(&Record::Fork { half: child, parent, last_shared });
         let (now, parent) = (self.now(), &self.replicas[&parent]);
         let first_ranks = first_ranks(self.sharding, child);
         let mut backlog = Backlog::new(parent.backlog.spills.clone());

@@ -22,15 +22,8 @@ use super::table::BadTable;
 use super::tree::Tree;
 use super::volume::{Kind, spawn};
 use super::warming::Temperature;
-use super::{DiskCopy, DiskStore, fragments};
+use super::{DiskCopy, DiskStore, fragments, push_local};
 use crate::rules;
-
-/// Whether any of these consecutive entries follows one of another epoch. A shard's very first follows none.
-fn opens_an_epoch(state: &ReplicaState, entries: &[Entry]) -> bool {
-    let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return false };
-    let previous = first.position.index.checked_sub(1).and_then(|index| state.log.position_at(index));
-    previous.is_some_and(|previous| previous.index > 0 && previous.epoch != last.position.epoch)
-}
 
 impl DiskStore {
     /// Whether the segments with a shard's recent entries are all there. If not, the entries are still in
@@ -95,15 +88,16 @@ impl Store for DiskStore {
     }
 
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
-        // A start that has lost an earlier frame learns from this what the epoch follows, and of any split before it.
-        if opens_an_epoch(self.state(shard), entries) {
-            self.log_manifest(shard);
-        }
         let now = self.now();
         self.housekeeping.activity = Activity::Writing;
         let replica = self.replicas.change(shard);
         for entry in entries {
-            rules::append(&mut replica.state, entry.position);
+            let (last, position) = (replica.state.log.last(), entry.position);
+            rules::append(&mut replica.state, position);
+            if position.epoch != last.epoch || position.index <= last.index {
+                let previous = replica.state.log.position_at(position.index - 1).expect("a log has no gaps");
+                push_local(&mut self.log, self.sharding, &Record::Follows { shard, previous, position });
+            }
             let stored = replica.backlog.arena.keep(entry);
             self.log.push_entry(Record::Append, shard, &stored.0);
             self.clock += replica.backlog.push(stored);
@@ -329,7 +323,8 @@ impl Store for DiskStore {
         if self.synced >= self.last_roll {
             self.synced_segment = self.log.segment;
         }
-        while let Some((_, table)) = self.replaced_tables.pop_front_if(|(sync, _)| *sync <= self.synced) {
+        while let Some((_, table)) = self.replaced_tables.pop_front_if(|(sync, _)| *sync <= self.log.saved())
+        {
             table.remove_name();
         }
         self.keep_up();

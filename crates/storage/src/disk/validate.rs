@@ -27,9 +27,10 @@ pub fn check_entry(encoded: &[u8]) -> io::Result<()> {
     require(Entry::is_sound(encoded), "an entry")
 }
 
-pub fn check_append(state: &ReplicaState, position: Position) -> io::Result<()> {
-    let previous = (position.index > state.committed).then(|| state.log.position_at(position.index - 1));
-    require(previous.flatten().is_some_and(|previous| previous < position), "the order of the log")
+pub fn check_append(state: &ReplicaState, previous: Position, position: Position) -> io::Result<()> {
+    let is_next = position.index > state.committed && position.index - 1 == previous.index;
+    let is_possible = is_next && position.index < LARGEST_COUNT && previous < position;
+    require(is_possible && state.log.contains(previous), "the order of the log")
 }
 
 pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> io::Result<()> {
@@ -86,8 +87,9 @@ mod tests {
 
     #[test]
     fn an_entry_may_not_replace_a_committed_one_leave_a_gap_or_go_back_an_epoch() {
-        assert!([at(2, 7), at(3, 5)].into_iter().all(|next| check_append(&state(), next).is_ok()));
-        assert!([at(3, 4), at(2, 8), at(1, 7)].into_iter().all(|next| check_append(&state(), next).is_err()));
+        let fits = |next: Position| check_append(&state(), at(2, next.index - 1), next).is_ok();
+        assert!([at(2, 7), at(3, 5)].into_iter().all(fits));
+        assert!(![at(3, 4), at(2, 8), at(1, 7)].into_iter().any(fits));
     }
 
     #[test]

@@ -39,6 +39,8 @@ pub enum Kind {
     Segment,
     /// A second copy of the segment with its number.
     Mirror,
+    /// That segment's records, but for entries and commits.
+    Manifest,
     /// A segment that is no longer needed, and waits to be written over.
     Spare,
     Table,
@@ -51,6 +53,7 @@ impl Kind {
         match self {
             Self::Segment => "log",
             Self::Mirror => "mirror",
+            Self::Manifest => "manifest",
             Self::Spare => "spare",
             Self::Table => "table",
             Self::Suspect => "suspect",

@@ -10,11 +10,11 @@ use ebb_protocol::store::Store;
 use ebb_storage::{DiskStore, Limits, Unlimited};
 
 use crate::support::{
-    Home, Image, Running, SHARD, TINY, at, flip_bit, flip_two_bits, layout, numbered, spoil_table, transfer,
-    zero,
+    Home, Image, Running, SHARD, TINY, at, flip_bit, flip_two_bits, frames_in, layout, numbered, spoil_table,
+    transfer, zero,
 };
 
-/// One segment with no mirror and an entry in each of its last five frames, and the offset at which each of those ends.
+/// One segment with no other file, and an entry in each of its last five frames, and the offset at which each of those ends.
 fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
     // An odd number of frames ends in the file's first block.
     drop(home.open(Limits::default()));
@@ -25,6 +25,7 @@ fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
     let (frames, _) = layout(&home.files("log")[0]);
     assert_eq!(frames[0].start, 0);
     home.lose_mirrors();
+    home.lose_manifest_files();
     (home.image(), disk, frames[2..].iter().map(|frame| frame.end).collect())
 }
 
@@ -95,6 +96,7 @@ fn an_unsynced_frame_that_keeps_any_of_its_sectors_is_no_damage() {
 fn a_flipped_bit_in_any_frame_is_damage_and_not_a_torn_tail() {
     let home = Home::in_memory();
     let (image, disk, ends) = short_log(&home);
+    let first_entry = layout(&home.files("log")[0]).0[2].start;
     for offset in 0..ends[4] {
         home.restore(&image);
         home.lose_mark();
@@ -105,7 +107,8 @@ fn a_flipped_bit_in_any_frame_is_damage_and_not_a_torn_tail() {
         }
         let mut running = home.open(Limits::default());
         let found = (entries_kept(&mut running), running.store.disk_id());
-        assert_eq!(found.0, ends.partition_point(|&end| end <= offset), "flip at {offset}");
+        let kept = if offset < first_entry { 5 } else { ends.partition_point(|&end| end <= offset) };
+        assert_eq!(found.0, kept, "flip at {offset}");
         assert_ne!(found.1, disk, "flip at {offset}");
 
         drop(running);
@@ -194,7 +197,10 @@ fn a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame() {
     drop(flush_one_table(&home, Limits::default()));
     let (log, table) = (home.files("log").remove(0), home.files("table").remove(0));
     let mirror = log.with_extension("mirror");
-    [&log, &mirror].into_iter().for_each(|file| flip_bit(file, 50, 0));
+    home.lose_manifest_files();
+    for file in [&log, &mirror] {
+        frames_in(&fs::read(file).unwrap()).into_iter().for_each(|frame| flip_two_bits(file, frame.end - 1));
+    }
     let files = [&log, &mirror, &table].map(|file| fs::read(file).unwrap());
     let mut running = home.open(TINY);
     assert_eq!(running.store.state(SHARD).log.last().index, 0);
@@ -275,6 +281,31 @@ fn the_scrub_finds_damage_in_the_log_and_has_its_entries_written_again() {
         let mut running = home.open(Limits::default());
         assert_eq!(running.store.disk_id(), disk);
         running.assert_holds(SHARD, 1..=10);
+    }
+}
+
+#[test]
+fn a_segment_that_has_failed_is_never_used_again() {
+    use std::os::unix::fs::MetadataExt;
+    let limits = Limits { window_bytes: 1 << 20, ..TINY };
+    for restarts in [false, true] {
+        let home = Home::in_memory();
+        let mut running = home.open(limits);
+        running.write(SHARD, 1..=20);
+        let log = home.files("log").remove(0);
+        let file = fs::File::options().write(true).open(&log).unwrap();
+        running.write(SHARD, 21..=60);
+        let offset = memchr::memmem::find(&fs::read(&log).unwrap(), numbered(1).encoded()).unwrap();
+        file.write_all_at(b"rot", offset as u64).unwrap();
+        if restarts {
+            drop(running);
+            running = home.open(limits);
+        } else {
+            assert!(running.vouches(SHARD));
+        }
+        running.flush(SHARD, 60);
+        running.write(SHARD, 61..=250);
+        running.eventually(|| file.metadata().unwrap().nlink() == 0);
     }
 }
 

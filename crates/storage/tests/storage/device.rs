@@ -36,8 +36,11 @@ pub struct Device {
     pub cuts_writes_short: AtomicBool,
     /// Power may also be lost during a sync, which then keeps any subset of its sectors.
     pub tears_writes: AtomicBool,
+    /// Or it leaves each block that any file has in flight old, new, empty or scrambled, by this seed.
+    pub spoils_blocks: Mutex<Option<StdRng>>,
     pub stalls_merges: AtomicBool,
     pub stalls_flushes: AtomicBool,
+    pub stalls_manifests: AtomicBool,
     /// The next table to be synced first has a bit flipped at this offset.
     pub flips_new_table_at: Mutex<Option<usize>>,
     /// How much the test has been told is durable.
@@ -54,6 +57,8 @@ struct Synced {
     contents: BTreeMap<u64, Vec<u8>>,
     /// By inode, the numbers of the blocks that a failed sync covered.
     forgotten_blocks: BTreeMap<u64, BTreeSet<usize>>,
+    /// And of those written since the file's last sync, even with the bytes that they had.
+    blocks_in_flight: BTreeMap<u64, BTreeSet<usize>>,
     forgotten_names: BTreeSet<(PathBuf, u64)>,
     power_cuts: Vec<(Image, u64)>,
 }
@@ -77,7 +82,27 @@ impl Synced {
         image
     }
 
+    fn spoiled_image(&self, folder: &Path, names: Names, random: &mut StdRng) -> Image {
+        let mut image = self.image(names.clone());
+        for (name, bytes) in &mut image.0 {
+            let cached = fs::read(folder.join(&name)).unwrap_or_default();
+            for &number in self.blocks_in_flight.get(&names[name]).into_iter().flatten() {
+                let Some(new) = cached.chunks(BLOCK).nth(number) else { continue };
+                bytes.resize(bytes.len().max(number * BLOCK + new.len()), 0);
+                let block = &mut bytes[number * BLOCK..][..new.len()];
+                match random.random_range(0..4) {
+                    0 => {}
+                    1 => block.copy_from_slice(new),
+                    2 => block.fill(0),
+                    _ => random.fill(block),
+                }
+            }
+        }
+        image
+    }
+
     fn store(&mut self, inode: u64, mut cached: Vec<u8>) {
+        self.blocks_in_flight.remove(&inode);
         let mut before = self.contents.remove(&inode).unwrap_or_default();
         before.resize(cached.len(), 0);
         let forgotten = self.forgotten_blocks.entry(inode).or_default();
@@ -103,6 +128,10 @@ impl Device {
         device
     }
 
+    pub fn remove(self: &Arc<Self>) {
+        DEVICES.write().unwrap().retain(|device| !Arc::ptr_eq(device, self));
+    }
+
     /// What a loss of power just before each sync could have left, with what had been acknowledged by then.
     pub fn power_cuts(&self) -> Vec<(Image, u64)> {
         std::mem::take(&mut self.synced.lock().unwrap().power_cuts)
@@ -118,7 +147,10 @@ impl Device {
     fn sync(&self, open_file: &Path) -> bool {
         let stalls =
             |flag: &AtomicBool, name| flag.load(SeqCst) && std::thread::current().name() == Some(name);
-        while stalls(&self.stalls_merges, "ebb-merge") || stalls(&self.stalls_flushes, "ebb-flush") {
+        while stalls(&self.stalls_merges, "ebb-merge")
+            || stalls(&self.stalls_flushes, "ebb-flush")
+            || stalls(&self.stalls_manifests, "ebb-manifest")
+        {
             std::thread::sleep(std::time::Duration::from_millis(1));
         }
         let is_table = fs::read_link(open_file).is_ok_and(|path| path.extension() == Some("table".as_ref()));
@@ -136,6 +168,10 @@ impl Device {
         let file = fs::metadata(open_file).unwrap();
         if !file.is_dir() && self.tears_writes.load(SeqCst) {
             let image = synced.torn_image(present.clone(), file.ino(), fs::read(open_file).unwrap());
+            synced.power_cuts.push((image, self.acknowledged.load(SeqCst)));
+        }
+        if let Some(random) = &mut *self.spoils_blocks.lock().unwrap() {
+            let image = synced.spoiled_image(&self.folder, present.clone(), random);
             synced.power_cuts.push((image, self.acknowledged.load(SeqCst)));
         }
         let fails = self.fails_syncs.load(SeqCst) || (file.is_dir() && self.fails_folder_syncs.load(SeqCst));
@@ -160,6 +196,7 @@ impl Device {
         let blocks = offset / BLOCK..(offset + length).div_ceil(BLOCK);
         let mut synced = self.synced.lock().unwrap();
         synced.forgotten_blocks.entry(inode).or_default().retain(|block| !blocks.contains(block));
+        synced.blocks_in_flight.entry(inode).or_default().extend(blocks);
     }
 }
 

@@ -132,6 +132,42 @@ fn a_full_disk_delays_writes_and_loses_none() {
     running.assert_holds(SHARD, 1..=2000);
 }
 
+#[test]
+fn a_start_whose_first_frame_finds_no_room_serves_reads_and_waits_with_it() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    let mut running = home.open(Limits::default());
+    running.store.append(SHARD, &(1..=2000).map(numbered).collect::<Vec<_>>());
+    running.store.commit(SHARD, 2000);
+    running.sync();
+    drop(running);
+
+    device.is_full.store(true, SeqCst);
+    let mut running = home.open(Limits::default());
+    running.assert_holds(SHARD, 1..=2000);
+    assert!(running.store.synced() < running.store.pending_sync());
+    device.is_full.store(false, SeqCst);
+    running.sync();
+    drop(running);
+    assert_later_writes_are_durable(&home, &device, 2001);
+}
+
+#[test]
+fn writes_do_not_wait_for_the_manifest_file_but_the_removal_of_a_table_does() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    let mut running = home.open(Limits::default());
+    running.write(SHARD, 1..=10);
+    running.flush(SHARD, 10);
+    device.stalls_manifests.store(true, SeqCst);
+    running.store.discard(SHARD);
+    running.write(ShardId(1), 1..=1000);
+    let tables = home.files("table");
+    device.stalls_manifests.store(false, SeqCst);
+    assert!(!tables.is_empty());
+    running.eventually(|| home.files("table").is_empty());
+}
+
 /// Writes on after whatever went before, cuts the power, and expects every entry.
 fn assert_later_writes_are_durable(home: &Home, device: &Device, first: u64) {
     let mut running = home.open(Limits::default());

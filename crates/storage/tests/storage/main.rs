@@ -15,3 +15,4 @@ mod restarts;
 mod space;
 mod splits;
 mod support;
+mod three_disks;

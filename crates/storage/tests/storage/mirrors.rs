@@ -217,7 +217,7 @@ fn a_fragment_joins_an_epoch_to_the_one_before_only_where_the_log_shows_it() {
     let logs = home.open(Limits::default()).store.fragments().logs(SHARD);
     let ends = Vec::from_iter(logs.iter().map(|log| (log.base, log.last())));
     // The last one follows the lost entry 5 of epoch 3, not that of epoch 2.
-    assert_eq!(ends, [(at(1, 2), at(1, 4)), (at(1, 3), at(2, 5)), (at(3, 5), at(4, 7))]);
+    assert_eq!(ends, [(at(1, 2), at(2, 4)), (at(3, 5), at(4, 7))]);
 }
 
 #[test]
@@ -241,6 +241,10 @@ fn an_epoch_that_opens_after_a_gap_is_joined_to_what_it_followed() {
 
 #[test]
 fn a_replica_is_taken_up_again_at_its_first_manifest_after_the_damage() {
+    [true, false].into_iter().for_each(take_up_again);
+}
+
+fn take_up_again(has_manifest_files: bool) {
     let (home, source_home) = (Home::new(), Home::new());
     let (mut running, mut source) = (home.open(Limits::default()), source_home.open(TINY));
     source.write(SHARD, 1..=500);
@@ -251,6 +255,9 @@ fn a_replica_is_taken_up_again_at_its_first_manifest_after_the_damage() {
     let disk = running.store.disk_id();
     drop(running);
     spoil_everywhere(&home, &numbered(15));
+    if !has_manifest_files {
+        home.lose_manifest_files();
+    }
     for _ in 0..2 {
         let mut running = home.open(Limits::default());
         assert!(running.store.state(SHARD).log.last() == at(1, 520) && running.store.disk_id() != disk);
@@ -260,9 +267,26 @@ fn a_replica_is_taken_up_again_at_its_first_manifest_after_the_damage() {
 }
 
 #[test]
+fn a_removal_after_a_split_whose_frame_is_lost_costs_the_other_half_nothing() {
+    let home = Home::new();
+    hide_a_split_before_a_removal(&home);
+    assert_halves_hold(&home, [0, 20]);
+}
+
+#[test]
 fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
-    let (home, whole) = (Home::new(), ShardId(0));
+    let home = Home::new();
+    hide_a_split_before_a_removal(&home);
+    home.lose_manifest_files();
     let mut running = home.open(Limits::default());
+    running.store.split(Sharding::even(1).with_count(2));
+    running.sync();
+    drop(running);
+    assert_halves_hold(&home, [20, 20]);
+}
+
+fn hide_a_split_before_a_removal(home: &Home) {
+    let (mut running, whole) = (home.open(Limits::default()), ShardId(0));
     running.write(whole, 1..=20);
     running.store.append(whole, &[numbered(21)]);
     running.store.split(Sharding::even(1).with_count(2));
@@ -270,8 +294,7 @@ fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
     running.store.discard(whole);
     running.sync();
     drop(running);
-    spoil_everywhere(&home, &numbered(21));
-    assert_halves_hold(&home, [20, 20]);
+    spoil_everywhere(home, &numbered(21));
 }
 
 #[track_caller]
@@ -279,7 +302,7 @@ fn assert_halves_hold(home: &Home, entries: [u64; 2]) {
     let (mut running, halves) = (home.open(Limits::default()), Sharding::even(1).with_count(2));
     assert_eq!(running.store.sharding(), halves);
     for (half, last) in [ShardId(0), ShardId(1)].into_iter().zip(entries) {
-        assert_eq!(running.store.state(half).log.last(), at(1, last), "half {half}");
+        assert_eq!(running.store.state(half).log.last().index, last, "half {half}");
         running.store.commit(half, last);
         let is_own = |index: &u64| halves.ranks(half).contains(&rank_of(format!("key {index}").as_bytes()));
         (1..=last).filter(is_own).for_each(|index| running.assert_holds(half, index..=index));
@@ -288,7 +311,17 @@ fn assert_halves_hold(home: &Home, entries: [u64; 2]) {
 }
 
 #[test]
-fn a_split_past_the_damage_is_made_again_for_good() {
+fn a_start_gives_the_manifest_file_what_it_lacks() {
+    let home = Home::new();
+    split_and_trim(&home);
+    home.lose_manifest_files();
+    drop(home.open(Limits::default()));
+    spoil_everywhere(&home, &numbered(521));
+    assert_halves_hold(&home, [520, 520]);
+}
+
+#[test]
+fn a_split_past_the_damage_is_kept_for_good() {
     let home = Home::new();
     let mut running = home.open(Limits::default());
     running.write(ShardId(0), 1..=30);
@@ -299,8 +332,7 @@ fn a_split_past_the_damage_is_made_again_for_good() {
     (0..2).for_each(|_| assert_halves_hold(&home, [10, 30]));
 }
 
-/// Whether the new half of a split has a log that leads from before the damage to an entry of this epoch. It is a
-/// fragment if the damage hides another shard's removal, since the split then seems unfinished and is made again.
+/// Whether the new half of a split has a log that leads from before the damage to an entry of this epoch.
 fn new_half_is_joined_up_to(epoch: u64) -> bool {
     [false, true].into_iter().all(|hides_a_removal| {
         let (home, whole, other, half) = (Home::new(), ShardId(0), ShardId(1), ShardId(2));
@@ -317,19 +349,18 @@ fn new_half_is_joined_up_to(epoch: u64) -> bool {
         drop(running);
         spoil_everywhere(&home, &numbered(15));
         let store = home.open(Limits::default()).store;
-        let logs =
-            if hides_a_removal { store.fragments().logs(half) } else { vec![store.state(half).log.clone()] };
-        logs.iter().any(|log| log.contains(at(1, 10)) && log.last() == at(epoch, 31))
+        let log = &store.state(half).log;
+        log.contains(at(1, 10)) && log.last() == at(epoch, 31) && !store.shards().contains(&other)
     })
 }
 
 #[test]
-fn the_new_half_of_a_split_after_the_damage_has_its_log_or_a_fragment() {
+fn the_new_half_of_a_split_after_the_damage_has_its_log() {
     assert!(new_half_is_joined_up_to(1));
 }
 
 #[test]
-fn that_fragment_spans_an_epoch_that_began_between_the_damage_and_the_split() {
+fn that_log_spans_an_epoch_that_began_between_the_damage_and_the_split() {
     assert!(new_half_is_joined_up_to(2));
 }
 

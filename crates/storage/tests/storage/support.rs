@@ -72,6 +72,10 @@ impl Home {
         self.files("mirror").iter().for_each(|file| fs::remove_file(file).unwrap());
     }
 
+    pub fn lose_manifest_files(&self) {
+        self.files("manifest").iter().for_each(|file| fs::remove_file(file).unwrap());
+    }
+
     /// The volume of a store that is closed, or has nothing to do.
     pub fn image(&self) -> Image {
         let paths = fs::read_dir(self.data()).unwrap().map(|file| file.unwrap().path());

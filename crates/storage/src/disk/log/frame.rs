@@ -20,7 +20,7 @@ pub fn salt(first_disk_id: DiskId, segment: u64) -> Salt {
 pub struct Preface {
     /// The writer.
     pub boot: BootId,
-    /// How far back the frame is without which this one can't be replayed, or 0 in a segment's first.
+    /// How far back the last frame with [local records](super::record::Record::is_local) is, or 0 in a segment's first.
     pub builds_on: u32,
 }
 
@@ -37,6 +37,8 @@ pub struct Frame {
     pub preface: Preface,
     pub bytes: Range<usize>,
     pub records: Range<usize>,
+    /// It is from the manifest file, and has no entries.
+    pub is_abridged: bool,
 }
 
 impl Frame {
@@ -49,7 +51,12 @@ impl Frame {
             preface: Preface { boot, builds_on },
             bytes: frame.bytes.clone(),
             records,
+            is_abridged: false,
         })
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.preface.builds_on == 0
     }
 
     pub fn reach(&self) -> Reach {

@@ -2,6 +2,7 @@
 
 mod file_id;
 pub mod frame;
+pub mod manifest_file;
 mod mirror;
 pub mod reading;
 pub mod record;
@@ -21,6 +22,7 @@ use ebb_protocol::ShardId;
 use ebb_protocol::store::SyncId;
 
 use self::file_id::FileId;
+use self::manifest_file::{Abridged, ManifestFiles};
 use self::record::Record;
 use self::segments::Segments;
 use super::governor::GOVERNOR;
@@ -33,8 +35,59 @@ const SHARED_ENTRY_BYTES: usize = 64 << 10;
 struct Batch {
     sync: SyncId,
     segment: u64,
-    pieces: Vec<Bytes>,
+    records: Records,
     orders: Orders,
+}
+
+/// What goes into one frame.
+#[derive(Default)]
+pub struct Records {
+    /// These come first, and then `rest`.
+    pieces: Vec<Bytes>,
+    rest: Vec<u8>,
+    /// The local ones again.
+    local: Vec<u8>,
+    has_fork: bool,
+}
+
+impl Records {
+    /// Returns the record's size.
+    pub fn push(&mut self, record: &Record) -> u64 {
+        let before = self.rest.len();
+        record.encode(&mut self.rest);
+        if record.is_local() {
+            self.local.extend_from_slice(&self.rest[before..]);
+            self.has_fork |= matches!(record, Record::Fork { .. });
+        }
+        (self.rest.len() - before) as u64
+    }
+
+    fn end_piece(&mut self) {
+        self.pieces.push(std::mem::take(&mut self.rest).into());
+    }
+
+    fn extend(&mut self, later: Self) {
+        self.end_piece();
+        self.pieces.extend(later.pieces);
+        self.rest = later.rest;
+        self.local.extend(later.local);
+        self.has_fork |= later.has_fork;
+    }
+
+    fn slices(&self) -> impl Iterator<Item = &[u8]> {
+        self.pieces.iter().map(|piece| &piece[..]).chain([&self.rest[..]])
+    }
+}
+
+/// How a process goes on with the log.
+pub struct Start {
+    pub segment: u64,
+    /// What that holds already.
+    pub segment_bytes: u64,
+    pub abridged: Vec<Abridged>,
+    pub first_frame: Records,
+    /// If the disk is full, that frame may become the first batch.
+    pub may_wait: bool,
 }
 
 /// What the sync thread does along with a batch.
@@ -66,6 +119,7 @@ struct Shared {
     queue: Mutex<Queue>,
     changed: Condvar,
     synced: AtomicU64,
+    saved: AtomicU64,
     /// What frames have left unused of their blocks, since the event loop last asked.
     padding: AtomicU64,
     alarm_rang: AtomicBool,
@@ -75,52 +129,60 @@ struct Shared {
 pub struct Log {
     shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
-    /// What hasn't been submitted is these, and then `records`.
-    pieces: Vec<Bytes>,
-    records: Vec<u8>,
+    unsubmitted: Records,
     submitted: SyncId,
     pub segment: u64,
     segment_bytes: Option<u64>,
 }
 
 impl Log {
-    /// Syncs `records` to the end of `segment`, which holds `segment_bytes`, and then starts the thread. If they `may_wait`
-    /// and the disk is full, they become the first batch instead.
+    /// Syncs the first frame, and then starts the thread.
     pub fn start(
         mut segments: Segments,
-        (segment, segment_bytes): (u64, u64),
-        (records, may_wait): (Vec<u8>, bool),
+        start: Start,
         wake: Arc<dyn Fn() + Send + Sync>,
     ) -> io::Result<Self> {
-        let current_file = match segments.write(segment, &[&records]) {
-            Err(error) if is_full(&error) && may_wait => None,
-            written => Some(written.and_then(|_| segments.sync(&[&records]).cloned())?),
-        };
-        let is_waiting = current_file.is_none();
-        let shared = Arc::new(Shared::default());
-        shared.queue.lock().unwrap().current_file = current_file;
-        let syncer = Syncer { shared: shared.clone(), segments, segment: 0, wake };
-        let mut log = Self {
+        let Start { segment, segment_bytes, mut abridged, first_frame, may_wait } = start;
+        let (shared, records) = (Arc::new(Shared::default()), Vec::from_iter(first_frame.slices()));
+        let mut queue = Queue::default();
+        match segments.write(segment, &records) {
+            Err(error) if is_full(&error) && may_wait => queue.batches.push_back(Batch {
+                sync: 1,
+                segment,
+                records: first_frame,
+                orders: Orders::default(),
+            }),
+            written => {
+                queue.current_file = Some(written.and_then(|_| segments.sync(&records).cloned())?);
+                abridged
+                    .extend((!first_frame.local.is_empty()).then(|| segments.abridge(&first_frame.local)));
+            }
+        }
+        let submitted = queue.batches.len() as SyncId;
+        *shared.queue.lock().unwrap() = queue;
+        let manifest_files = ManifestFiles::start(segments.volume.clone(), {
+            let (shared, wake) = (shared.clone(), wake.clone());
+            move |sync| {
+                shared.saved.store(sync, Ordering::Release);
+                wake();
+            }
+        });
+        manifest_files.add(segment, abridged, 0);
+        let syncer = Syncer { shared: shared.clone(), segments, manifest_files, segment: 0, wake };
+        let thread = Some(spawn("ebb-log", move || syncer.run()));
+        Ok(Self {
             shared,
-            thread: Some(spawn("ebb-log", move || syncer.run())),
-            pieces: Vec::new(),
-            records: Vec::new(),
-            submitted: 0,
+            thread,
+            unsubmitted: Records::default(),
+            submitted,
             segment,
             segment_bytes: Some(segment_bytes),
-        };
-        if is_waiting {
-            log.records = records;
-            log.submit(Orders::default());
-        }
-        Ok(log)
+        })
     }
 
     /// Returns the record's size.
     pub fn push(&mut self, record: &Record) -> u64 {
-        let before = self.records.len();
-        record.encode(&mut self.records);
-        (self.records.len() - before) as u64
+        self.unsubmitted.push(record)
     }
 
     /// `record` is `Record::Append` or `Record::Repeat`.
@@ -131,14 +193,19 @@ impl Log {
         entry: &'a Bytes,
     ) {
         if entry.len() < SHARED_ENTRY_BYTES {
-            return record(shard, entry).encode(&mut self.records);
+            return record(shard, entry).encode(&mut self.unsubmitted.rest);
         }
-        Record::encode_head(record, shard, entry.len(), &mut self.records);
-        self.pieces.extend([std::mem::take(&mut self.records).into(), entry.clone()]);
+        Record::encode_head(record, shard, entry.len(), &mut self.unsubmitted.rest);
+        self.unsubmitted.end_piece();
+        self.unsubmitted.pieces.push(entry.clone());
     }
 
     pub fn has_records(&self) -> bool {
-        !self.records.is_empty() || !self.pieces.is_empty()
+        !self.unsubmitted.rest.is_empty() || !self.unsubmitted.pieces.is_empty()
+    }
+
+    pub fn has_local_records(&self) -> bool {
+        !self.unsubmitted.local.is_empty()
     }
 
     pub fn pending(&self) -> SyncId {
@@ -147,6 +214,11 @@ impl Log {
 
     pub fn synced(&self) -> SyncId {
         self.shared.synced.load(Ordering::Acquire)
+    }
+
+    /// The last sync whose local records the manifest file has too.
+    pub fn saved(&self) -> SyncId {
+        self.shared.saved.load(Ordering::Acquire)
     }
 
     pub fn next_sync(&self) -> Option<Instant> {
@@ -167,17 +239,16 @@ impl Log {
     /// Returns the batch's size, and what earlier ones have turned out to leave unused of their blocks.
     pub fn submit(&mut self, orders: Orders) -> (u64, u64) {
         self.submitted += 1;
-        let next_records = Vec::with_capacity(self.records.len().min(64 << 10));
-        self.pieces.push(std::mem::replace(&mut self.records, next_records).into());
-        let pieces = std::mem::take(&mut self.pieces);
-        let bytes = (frame::OVERHEAD_BYTES + pieces.iter().map(Bytes::len).sum::<usize>()) as u64;
+        let rest = Vec::with_capacity(self.unsubmitted.rest.len().min(64 << 10));
+        let records = std::mem::replace(&mut self.unsubmitted, Records { rest, ..Records::default() });
+        let bytes = (frame::OVERHEAD_BYTES + records.slices().map(<[u8]>::len).sum::<usize>()) as u64;
         let padding = self.shared.padding.swap(0, Ordering::Relaxed);
         self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes + padding));
-        let batch = Batch { sync: self.submitted, segment: self.segment, pieces, orders };
+        let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };
         let mut queue = self.shared.queue.lock().unwrap();
         match queue.batches.back_mut() {
             Some(waiting) if waiting.segment == batch.segment => {
-                waiting.pieces.extend(batch.pieces);
+                waiting.records.extend(batch.records);
                 (waiting.sync, waiting.orders) = (batch.sync, orders);
             }
             _ => {
@@ -224,6 +295,7 @@ impl Drop for Log {
 struct Syncer {
     shared: Arc<Shared>,
     segments: Segments,
+    manifest_files: ManifestFiles,
     segment: u64,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
@@ -234,7 +306,7 @@ impl Syncer {
             std::thread::sleep(batch.orders.delay);
             self.drag();
             let began = Instant::now();
-            let records = Vec::from_iter(batch.pieces.iter().map(|piece| &piece[..]));
+            let records = Vec::from_iter(batch.records.slices());
             if !self.write(batch.segment, &records) {
                 return;
             }
@@ -248,6 +320,16 @@ impl Syncer {
             self.shared.queue.lock().unwrap().next_sync = Some(next_sync);
             self.shared.synced.store(batch.sync, Ordering::Release);
             (self.wake)();
+            if !batch.records.local.is_empty() {
+                self.manifest_files.add(
+                    batch.segment,
+                    vec![self.segments.abridge(&batch.records.local)],
+                    batch.sync,
+                );
+            }
+            if batch.records.has_fork || self.segments.has_any_below(batch.orders.oldest_segment) {
+                self.manifest_files.wait();
+            }
             self.segments.retire_below(batch.orders.oldest_segment, batch.orders.newest_unfit);
             if batch.orders.frees_spares {
                 self.segments.remove_spares();

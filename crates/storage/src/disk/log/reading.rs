@@ -36,7 +36,7 @@ impl Frames {
 
     /// The number at which the first gap ends.
     pub fn first_gap(&self) -> Option<u64> {
-        let at_start = self.sound.first().filter(|first| first.preface.builds_on > 0);
+        let at_start = self.sound.first().filter(|first| !first.is_first());
         let within = self.sound.windows(2).find(|pair| pair[0].number != pair[1].number.wrapping_sub(1));
         let next = at_start.or(within.map(|pair| &pair[1])).map(|frame| frame.number);
         next.or((self.synced > self.last()).then(|| self.synced.saturating_add(1)))
@@ -68,12 +68,6 @@ impl Segment {
         &self.bytes[frame.records.clone()]
     }
 
-    /// The records of each frame after `number`, and whether a gap comes before it.
-    pub fn records_after(&self, mut number: u64) -> impl Iterator<Item = (&[u8], bool)> {
-        let later = self.frames.sound.iter().filter(move |frame| frame.number > number);
-        later.map(move |it| (self.records(it), std::mem::replace(&mut number, it.number) + 1 != it.number))
-    }
-
     /// If not, its entries are to leave it, and the file isn't used again.
     fn is_fit(&self) -> bool {
         !self.is_worn && !self.frames.is_version_1
@@ -102,23 +96,22 @@ impl Segment {
         let end_is_in_doubt = scan.may_hide_frames || (scan.is_worn && frames.is_version_1);
         let mut segment =
             Self { own_bytes: bytes.len(), bytes, frames, end_is_in_doubt, is_worn, tail: scan.tail };
-        let Ok(mirror) = volume.path(Kind::Mirror, number).metadata() else {
-            segment.fill_mirror(volume, number, 0);
-            return Ok(segment);
-        };
-        let (mirrored, frames) = (mirror.len() as usize, &segment.frames);
-        let length: usize = frames.sound.iter().map(|frame| frame.bytes.len()).sum();
-        if !is_worn && mirrored <= length {
+        let length = |kind| volume.path(kind, number).metadata().map_or(0, |file| file.len() as usize);
+        let Frames { sound, synced, .. } = &segment.frames;
+        let ends_in_a_trailer = !is_worn && sound.last().is_some_and(|last| last.number == *synced);
+        let mirrored = length(Kind::Mirror);
+        let needs_mirror = is_worn || mirrored > sound.iter().map(|frame| frame.bytes.len()).sum();
+        if !needs_mirror {
             segment.fill_mirror(volume, number, mirrored);
-            return Ok(segment);
         }
-        let ends_in_a_trailer =
-            !is_worn && frames.sound.last().is_some_and(|last| last.number == frames.synced);
-        match segment.borrow_from(volume, Kind::Mirror, number) {
-            Err(error) if ends_in_a_trailer => {
-                tracing::warn!("the log is sound, but its mirror isn't: {error}")
+        for kind in needs_mirror.then_some(Kind::Mirror).into_iter().chain([Kind::Manifest]) {
+            match segment.borrow_from(volume, kind, number) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) if ends_in_a_trailer => {
+                    tracing::warn!("the log is sound, but a copy of it isn't: {error}")
+                }
+                outcome => outcome?,
             }
-            outcome => outcome?,
         }
         Ok(segment)
     }
@@ -139,20 +132,14 @@ impl Segment {
     fn borrow_from(&mut self, volume: &Volume, kind: Kind, number: u64) -> io::Result<()> {
         let (mut theirs, own) = (Vec::new(), &self.frames.sound);
         let (mut others, _) = read_file(volume, kind, number, &mut theirs)?;
-        let own_bytes = |frame: &Frame| {
-            let place = own.binary_search_by_key(&frame.number, |own| own.number).ok()?;
-            Some(&self.bytes[own[place].bytes.clone()])
-        };
-        if others
-            .sound
-            .iter()
-            .any(|frame| own_bytes(frame).is_some_and(|own| *own != theirs[frame.bytes.clone()]))
-        {
+        let own =
+            |frame: &Frame| own.binary_search_by_key(&frame.number, |it| it.number).ok().map(|it| &own[it]);
+        if others.sound.iter().any(|frame| own(frame).is_some_and(|own| own.reach() != frame.reach())) {
             tracing::error!(segment = number, "the log's files are from different copies of this disk");
             (self.end_is_in_doubt, self.is_worn) = (true, true);
             return Ok(());
         }
-        others.sound.retain(|frame| own_bytes(frame).is_none());
+        others.sound.retain(|frame| own(frame).is_none());
         if others.sound.is_empty() {
             return Ok(());
         }
@@ -174,6 +161,7 @@ impl Segment {
             self.frames.sound.push(Frame {
                 bytes: start..end,
                 records: end - frame.records.len()..end,
+                is_abridged: kind == Kind::Manifest,
                 ..frame
             });
         }
@@ -204,7 +192,7 @@ pub struct Reader<'a> {
 impl<'a> Reader<'a> {
     pub fn new(volume: &'a Volume) -> io::Result<Self> {
         let mut numbers = volume.list(Kind::Segment)?;
-        for number in volume.list(Kind::Mirror)? {
+        for number in &volume.list(Kind::Mirror)? | &volume.list(Kind::Manifest)? {
             if numbers.insert(number) {
                 File::create_new(volume.path(Kind::Segment, number))?;
             }

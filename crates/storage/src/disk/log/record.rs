@@ -1,10 +1,14 @@
 //! What frames hold.
 
+use std::io;
+
+use ebb_protocol::log::Position;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
-use ebb_protocol::{DiskId, ShardId};
+use ebb_protocol::{DiskId, EpochNumber, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::block::invalid;
 use crate::disk::shadow::Shadow;
 use crate::disk::split::Clip;
 use crate::disk::table::TableMeta;
@@ -66,11 +70,29 @@ pub enum Record<'a> {
     CheckpointV1(DiskId, Vec<(ShardId, ManifestV1)>),
     ManifestV2(ShardId, ManifestV2),
     CheckpointV2(DiskId, Sharding, Vec<(ShardId, ManifestV2)>),
-    /// The manifests of the shards that it changes follow in the same frame. It is repeated before each later manifest.
+    /// The manifests of the shards that it changes follow in the same frame. It is repeated before each later frame's local records.
     Split(Sharding),
     Manifest(ShardId, Manifest),
     /// Ends the first frame of every segment, and stands for all the records before it.
     Checkpoint(DiskId, Sharding, Vec<(ShardId, Manifest)>),
+    /// Comes before an `Append` that changes its log's epoch, or replaces entries.
+    Follows {
+        shard: ShardId,
+        previous: Position,
+        position: Position,
+    },
+    /// The new half's entries up to this epoch are parts of its parent's. Their later epochs may have the same numbers.
+    Fork {
+        half: ShardId,
+        parent: ShardId,
+        last_shared: EpochNumber,
+    },
+}
+
+pub fn unreadable(error: postcard::Error) -> io::Error {
+    invalid(format!(
+        "the log has a sound record that this build can't read ({error}). Was it written by a later one?"
+    ))
 }
 
 fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -78,6 +100,11 @@ fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::
 }
 
 impl<'a> Record<'a> {
+    /// Whether no peer could supply it.
+    pub fn is_local(&self) -> bool {
+        !matches!(self, Self::Append(..) | Self::Repeat(..) | Self::Commit(..))
+    }
+
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         postcard::to_io(self, buffer).expect("memory takes any record");
     }
@@ -122,7 +149,7 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
 #[cfg(test)]
 mod tests {
     use ebb_files::log::{Scan, file_of};
-    use ebb_protocol::log::{Effect, Entry, Position};
+    use ebb_protocol::log::{Effect, Entry};
     use proptest::collection::vec;
     use proptest::prelude::*;
 

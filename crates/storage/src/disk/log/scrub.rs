@@ -2,7 +2,6 @@
 //!
 //! Otherwise only a start reads the log, and on a quiet member it may be the only place of a write for good.
 
-use std::fs::File;
 use std::io;
 
 use ebb_files::log::Scan;
@@ -33,7 +32,7 @@ impl LogScrub {
 
 /// The frame before which one is missing, as the device has the segment.
 fn find_gap(volume: &Volume, number: u64) -> io::Result<Option<u64>> {
-    let file = File::open(volume.path(Kind::Segment, number)).inspect(direct::bypass_cache)?;
+    let file = direct::open_past_cache(&volume.path(Kind::Segment, number))?;
     let mut bytes = Vec::new();
     direct::read(file, |piece| bytes.extend_from_slice(piece))?;
     let frames = Frames::of(volume, number, &Scan::of(salt(volume.first_disk_id, number), &bytes), &bytes);

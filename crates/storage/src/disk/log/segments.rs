@@ -8,11 +8,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use ebb_files::log::{Tail, Writer};
+use ebb_files::log::{HEADER_BYTES, Tail, Writer};
 use serde::de::DeserializeOwned;
 
 use super::file_id::FileId;
 use super::frame::{OVERHEAD_BYTES, Preface, salt};
+use super::manifest_file::Abridged;
 use super::mirror::Mirror;
 use super::reading::SegmentEnd;
 use crate::disk::block;
@@ -83,10 +84,12 @@ struct Current {
 }
 
 pub struct Segments {
-    volume: Arc<Volume>,
+    pub volume: Arc<Volume>,
     current: Option<Current>,
     /// What comes before the records in the frame that was last written.
     last_head: Vec<u8>,
+    /// The number of the last frame with local records.
+    last_local: u64,
     live: BTreeSet<u64>,
     spares: BTreeSet<u64>,
     reach: Reach,
@@ -94,9 +97,9 @@ pub struct Segments {
 }
 
 impl Segments {
-    pub fn new(volume: Arc<Volume>, reach: Reach, mark: MarkFile) -> io::Result<Self> {
+    pub fn new(volume: Arc<Volume>, reach: Reach, last_local: u64, mark: MarkFile) -> io::Result<Self> {
         let (live, spares) = (volume.list(Kind::Segment)?, volume.list(Kind::Spare)?);
-        Ok(Self { volume, current: None, last_head: Vec::new(), live, spares, reach, mark })
+        Ok(Self { volume, current: None, last_head: Vec::new(), last_local, live, spares, reach, mark })
     }
 
     /// Goes on after a segment's last frame, and makes that durable. Returns the bytes that it holds.
@@ -122,7 +125,8 @@ impl Segments {
         }
         let writer = &mut self.current.as_mut().expect("a segment was started").writer;
         let used = writer.used_bytes();
-        let preface = Preface { boot: self.reach.boot, builds_on: u32::from(used > 0) }.encode();
+        let builds_on = if used > 0 { (self.reach.syncs + 1 - self.last_local) as u32 } else { 0 };
+        let preface = Preface { boot: self.reach.boot, builds_on }.encode();
         let header = writer.append(self.reach.syncs + 1, &[&[&preface[..]], records].concat())?;
         self.last_head = [header, preface].concat();
         self.reach.syncs += 1;
@@ -142,6 +146,12 @@ impl Segments {
         Ok(id)
     }
 
+    /// The frame that was just written, with only these local records of it.
+    pub fn abridge(&mut self, local: &[u8]) -> Abridged {
+        self.last_local = self.reach.syncs;
+        Abridged { number: self.last_local, payload: [&self.last_head[HEADER_BYTES..], local].concat() }
+    }
+
     fn start(&mut self, number: u64) -> io::Result<()> {
         // Otherwise a new segment could be started in a folder that has taken the place of ours.
         if self.current.as_ref().is_some_and(|current| !current.id.is_still_there()) {
@@ -157,13 +167,18 @@ impl Segments {
         Ok(())
     }
 
+    pub fn has_any_below(&self, number: u64) -> bool {
+        self.live.first().is_some_and(|&oldest| oldest < number)
+    }
+
     pub fn retire_below(&mut self, number: u64, newest_unfit: u64) {
         if self.spares.remove(&newest_unfit) {
             self.volume.remove(self.volume.path(Kind::Spare, newest_unfit));
         }
-        while self.live.first().is_some_and(|&oldest| oldest < number) {
+        while self.has_any_below(number) {
             let oldest = self.live.pop_first().expect("there is a first");
             self.volume.remove(self.volume.path(Kind::Mirror, oldest));
+            self.volume.remove(self.volume.path(Kind::Manifest, oldest));
             let path = self.volume.path(Kind::Segment, oldest);
             // One that was set aside has a second name, and mustn't be written over.
             if oldest > newest_unfit

@@ -29,7 +29,8 @@ fn decode(salt: Salt, segment: &[u8], offset: usize) -> Option<Frame> {
     let end = offset + HEADER_BYTES + u32::from_le_bytes(read_array(fields).ok()?) as usize;
     let mut field = || read_array(fields).ok().map(u64::from_le_bytes);
     let preface = Preface { boot: BootId(field()?), builds_on: u32::from(offset > 0) };
-    let frame = Frame { number: field()?, preface, bytes: offset..end, records: offset + HEADER_BYTES..end };
+    let (bytes, records) = (offset..end, offset + HEADER_BYTES..end);
+    let frame = Frame { number: field()?, preface, bytes, records, is_abridged: false };
     (field()? == xxh3_64(segment.get(frame.records.clone())?)).then_some(frame)
 }
 
