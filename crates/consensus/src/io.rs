@@ -1,19 +1,23 @@
 //! A node's log, mark and stamp as files, written on a thread of their own so that a slow sync
 //! doesn't silence the node.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
 use ebb_files::stamp::{Origin, Progress, Stamp};
-use ebb_files::{open_private, sync_folder_of};
+use ebb_files::{is_full, open_private, sync_folder_of};
 use ebb_protocol::Lineage;
 
 use crate::log::Mark;
 use crate::log_file::{Contents, LogFile};
 use crate::{Recovered, Write, WriteId};
+
+const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 
 pub struct Disk {
     log_path: PathBuf,
@@ -42,11 +46,12 @@ impl Disk {
         if found.is_damaged {
             let kept = log_path.with_extension("damaged");
             tracing::warn!(?kept, "the Raft log is old or damaged; catching up from the others");
-            ebb_files::replace_unsynced(&kept, &file)?;
+            unless_full(ebb_files::replace_unsynced(&kept, &file))?;
         }
-        found.unproved.take_if(|_| tail.is_none());
-        let log = found.unproved.as_ref().and(tail).map(|tail| LogFile::reopen(&log_path, tail));
-        Ok((Self { log: log.transpose()?, log_path, mark_path, mark: None, stamp, is_stamp_evidence }, found))
+        let log = found.unproved.as_ref().and(tail).map(|tail| unless_full(LogFile::reopen(&log_path, tail)));
+        let log = log.transpose()?.flatten();
+        found.unproved.take_if(|_| log.is_none());
+        Ok((Self { log, log_path, mark_path, mark: None, stamp, is_stamp_evidence }, found))
     }
 
     /// The logs that gave way to a later lineage.
@@ -63,33 +68,41 @@ impl Disk {
         Ok(logs)
     }
 
-    /// Runs until the sender is dropped.
+    /// Runs until the sender is dropped. On a full disk it waits for room, and the rest of the process goes on.
     pub fn serve(mut self, writes: &Receiver<Write>, mut done: impl FnMut(WriteId)) -> io::Result<()> {
-        let mut held = None;
-        while let Some(mut batch) = held.take().or_else(|| writes.recv().ok()) {
-            for mut next in writes.try_iter() {
-                if next.replaces_log {
-                    held = Some(next);
-                    break;
-                }
+        let mut queue = VecDeque::new();
+        while let Some(mut batch) = queue.pop_front().or_else(|| writes.recv().ok()) {
+            queue.extend(writes.try_iter());
+            while let Some(mut next) = queue.pop_front_if(|next| !next.replaces_log) {
                 batch.bytes.append(&mut next.bytes);
                 (batch.id, batch.mark) = (next.id, next.mark);
             }
-            batch.begins.map(|lineage| self.set_aside(lineage)).transpose()?;
-            let log = if batch.replaces_log {
-                self.clear_stamp()?;
-                LogFile::replace(&self.log_path, &batch.bytes)?
-            } else {
-                let mut log = self.log.take().expect("a log that isn't open is replaced first");
-                log.append(&batch.bytes)?;
-                log.sync()?;
-                log
-            };
+            let mut has_warned = false;
+            while unless_full(self.write(&batch))?.is_none() {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::error!("the disk is full, and the Raft log waits until space is freed");
+                }
+                match writes.recv_timeout(FULL_DISK_RETRY) {
+                    Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                    next => queue.extend(next),
+                }
+            }
+            self.log.as_mut().filter(|_| !batch.replaces_log).map(LogFile::sync).transpose()?;
             self.set_mark(&batch.mark)?;
             self.set_stamp(&batch.mark)?;
-            self.log = Some(log);
             done(batch.id);
         }
+        Ok(())
+    }
+
+    /// After a failure the call can be repeated.
+    fn write(&mut self, batch: &Write) -> io::Result<()> {
+        batch.begins.map(|lineage| self.set_aside(lineage)).transpose()?;
+        if !batch.replaces_log {
+            return self.log.as_mut().expect("a log that isn't open is replaced first").append(&batch.bytes);
+        }
+        self.clear_stamp()?;
+        self.log = Some(LogFile::replace(&self.log_path, &batch.bytes)?);
         Ok(())
     }
 
@@ -144,6 +157,10 @@ fn mark_from(origin: Origin) -> Vec<u8> {
         }
         _ => Vec::new(),
     }
+}
+
+fn unless_full<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if is_full(&error) { Ok(None) } else { Err(error) })
 }
 
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
