@@ -42,9 +42,9 @@ with Lab() as lab:
         lab.ebb("chaos", "wipe", "db-2", "db-3")
         lab.ebb("chaos", "revive", "db-1", "db-2", "db-3")
         time.sleep(10)
-        for flags in [], ["--give-up", "db-1"]:
-            done = lab.ebb("recover", "db", "--accept-data-loss", "db", *flags, check=False)
-            lab.say(f"ebb recover {flags}: exit {done.returncode}: {(done.stdout + done.stderr)[-400:]}")
+        for given_up in [], ["db-1"]:
+            done = lab.recovery(give_up=given_up, check=False)
+            lab.say(f"ebb recover, without {given_up}: exit {done.returncode}: {(done.stdout + done.stderr)[-400:]}")
             if not done.returncode:
                 break
     else:
