@@ -31,6 +31,7 @@ mod planning;
 mod proof;
 mod proposer;
 mod publisher;
+mod read_back;
 mod recorder;
 mod recover;
 mod room;

@@ -53,7 +53,7 @@ impl Situation<'_> {
     }
 
     /// What its copies still have to ship, including those that have no destination yet.
-    fn bytes_left(&self, transfers: &Transfers) -> u64 {
+    pub(crate) fn bytes_left(&self, transfers: &Transfers) -> u64 {
         let left = |&member: &MemberId| {
             let has_data = self.is_full_replica(member) || self.record.former.contains(&member);
             match self.record.copies.iter().find(|order| order.to == member) {

@@ -10,6 +10,7 @@ use ebb_protocol::admin::{AdminReply, Change, LONGEST_PROOF, Proof, Refusal};
 use ebb_protocol::control::Order;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Epoch, Replica};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::command::Step;
@@ -50,6 +51,8 @@ struct Round {
     /// Whose epochs may have changed since they were asked.
     changed: BTreeSet<ShardId>,
     proved: BTreeMap<ShardId, Epoch>,
+    /// The leavers', as they were when it began.
+    exclusions: BTreeMap<MemberId, Exclusion>,
 }
 
 impl Proofs {
@@ -95,6 +98,7 @@ impl Proofs {
             request,
             fence,
             nonce: self.last_nonce,
+            exclusions: leavers.iter().map(|leaver| (*leaver, view.map.exclusion_of(*leaver))).collect(),
             leavers,
             retires,
             began: view.now,
@@ -130,13 +134,21 @@ impl Proofs {
             round.repeat_at = view.now + REPEAT_AFTER;
             shards.extend(round.open.keys());
         }
-        let mut by_primary: BTreeMap<MemberId, Vec<(ShardId, EpochNumber)>> = BTreeMap::new();
+        let mut by_primary: BTreeMap<MemberId, Vec<_>> = BTreeMap::new();
         for shard in shards.into_iter().filter(|shard| is_provable(view, *shard)) {
             if let (Some(active), Some(asked)) =
                 (&view.map.shard(shard).record.active, round.open.get_mut(&shard))
             {
                 *asked = Some(active.epoch.number);
-                by_primary.entry(active.epoch.primary).or_default().push((shard, active.epoch.number));
+                let held_it =
+                    |leaver| view.map.known_holdings(leaver).is_none_or(|held| held.contains(&shard));
+                let exclusions = round.exclusions.iter().filter(|(leaver, _)| held_it(**leaver));
+                let latest = exclusions.map(|(_, exclusion)| *exclusion).max().unwrap_or_default();
+                by_primary.entry(active.epoch.primary).or_default().push((
+                    shard,
+                    active.epoch.number,
+                    latest,
+                ));
             }
         }
         for (primary, shards) in by_primary {
@@ -150,9 +162,16 @@ impl Proofs {
         let has_answered = |shard| round.proved.contains_key(&shard);
         let leavers =
             sift(view.map, round.leavers, has_answered, "no answer to the proof from all replicas")?;
+        // A leaver may have been called back and excluded anew.
+        if leavers.iter().any(|leaver| round.exclusions[leaver] != view.map.exclusion_of(*leaver)) {
+            return Err(Refusal::Waiting("a leaver was excluded again during the proof".into()));
+        }
         let stays =
             |it: &Replica| view.roster.has_stayed(it) && !view.roster.members[&it.member].is_leaving();
-        let stands = |shard| round.proved[&shard].replicas.iter().all(stays) && is_provable(view, shard);
+        let stands = |shard| {
+            !Guard::VouchersHaveStayed.holds()
+                || round.proved[&shard].replicas.iter().all(stays) && is_provable(view, shard)
+        };
         let leavers = sift(view.map, leavers, stands, "a replica failed during the proof")?;
 
         let shards = shards_to_prove(view.map, &leavers);

@@ -14,6 +14,7 @@ use crate::capacity::DiskSpace;
 use crate::copy::{CopyReport, PaceOrder};
 use crate::log::Position;
 use crate::map::{Activation, GatewayAddress, MapUpdate};
+use crate::read_back::{Exclusion, ReadBackOrder};
 use crate::recovery::Decision;
 use crate::sharding::{Depth, Sharding};
 use crate::store::Ranks;
@@ -206,8 +207,13 @@ pub enum Order {
     /// by silence; it may be repeated.
     Prove {
         nonce: u64,
-        shards: Vec<(ShardId, EpochNumber)>,
+        /// Each with the exclusion after which its replicas must have been read back.
+        shards: Vec<(ShardId, EpochNumber, Exclusion)>,
     },
+    /// A session starts with none.
+    ReadBack(ReadBackOrder),
+    /// How long the copies will go on, unless they stand still or will take very long. A session starts with none.
+    DrainLeft(Option<Duration>),
     Pace(PaceOrder),
     /// Asks for a [`Report::Pong`].
     Ping {

@@ -18,6 +18,10 @@ pub enum Guard {
     AllThreeCopies,
     SyncBeforeAck,
     FreshProof,
+    PassesFollowTheExclusion,
+    OnlyReplicasOnDiskVouch,
+    EveryReplicaVouches,
+    VouchersHaveStayed,
     RestartMarkedMembers,
     Ticket,
     LateDeletionNeedsProof,
@@ -97,7 +101,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 91] = [
+    pub const ALL: [Guard; 95] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -113,6 +117,10 @@ impl Guard {
         Guard::AllThreeCopies,
         Guard::SyncBeforeAck,
         Guard::FreshProof,
+        Guard::PassesFollowTheExclusion,
+        Guard::OnlyReplicasOnDiskVouch,
+        Guard::EveryReplicaVouches,
+        Guard::VouchersHaveStayed,
         Guard::RestartMarkedMembers,
         Guard::Ticket,
         Guard::LateDeletionNeedsProof,

@@ -18,6 +18,7 @@ pub mod metrics;
 pub mod neglect;
 pub mod operation;
 mod peers;
+pub mod read_back;
 pub mod recovery;
 mod routes;
 pub mod sharding;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::copy::{CopyProgress, FilesWanted};
 use crate::fragments::Fragments;
 use crate::log::{Entry, LogShape, Position};
+use crate::read_back::Exclusion;
 use crate::sharding::Sharding;
 use crate::value::Value;
 use crate::{BootId, DiskId, ShardId};
@@ -244,8 +245,8 @@ pub trait Store {
     /// Returns the shard to the default state and frees its space.
     fn discard(&mut self, shard: ShardId);
     /// Whether a full replica's files and the log are really in the volume, and not merely open, and have been read
-    /// back from it. Reading goes on in the background, so a first call may fail where a later one passes.
-    fn is_on_disk(&mut self, shard: ShardId) -> bool;
+    /// back from it since the exclusion. Reading goes on in the background, so a first call may fail where a later one passes.
+    fn is_on_disk(&mut self, shard: ShardId, since: Exclusion) -> bool;
     /// Whether the disk is known to hold all that `boot` ever synced: it is this boot, or each start since
     /// then found the disk matching its mark.
     fn is_unbroken_since(&self, boot: BootId) -> bool;

@@ -3,6 +3,7 @@
 use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Store;
 
 use crate::checksum::Checksum;
@@ -77,10 +78,11 @@ impl Follower {
         }
     }
 
-    pub fn vouch<S: Store, R>(&self, local: &mut Local<S, R>, nonce: u64, index: u64) {
+    pub fn vouch<S: Store, R>(&self, local: &mut Local<S, R>, nonce: u64, index: u64, exclusion: Exclusion) {
         let shard = self.term.shard;
-        if self.ack.durable >= index && self.ack.full && local.is_full(shard) && local.store.is_on_disk(shard)
-        {
+        let mut is_on_disk =
+            || self.ack.full && local.is_full(shard) && local.store.is_on_disk(shard, exclusion);
+        if self.ack.durable >= index && (!Guard::OnlyReplicasOnDiskVouch.holds() || is_on_disk()) {
             local.answer(self.primary, self.term, Answer::Vouched { nonce });
         }
     }

@@ -16,6 +16,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, Entry, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Forced, Proposal, Replica};
 use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, Time};
 
@@ -282,12 +283,12 @@ impl Leader {
         !rows.is_empty()
     }
 
-    pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64) {
+    pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64, exclusion: Exclusion) {
         let can_prove = self.stage == Stage::Active && self.epoch.takes_writes();
         if can_prove && self.proofs.iter().all(|proof| proof.nonce != nonce) {
             let index = self.append(local, Vec::new(), Some(nonce), &[]);
             let replicas = self.epoch.replicas.iter().map(|replica| replica.member).collect();
-            self.proofs.push(Proof::new(nonce, index, replicas, local.now));
+            self.proofs.push(Proof::new(nonce, index, exclusion, replicas, local.now));
         }
     }
 

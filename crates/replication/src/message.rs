@@ -2,6 +2,7 @@
 
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::Activation;
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::{Layer, Place, RowPage};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
@@ -84,6 +85,7 @@ pub(crate) enum Ask {
     Vouch {
         nonce: u64,
         index: u64,
+        exclusion: Exclusion,
     },
 }
 

@@ -273,8 +273,8 @@ impl<S: Store, O: Operation> Node<S, O> {
         match order {
             Order::Map(update) => self.learn(update),
             Order::Prove { nonce, shards } => {
-                for (shard, epoch) in shards {
-                    self.shards.touch(shard).prove(&mut self.local, epoch, nonce);
+                for (shard, epoch, exclusion) in shards {
+                    self.shards.touch(shard).prove(&mut self.local, epoch, nonce, exclusion);
                 }
             }
             Order::Salvage { shard, decision, lost } => {

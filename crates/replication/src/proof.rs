@@ -1,6 +1,8 @@
 //! A primary's part in a proof: a nonce is logged, and each replica that has synced it vouches for its files.
 
 use ebb_protocol::control::ShardNews;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, Time};
 
@@ -12,6 +14,7 @@ pub(crate) struct Proof {
     pub nonce: u64,
     /// The entry that holds the nonce.
     index: u64,
+    exclusion: Exclusion,
     /// Replicas, the primary included, that haven't vouched yet.
     missing: Vec<MemberId>,
     started: Time,
@@ -20,12 +23,12 @@ pub(crate) struct Proof {
 }
 
 impl Proof {
-    pub fn new(nonce: u64, index: u64, replicas: Vec<MemberId>, now: Time) -> Self {
-        Self { nonce, index, missing: replicas, started: now, asked: now, was_committed: false }
+    pub fn new(nonce: u64, index: u64, exclusion: Exclusion, replicas: Vec<MemberId>, now: Time) -> Self {
+        Self { nonce, index, exclusion, missing: replicas, started: now, asked: now, was_committed: false }
     }
 
     pub fn vouched(&mut self, member: MemberId) {
-        self.missing.retain(|&missing| missing != member);
+        self.missing.retain(|&missing| missing != member && Guard::EveryReplicaVouches.holds());
     }
 
     /// Returns whether there is more to do.
@@ -35,12 +38,17 @@ impl Proof {
         let is_committed = local.committed(term.shard) >= self.index;
         if is_committed != self.was_committed || local.since(self.asked) > timing::RESEND {
             (self.asked, self.was_committed) = (local.now, is_committed);
-            if is_committed && local.is_full(term.shard) && local.store.is_on_disk(term.shard) {
+            if is_committed && local.is_full(term.shard) && local.store.is_on_disk(term.shard, self.exclusion)
+            {
                 self.vouched(local.me);
             }
             let me = local.me;
             for &member in self.missing.iter().filter(|&&member| member != me) {
-                local.ask(member, term, Ask::Vouch { nonce: self.nonce, index: self.index });
+                local.ask(
+                    member,
+                    term,
+                    Ask::Vouch { nonce: self.nonce, index: self.index, exclusion: self.exclusion },
+                );
             }
         }
         if self.missing.is_empty() {

@@ -8,6 +8,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::operation::{Operation, Outcome, TOO_FEW_ZONES};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
@@ -327,9 +328,9 @@ impl<O: Operation> Shard<O> {
             Ask::Committed { log, committed, era } => {
                 mending::give_entries(local, (from, term), (&log, committed), era)
             }
-            Ask::Vouch { nonce, index } => {
+            Ask::Vouch { nonce, index, exclusion } => {
                 if let Role::Follower(follower) = &self.role {
-                    follower.vouch(local, nonce, index);
+                    follower.vouch(local, nonce, index, exclusion);
                 }
             }
         }
@@ -391,11 +392,17 @@ impl<O: Operation> Shard<O> {
         }
     }
 
-    pub fn prove<S: Store>(&mut self, local: &mut Local<S, O::Reply>, epoch: EpochNumber, nonce: u64) {
+    pub fn prove<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        epoch: EpochNumber,
+        nonce: u64,
+        exclusion: Exclusion,
+    ) {
         if let Role::Leader(leader) = &mut self.role
             && leader.term.epoch == epoch
         {
-            leader.prove(local, nonce);
+            leader.prove(local, nonce, exclusion);
         }
     }
 

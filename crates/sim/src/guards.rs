@@ -11,7 +11,11 @@ use crate::{Broken, Summary, fleet, salvage};
 
 /// These take faults that random runs would hardly ever line up. The tests of `replication` and `director` do, with each
 /// guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 6] = [
+pub const STAGED_ELSEWHERE: [Guard; 10] = [
+    Guard::PassesFollowTheExclusion,
+    Guard::OnlyReplicasOnDiskVouch,
+    Guard::EveryReplicaVouches,
+    Guard::VouchersHaveStayed,
     Guard::WitnessHasItsDisk,
     Guard::WitnessesReachKnownCommit,
     Guard::LearnerAwaitsReplicas,
@@ -179,6 +183,10 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::WitnessHasItsDisk
         | Guard::WitnessesReachKnownCommit
         | Guard::LearnerAwaitsReplicas
+        | Guard::PassesFollowTheExclusion
+        | Guard::OnlyReplicasOnDiskVouch
+        | Guard::EveryReplicaVouches
+        | Guard::VouchersHaveStayed
         | Guard::LaggingRecordNeedsThree
         | Guard::MostMembersAreHeard
         | Guard::ChecksumsAgree => unreachable!("they are staged elsewhere"),

@@ -247,6 +247,13 @@ impl World {
         task.awaited = Some(caller);
         let call = operator.port.0.borrow_mut().call.take().expect("a pass waits only for its calls");
         self.env.after(TIMEOUT, Event::Operator(id, OperatorInput::Answer(caller, Answer::TimedOut)));
+        if let Call::Orchestrator(request) = &call
+            && let Request::Destroy { members, ticket, proof, .. } = &**request
+        {
+            for &leaver in members {
+                self.checks.proof_ages.note_proof(ticket.id, leaver, proof.grace, self.env.now);
+            }
+        }
         match call {
             Call::Database(request) => self.call_database(caller, request),
             Call::AreBlank(members) => {

@@ -140,9 +140,7 @@ impl World {
 
     fn take_change(&mut self, change: &Change) {
         match change {
-            Change::Tombstone(_, Some(volume)) => {
-                self.check_destruction(volume, Settings::default().ticket_lifetime)
-            }
+            Change::Tombstone(_, Some(volume)) => self.check_destruction(volume),
             Change::Volume(_, Some(volume)) if volume.cluster == CLUSTER => {
                 let host = self.hosts.keys().find(|host| host.to_string() == volume.host);
                 self.env.hosts.extend(host.map(|host| (volume.member, *host)));
@@ -167,7 +165,7 @@ impl World {
             return;
         };
         let (id, disk) = (volume.member, member.durable().data);
-        let since = moved_at.saturating_sub(Settings::default().ticket_lifetime);
+        let since = self.checks.oldest_nonce_for(id, moved_at);
         let vouches = |it| it != id && self.checks.reports.was_awake_since(it, moved_at);
         for shard in self.checks.records.iter().map(|record| record.id) {
             require!(
@@ -203,6 +201,9 @@ impl World {
             _ => "takes the lease",
         };
         let reply = self.call_orchestrator(request);
+        if let Ok(Reply::Ticket(ticket)) = &reply {
+            self.checks.proof_ages.note_ticket(ticket.id, self.env.now);
+        }
         match &reply {
             Ok(_) => self.note_effect(|| format!("the operator {name}")),
             Err(error) => info!("turns the operator down: {error}"),

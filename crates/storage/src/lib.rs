@@ -12,6 +12,7 @@ mod disk_usage;
 mod mark;
 mod memory;
 mod memtable;
+mod passes;
 mod pools;
 mod removal;
 mod rules;

@@ -3,6 +3,7 @@
 
 mod copies;
 mod holes;
+mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{Entry, Position, receipt_rank};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
@@ -22,6 +24,7 @@ use ebb_protocol::{BootId, DiskId, ShardId};
 use self::copies::FilesName;
 pub use self::copies::MemoryCopy;
 use self::holes::Holes;
+use self::read_back::ReadBack;
 use crate::mark::{Found, Mark, Reach};
 use crate::memtable::{self, Memtable};
 use crate::rules;
@@ -216,6 +219,7 @@ pub struct MemoryStore {
     salvages: BTreeMap<ShardId, Replica>,
     copied_bytes: u64,
     fails_reads: bool,
+    read_back: ReadBack,
     damage_news: Vec<ShardId>,
     synced: SyncId,
     started: SyncId,
@@ -247,6 +251,7 @@ impl MemoryStore {
             salvages: BTreeMap::new(),
             copied_bytes: 0,
             fails_reads: false,
+            read_back: ReadBack::default(),
             damage_news: Vec::new(),
             synced: 0,
             started: 0,
@@ -333,6 +338,9 @@ impl MemoryStore {
 
     fn change(&mut self, shard: ShardId, change: Change) {
         self.visible.change(shard, &change);
+        if matches!(change, Change::Install(_) | Change::Merge | Change::Suspect(_) | Change::Discard) {
+            self.read_back.passes.retain(|other| *other != shard);
+        }
         self.salvages.retain(|id, _| *id != shard && !matches!(change, Change::Split(_)));
         if !matches!(change, Change::Commit(_)) {
             self.pending = self.started + 1;
@@ -524,8 +532,8 @@ impl Store for MemoryStore {
         self.change(shard, Change::Discard);
     }
 
-    fn is_on_disk(&mut self, shard: ShardId) -> bool {
-        !self.state(shard).log_only && !self.has_holes(shard)
+    fn is_on_disk(&mut self, shard: ShardId, since: Exclusion) -> bool {
+        !self.has_holes(shard) && self.has_read_back(shard, since)
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {

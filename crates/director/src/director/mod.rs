@@ -15,6 +15,7 @@
 //! | `room` | Which copies fit, and which writes are refused |
 //! | `proof` | Whether a leaver's data is safe elsewhere |
 //! | `recorder` | When commits are recorded, and whether that record may be behind |
+//! | `read_back` | What each member reads back for the proofs to come |
 //! | `publisher` | What each member is told of the map, and when |
 //!
 //! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
@@ -41,6 +42,7 @@ use crate::planning::{Planner, Planning};
 use crate::proof::Proofs;
 use crate::proposer::{Proposer, Sequel};
 use crate::publisher::Publisher;
+use crate::read_back::ReadBacks;
 use crate::recorder::Recorder;
 use crate::room::Rooms;
 use crate::roster::Liveness;
@@ -78,6 +80,7 @@ pub struct Director {
     copies: Copies,
     rooms: Rooms,
     proofs: Proofs,
+    read_backs: ReadBacks,
     pings: PingRounds,
     publisher: Publisher,
     recorder: Recorder,
@@ -104,6 +107,7 @@ impl Director {
             copies: Copies::new(now, map.calm_micros),
             rooms: Rooms::default(),
             proofs: Proofs::new(seed),
+            read_backs: ReadBacks::default(),
             pings: PingRounds::default(),
             publisher: Publisher::default(),
             recorder: Recorder::new(now),
@@ -225,6 +229,7 @@ impl Director {
         self.recorder.review(self.facts.view(map), &mut self.proposer, &mut self.actions);
         self.facts.roster.commits_lag = self.recorder.may_lag();
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
+        self.read_backs.review(self.facts.view(map), &self.copies, &mut self.actions);
         if review.barred_have_changed {
             self.planning.note_change();
         }

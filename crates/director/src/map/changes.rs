@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal, Standing};
 use ebb_protocol::guard::Guard;
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -133,6 +134,7 @@ impl ClusterMap {
         self.proved.retain(|member| excluded.contains(member));
         for member in self.members.values_mut().filter(|member| member.standing != wanted(member)) {
             member.standing = wanted(member);
+            self.exclusions.insert(member.spec.id, Exclusion(self.version));
             outcome.members.insert(member.spec.id);
         }
         Ok(())
@@ -190,8 +192,13 @@ impl ClusterMap {
         self.members.get(&member).filter(|_| self.epoch_floor == 0).map(|member| &member.held)
     }
 
+    /// After which its proof needs replicas read back. A recovery may have lost the exclusion, and counts as a later one.
+    pub(crate) fn exclusion_of(&self, leaver: MemberId) -> Exclusion {
+        self.exclusions.get(&leaver).copied().unwrap_or_default().max(Exclusion(self.epoch_floor))
+    }
+
     /// The shards that its proof covers.
-    fn shards_held(&self, member: MemberId) -> Vec<ShardId> {
+    pub(crate) fn shards_held(&self, member: MemberId) -> Vec<ShardId> {
         match self.known_holdings(member) {
             Some(held) => held.iter().copied().collect(),
             None => self.records().map(|record| record.id).collect(),

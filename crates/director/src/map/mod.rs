@@ -14,6 +14,7 @@ use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::lease::Weights;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Forced, ShardRecord};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,8 @@ pub struct ClusterMap {
     pub(crate) switched_off: BTreeSet<MemberId>,
     /// For those in `recovering`, unless an earlier release decided on them.
     pub(crate) unwritten: BTreeMap<ShardId, Unwritten>,
+    /// Each member's latest. It outlasts the member, whose folder may go late.
+    exclusions: BTreeMap<MemberId, Exclusion>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,9 +116,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last eleven fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last twelve fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 11]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 12]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -355,7 +358,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=11).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=12).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

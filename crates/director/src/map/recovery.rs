@@ -12,6 +12,7 @@ use ebb_protocol::admin::{Inventory, MemberSpec, Refusal, Standing};
 use ebb_protocol::control::Holding;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Forced, Proposal, Replica};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::recovery::{Decision, next_era};
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{EpochNumber, MemberId, ShardId};
@@ -127,6 +128,7 @@ impl ClusterMap {
         let held = self.records().map(|record| record.id).collect();
         let member = self.members.entry(spec.id).or_insert_with(|| Member::new(spec));
         (member.standing, member.held) = (Standing::Excluded, held);
+        self.exclusions.insert(member.spec.id, Exclusion(self.version));
         self.exclusion_version += 1;
     }
 

@@ -6,6 +6,7 @@ mod damage;
 mod failover;
 mod leases;
 mod moves;
+mod proofs;
 mod random;
 mod rebalancing;
 mod reboots;

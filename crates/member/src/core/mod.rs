@@ -23,11 +23,13 @@ mod ticker;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, CopyId, Forward};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::log::Position;
+use ebb_protocol::read_back::ReadBackOrder;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
@@ -57,9 +59,19 @@ pub trait MemberStore: Store {
     fn back_pressure(&self) -> f64 {
         0.0
     }
+
+    /// Has these shards, and no others, read back ahead of their proofs.
+    fn order_read_back(&mut self, order: ReadBackOrder);
+
+    /// Has that end with the drain, and take no more than this share of the time.
+    fn pace_read_back(&mut self, _drain_left: Option<Duration>, _pace: f64) {}
 }
 
-impl MemberStore for MemoryStore {}
+impl MemberStore for MemoryStore {
+    fn order_read_back(&mut self, order: ReadBackOrder) {
+        self.order_read_back(order);
+    }
+}
 
 impl MemberStore for DiskStore {
     fn keep_compact(&mut self, shards: BTreeSet<ShardId>) {
@@ -72,6 +84,14 @@ impl MemberStore for DiskStore {
 
     fn back_pressure(&self) -> f64 {
         self.back_pressure()
+    }
+
+    fn order_read_back(&mut self, order: ReadBackOrder) {
+        self.order_read_back(order);
+    }
+
+    fn pace_read_back(&mut self, drain_left: Option<Duration>, pace: f64) {
+        self.pace_read_back(drain_left, pace);
     }
 }
 
@@ -116,6 +136,7 @@ pub struct Core<S, C: Command> {
     reported_commits: BTreeMap<ShardId, Position>,
     map_version: u64,
     pace: Pace,
+    drain_left: Option<Duration>,
     sync_cycle: SyncCycle,
 }
 
@@ -130,6 +151,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             reported_commits: BTreeMap::new(),
             map_version: 0,
             pace: Pace::default(),
+            drain_left: None,
             sync_cycle: SyncCycle::default(),
         }
     }
@@ -149,6 +171,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.reported_sizes.clear();
         self.reported_commits.clear();
         self.note_room(BTreeMap::new());
+        self.drain_left = None;
+        self.node.store_mut().order_read_back(ReadBackOrder::default());
         let Identity { member, boot, address, config } = self.identity;
         let (disk, sidelined) = (self.node.store().disk_id(), self.node.sidelined());
         let (holdings, sharding) = (self.node.open_session(), self.node.store().sharding());
@@ -175,6 +199,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         waits.load = Load { bytes: waits.load.bytes + load.bytes, throttle, ..load };
         let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
         self.pace.observe(now, answered, waits.disk.mean());
+        self.node.store_mut().pace_read_back(self.drain_left, self.pace.share());
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();
         let (commits_lag, weights) = (self.node.commits().suspects_lag, self.node.weights().digest());
@@ -240,6 +265,11 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             Order::Pace(pace) => {
                 self.pace.obey(pace);
                 self.node.order(order);
+            }
+            Order::ReadBack(order) => self.node.store_mut().order_read_back(order),
+            Order::DrainLeft(left) => {
+                self.drain_left = left;
+                self.node.store_mut().pace_read_back(left, self.pace.share());
             }
             Order::Room(shards) => self.note_room(shards),
             Order::VolumeSize(bytes) => self.admission.rooms.volume_size = Some(bytes),

@@ -53,7 +53,7 @@ impl Pace {
     }
 
     /// A person who sets a cap has chosen the pace.
-    fn share(&self) -> f64 {
+    pub(super) fn share(&self) -> f64 {
         if self.order.bytes_per_second.is_some() { 1.0 } else { self.share }
     }
 

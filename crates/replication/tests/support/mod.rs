@@ -12,6 +12,7 @@ use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
 };
 use ebb_protocol::operation::{Keys, Operation, Outcome, Recall, Receipts, Session, Stamp, Turn};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::recovery::{Decision, Survey, best_copy, next_era};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, Ranks, ReplicaState, Store};
@@ -294,7 +295,8 @@ impl Cluster {
 
     pub fn prove(&mut self, nonce: u64) {
         let epoch = self.record.active.clone().unwrap().epoch;
-        self.node(epoch.primary.0).order(Order::Prove { nonce, shards: vec![(SHARD, epoch.number)] });
+        self.node(epoch.primary.0)
+            .order(Order::Prove { nonce, shards: vec![(SHARD, epoch.number, Exclusion(nonce))] });
         self.run();
     }
 

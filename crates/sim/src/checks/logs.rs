@@ -18,8 +18,8 @@ use crate::clients::Version;
 use crate::environment::Zone;
 use crate::verdict::{Promise, fail, require};
 
-/// Far longer than a ticket lasts.
-const PROOFS_KEPT: Duration = Duration::from_secs(30);
+/// Longer than any ticket lasts.
+const PROOFS_KEPT: Duration = Duration::from_secs(40);
 
 /// How much of one replica has been looked at.
 #[derive(Clone, Copy, Default)]

@@ -2,6 +2,7 @@
 
 mod history;
 mod logs;
+mod proof_ages;
 mod reports;
 pub mod space;
 mod survival;
@@ -46,6 +47,7 @@ pub struct Checks {
     applied: BTreeMap<u64, (u64, u64)>,
     leaders: BTreeMap<u64, MemberId>,
     excluded_at: BTreeMap<MemberId, Time>,
+    pub proof_ages: proof_ages::ProofAges,
     pub retired: BTreeSet<MemberId>,
     destroyed: BTreeSet<MemberId>,
     /// The volume of every member that there has been, long gone or not.
@@ -77,6 +79,7 @@ impl Checks {
             applied,
             leaders,
             excluded_at,
+            proof_ages: Default::default(),
             retired,
             destroyed,
             volumes,
@@ -151,6 +154,13 @@ impl Checks {
             at.index
         );
         is_first
+    }
+
+    /// When a proof's nonce must have been written at the earliest, for the leaver's volume to go at `time`.
+    pub fn oldest_nonce_for(&self, leaver: MemberId, time: Time) -> Time {
+        self.proof_ages
+            .oldest_allowed(leaver, time)
+            .max(self.excluded_at.get(&leaver).copied().unwrap_or_default())
     }
 
     fn take_map(&mut self, core: &Coordinator, members: impl Iterator<Item = MemberId>, now: Time) {
@@ -254,16 +264,15 @@ impl World {
     }
 
     /// When the orchestrator orders a volume removed.
-    pub fn check_destruction(&mut self, volume: &Volume, ticket_lifetime: Time) {
+    pub fn check_destruction(&mut self, volume: &Volume) {
         let (id, checks) = (volume.member, &self.checks);
         if checks.destroyed.contains(&id) {
             return;
         }
-        let Some(&excluded_at) = checks.excluded_at.get(&id) else {
-            return require!(DestroyedOnlyOnProof, false, "member {id} is destroyed, but not excluded");
-        };
+        let is_excluded = checks.excluded_at.contains_key(&id);
+        require!(DestroyedOnlyOnProof, is_excluded, "member {id} is destroyed, but not excluded");
         require!(DestroyedOnlyOnProof, !checks.is_in_use(id), "member {id} is destroyed while in use");
-        let since = excluded_at.max(self.env.now.saturating_sub(ticket_lifetime));
+        let since = checks.oldest_nonce_for(id, self.env.now);
         let disk = self.members.get(&id).map(|member| member.durable().data);
         for shard in checks.records.iter().map(|record| record.id) {
             let has_data = disk.as_ref().is_some_and(|disk| {

@@ -202,7 +202,10 @@ impl DiskStore {
             Report::Flushed(subject, plan, flushed) => self.finish_flush(subject, plan, flushed),
             Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
             Report::Scrubbed(bad_tables) => bad_tables.iter().for_each(|bad| self.suspect(bad)),
-            Report::LogScrubbed(segment, checked) => self.finish_log_scrub(segment, checked),
+            Report::LogScrubbed(segment, checked) => {
+                let checked = checked.inspect_err(|error| self.read_back.note_log_damage(segment, error));
+                self.finish_log_scrub(segment, checked);
+            }
             Report::ReadBack(findings) => self.finish_reading_back(findings),
             Report::Upgraded(upgraded) => self.finish_upgrade(upgraded),
             Report::Damaged(bad) => self.suspect(&bad),

@@ -170,10 +170,9 @@ impl Import {
 
     /// Hashes a part as the device has it. After a failed sync, the kernel's cache holds bytes that the device doesn't.
     fn hash_stored(&self, checksum: u128) -> io::Result<Xxh3Default> {
-        let file = File::open(self.partial.path(checksum))?;
+        let file = direct::open_past_cache(&self.partial.path(checksum))?;
         file.sync_all()?;
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-        direct::bypass_cache(&file);
         let mut hasher = Xxh3Default::new();
         direct::read(file, |piece| {
             hasher.update(piece);

@@ -1,10 +1,10 @@
 //! Work that waits for the disk. Each job has a thread of its own, so an idle store has none.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::store::Place;
@@ -14,7 +14,7 @@ use super::entry::StoredEntry;
 use super::governor::Purpose;
 use super::log::scrub;
 use super::mend::{Mended, Mender};
-use super::read_back::Findings;
+use super::read_back::{self, Findings, Throttle};
 use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::suspects::Rechecked;
@@ -23,6 +23,7 @@ use super::tree::{Rows, Run, memtable_rows, newest_rows};
 use super::upgrade::Upgraded;
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
+use crate::passes::Pass;
 
 /// Merges and scrubs give way to clients when cores are short. Flushes don't, because writes wait for
 /// them, and nor do merges that writes may soon wait for.
@@ -42,6 +43,7 @@ pub enum Lane {
     Upgrade,
     LogScrub,
     ReadBack,
+    LogReadBack,
     /// It has no bound, since a mend may wait for ever.
     Mend,
 }
@@ -275,14 +277,31 @@ impl Jobs {
         });
     }
 
-    /// A removal waits for it, so it doesn't give way.
-    pub fn read_back(&mut self, tables: Vec<Arc<Table>>, segments: BTreeSet<u64>) {
-        self.start(Lane::ReadBack, "ebb-scrub", move |writer| {
-            let volume = &writer.table_cache.volume;
-            Report::ReadBack(Findings {
-                tables: tables.iter().map(|table| (table.meta.number, table.verify())).collect(),
-                segments: segments.into_iter().map(|number| (number, scrub::check(volume, number))).collect(),
-            })
+    pub fn read_tables_back(&mut self, tables: Vec<Arc<Table>>, throttle: Arc<Throttle>) {
+        self.start(Lane::ReadBack, "ebb-read-back", move |writer| {
+            let read = |table: &Arc<Table>| {
+                let (mut pass, mut resumed) =
+                    (Pass { began: read_back::now(), took: Duration::ZERO }, Instant::now());
+                let checked = table.verify_with_pauses(|bytes| {
+                    pass.took += resumed.elapsed();
+                    if !writer.closing.load(Ordering::Relaxed) {
+                        std::thread::sleep(throttle.pause_after(bytes, resumed.elapsed()));
+                    }
+                    resumed = Instant::now();
+                });
+                (table.meta.number, checked.map(|()| pass))
+            };
+            Report::ReadBack(Findings::Tables(tables.iter().map(read).collect()))
+        });
+    }
+
+    pub fn read_segment_back(&mut self, number: u64, was_last: bool) {
+        // Taken here, since it may no longer be the last once the thread runs.
+        let began = read_back::now();
+        self.start(Lane::LogReadBack, "ebb-read-back", move |writer| {
+            let checked = scrub::check(&writer.table_cache.volume, number);
+            let pass = Pass { began, took: read_back::now() - began };
+            Report::ReadBack(Findings::Segment { number, was_last, pass, checked })
         });
     }
 

@@ -185,6 +185,7 @@ impl DiskStore {
             replicas: Replicas::new(found.replicas),
             summaries: Summaries::default(),
             flushes: Flushes::default(),
+            read_back: ReadBack::open(&options.marks_dir, &mark, options.boot),
             mark,
             syncs,
             fragments,
@@ -198,7 +199,6 @@ impl DiskStore {
             unlogged_commits: BTreeSet::new(),
             replaced_tables: VecDeque::new(),
             suspects: Suspects::default(),
-            read_back: ReadBack::default(),
             damage_news: Vec::new(),
             housekeeping,
         })

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{Entry, Position, receipt_rank};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
@@ -288,10 +289,10 @@ impl Store for DiskStore {
         self.housekeeping.due = true;
     }
 
-    fn is_on_disk(&mut self, shard: ShardId) -> bool {
+    fn is_on_disk(&mut self, shard: ShardId, since: Exclusion) -> bool {
         let presence = self.read(shard, |tree, _| tree.tables().try_for_each(|table| table.check_presence()));
         let is_there = presence.is_ok() && self.log.is_on_disk() && self.check_segments(shard);
-        is_there && !self.has_holes(shard) && self.has_read_back(shard)
+        is_there && !self.has_holes(shard) && self.has_read_back(shard, since)
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {

@@ -136,6 +136,7 @@ impl DiskStore {
             is_unreadable: false,
         };
         self.suspects.0.insert(bad.number, suspect);
+        self.read_back.note_damage(bad);
         // Each check tries again. If a loss of power takes the note, the damage is only found anew.
         let _ = self.table_cache.volume.note_suspicion(bad.number);
         for shard in self.tell_users_of(bad.number) {

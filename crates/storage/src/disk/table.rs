@@ -35,7 +35,7 @@ pub use self::writer::TableWriter;
 use super::direct::{self, open_for_small_reads};
 use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTables};
-use super::volume::{Kind, Volume, stop};
+use super::volume::{Kind, Volume, is_io_error, stop};
 use crate::memtable::Row;
 
 const RANK_BYTES: usize = 8;
@@ -70,6 +70,7 @@ pub struct TableMeta {
 pub struct BadTable {
     pub number: u64,
     pub cause: String,
+    pub is_io_error: bool,
 }
 
 /// `Some(None)` if the key was deleted.
@@ -338,11 +339,16 @@ impl Table {
 
     /// Checks the whole file as the device has it.
     pub fn verify(&self) -> Result<(), BadTable> {
-        self.compare(direct::open_past_cache)
+        self.verify_with_pauses(|_| GOVERNOR.wait_for_turn())
+    }
+
+    /// `pause` is called after each piece, with its length.
+    pub fn verify_with_pauses(&self, pause: impl FnMut(usize)) -> Result<(), BadTable> {
+        self.compare(direct::open_past_cache, pause)
     }
 
     pub fn verify_cached(&self) -> Result<(), BadTable> {
-        self.compare(open_for_small_reads)
+        self.compare(open_for_small_reads, |_| GOVERNOR.wait_for_turn())
     }
 
     /// Checks a table that has failed. The damage may have been in the kernel's cache, or the file put back since.
@@ -368,7 +374,7 @@ impl Table {
             let file = open_for_small_reads(&self.path())?;
             match file.metadata()?.len() {
                 0 => Err(io::Error::other("it is empty")),
-                bytes => Ok(TableMeta { bytes, checksum: checksum(file, || {})?, ..self.meta }),
+                bytes => Ok(TableMeta { bytes, checksum: checksum(file, |_| {})?, ..self.meta }),
             }
         };
         measure().map_err(|error| self.bad(error))
@@ -388,8 +394,8 @@ impl Table {
         Ok(part)
     }
 
-    fn compare(&self, open: fn(&Path) -> io::Result<File>) -> Result<(), BadTable> {
-        match open(&self.path()).and_then(|file| checksum(file, || GOVERNOR.wait_for_turn())) {
+    fn compare(&self, open: fn(&Path) -> io::Result<File>, pause: impl FnMut(usize)) -> Result<(), BadTable> {
+        match open(&self.path()).and_then(|file| checksum(file, pause)) {
             Ok(found) if found == self.meta.checksum => Ok(()),
             Ok(_) => Err(self.bad(io::Error::other("it fails its checksum"))),
             Err(error) => Err(self.bad(error)),
@@ -424,7 +430,8 @@ impl Table {
         if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) {
             stop("a table can't be read (check the limits on open files, ulimit -n, and on memory)", error);
         }
-        BadTable { number: self.meta.number, cause: format!("{}: {error}", self.path().display()) }
+        let cause = format!("{}: {error}", self.path().display());
+        BadTable { number: self.meta.number, cause, is_io_error: is_io_error(&error) }
     }
 }
 
@@ -441,11 +448,11 @@ impl TableKey {
     }
 }
 
-fn checksum(file: File, after_each_piece: impl Fn()) -> io::Result<u128> {
+fn checksum(file: File, mut after_each_piece: impl FnMut(usize)) -> io::Result<u128> {
     let mut hasher = Xxh3Default::new();
     direct::read(&file, |piece| {
         hasher.update(piece);
-        after_each_piece();
+        after_each_piece(piece.len());
     })?;
     Ok(hasher.digest128())
 }

@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::thread::JoinHandle;
 
 pub use ebb_files::is_full;
@@ -23,11 +24,28 @@ pub const DISK_FAILURE_EXIT_CODE: i32 = 74;
 /// Copies and merges leave this much free, for the log and for flushes.
 const RESERVE_BYTES: u64 = 32 << 20;
 
+/// Files by which the next process would trust the disk.
+static REMOVED_ON_FAILURE: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+pub fn remove_on_failure(path: PathBuf) {
+    REMOVED_ON_FAILURE.lock().expect("a panic ends the process").push(path);
+}
+
 /// After a failed sync nothing is known about what the disk holds. Only a new process, which reads it
 /// again, may answer for it.
 pub fn stop(what: impl Display, error: impl Display) -> ! {
+    REMOVED_ON_FAILURE
+        .lock()
+        .expect("a panic ends the process")
+        .iter()
+        .for_each(|path| _ = fs::remove_file(path));
     eprintln!("storage: stopping, because {what}: {error}");
     std::process::exit(DISK_FAILURE_EXIT_CODE)
+}
+
+/// Whether the device failed, rather than a checksum or the search for a file.
+pub fn is_io_error(error: &io::Error) -> bool {
+    error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound
 }
 
 pub fn in_context(path: &Path) -> impl Fn(io::Error) -> io::Error {

@@ -10,8 +10,8 @@ use ebb_protocol::store::Store;
 use ebb_storage::{DiskStore, Limits, Unlimited};
 
 use crate::support::{
-    Home, Image, Running, SHARD, TINY, at, flip_bit, flip_two_bits, frames_in, layout, numbered, spoil_table,
-    transfer, zero,
+    EXCLUSION, Home, Image, Running, SHARD, TINY, at, flip_bit, flip_two_bits, frames_in, layout, numbered,
+    spoil_table, transfer, zero,
 };
 
 /// One segment with no other file, and an entry in each of its last five frames, and the offset at which each of those ends.
@@ -352,7 +352,7 @@ fn a_removed_table_fails_the_proof_though_it_is_still_open() {
     let mut running = flush_one_table(&home, TINY);
     assert!(running.vouches(SHARD));
     fs::remove_file(&home.files("table")[0]).unwrap();
-    assert!(!running.store.is_on_disk(SHARD));
+    assert!(!running.store.is_on_disk(SHARD, EXCLUSION));
     assert_eq!(running.store.maintain(), [SHARD]);
 }
 
@@ -436,7 +436,7 @@ fn a_removed_segment_fails_the_proof_until_its_entries_are_written_again() {
     running.write(SHARD, 1..=200);
     assert!(running.vouches(SHARD));
     fs::remove_file(&home.files("log")[0]).unwrap();
-    assert!(!running.store.is_on_disk(SHARD));
+    assert!(!running.store.is_on_disk(SHARD, EXCLUSION));
 
     assert!(running.vouches(SHARD));
     drop(running);

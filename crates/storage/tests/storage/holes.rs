@@ -10,7 +10,7 @@ use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{Place, Ranks, Salvage, Store, end_rank};
 use ebb_storage::{DiskStore, Limits};
 
-use crate::support::{Home, Running, SHARD, TINY, at, copy, end_of_rows, noise, put, spoil_table};
+use crate::support::{EXCLUSION, Home, Running, SHARD, TINY, at, copy, end_of_rows, noise, put, spoil_table};
 
 const KEYS: u64 = 40;
 const LIMITS: Limits = Limits { table_bytes: 1 << 20, ..TINY };
@@ -110,7 +110,7 @@ fn a_bad_block_costs_only_its_keys_and_nothing_hides_it() {
     target.sync();
     drop(target);
     for running in [&mut running, &mut target_home.open(LIMITS)] {
-        assert!(running.store.has_holes(SHARD) && !running.store.is_on_disk(SHARD));
+        assert!(running.store.has_holes(SHARD) && !running.store.is_on_disk(SHARD, EXCLUSION));
         assert_eq!(unreadable(&mut running.store, |_| SHARD), [7]);
         assert!(running.store.scan(SHARD, 0, 1000).is_err());
         write(running, SHARD, other_rows(0).chain([(key(7), Some(value(7, 2)))]));

@@ -10,6 +10,7 @@ mod gaps;
 mod holes;
 mod mirrors;
 mod parity;
+mod read_back;
 mod receipts;
 mod restarts;
 mod space;

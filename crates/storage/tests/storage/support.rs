@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::log::{Effect, Entry, Position};
+use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, ClusterId, MemberId, ShardId};
 use ebb_storage::{Admission, DiskCopy, DiskStore, Export, Import, Limits, Options, Unlimited};
@@ -20,6 +21,7 @@ use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 
 pub const SHARD: ShardId = ShardId(7);
+pub const EXCLUSION: Exclusion = Exclusion(1);
 pub const TINY: Limits = Limits {
     segment_bytes: 4 << 10,
     window_bytes: 48 << 10,
@@ -169,9 +171,9 @@ impl Running {
     /// Asks as a proof does, until the replica vouches for its files or has found a hole in them.
     #[track_caller]
     pub fn vouches(&mut self, shard: ShardId) -> bool {
-        while !self.store.is_on_disk(shard) && !self.store.has_holes(shard) {
+        while !self.store.is_on_disk(shard, EXCLUSION) && !self.store.has_holes(shard) {
             self.damaged.extend(self.store.maintain());
-            if !self.store.is_on_disk(shard) && !self.store.has_holes(shard) {
+            if !self.store.is_on_disk(shard, EXCLUSION) && !self.store.has_holes(shard) {
                 self.wakes.recv_timeout(Duration::from_secs(60)).expect("the store went quiet");
             }
         }

@@ -1,0 +1,263 @@
+//! Reads a replica's files back from the device, after a leaver's exclusion and before the replica vouches for it.
+//!
+//! Tables never change, so they are read beside the drain, each new one as it comes, at a speed that ends with the drain.
+//! The log is read once a proof asks. Its last segment still grows, so that is read after each shard's first request: what
+//! the shard logs later, no leaver has.
+
+mod saved;
+mod throttle;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ebb_protocol::read_back::{Exclusion, ReadBackOrder};
+use ebb_protocol::{BootId, ShardId, Time};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use self::saved::SavedPasses;
+pub use self::throttle::Throttle;
+use super::DiskStore;
+use super::jobs::Lane;
+use super::replica::Replica;
+use super::table::{BadTable, Table};
+use super::volume::is_io_error;
+use crate::mark::Mark;
+use crate::passes::{Pass, Passes};
+use crate::rules::take_bytes;
+
+/// In a longer drain the reading waits, or its passes would lapse before the proof.
+const HORIZON: Duration = Duration::from_mins(20);
+/// A restart loses the job that was running.
+const BYTES_IN_A_JOB: usize = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum File {
+    Table(u64),
+    /// One that was no longer written when it was read.
+    Segment(u64),
+}
+
+pub enum Findings {
+    Tables(Vec<(u64, Result<Pass, BadTable>)>),
+    Segment { number: u64, was_last: bool, pass: Pass, checked: io::Result<u64> },
+}
+
+pub struct ReadBack {
+    passes: Passes<File>,
+    saved: SavedPasses,
+    /// No pass counts that began before this.
+    last_io_error: Time,
+    order: ReadBackOrder,
+    drain_left: Option<Duration>,
+    /// The share of the time for which it may read during a drain.
+    pace: f64,
+    throttle: Arc<Throttle>,
+    /// Shards whose tables a proof waits for.
+    awaited: BTreeSet<(ShardId, Exclusion)>,
+    awaited_segments: BTreeSet<u64>,
+    first_asked: BTreeMap<(ShardId, Exclusion), Time>,
+    /// When the latest pass over the log's last segment began.
+    log_end_read: Time,
+    awaits_log_end: bool,
+}
+
+/// All of a host's processes share this clock, and it runs through a suspend.
+pub fn now() -> Time {
+    clock_gettime(ClockId::Boottime).try_into().expect("no time is before the boot")
+}
+
+impl ReadBack {
+    pub fn open(marks_dir: &Path, mark: &Mark, boot: BootId) -> Self {
+        let (saved, passes) = SavedPasses::open(marks_dir, mark, boot);
+        Self {
+            passes,
+            saved,
+            last_io_error: Time::ZERO,
+            order: ReadBackOrder::default(),
+            drain_left: None,
+            pace: 1.0,
+            throttle: Arc::default(),
+            awaited: BTreeSet::new(),
+            awaited_segments: BTreeSet::new(),
+            first_asked: BTreeMap::new(),
+            log_end_read: Time::ZERO,
+            awaits_log_end: false,
+        }
+    }
+
+    /// A device that has failed one read may have lost more.
+    pub fn note_io_error(&mut self) {
+        (self.last_io_error, self.log_end_read) = (now(), Time::ZERO);
+        self.retain(|_| false);
+    }
+
+    pub fn note_damage(&mut self, bad: &BadTable) {
+        match bad.is_io_error {
+            true => self.note_io_error(),
+            false => self.retain(|file| *file != File::Table(bad.number)),
+        }
+    }
+
+    pub fn note_log_damage(&mut self, segment: u64, error: &io::Error) {
+        match is_io_error(error) {
+            true => self.note_io_error(),
+            false => self.retain(|file| *file != File::Segment(segment)),
+        }
+    }
+
+    fn retain(&mut self, keeps: impl Fn(&File) -> bool) {
+        self.passes.retain(keeps);
+        self.saved.write(&self.passes);
+    }
+}
+
+impl DiskStore {
+    pub fn order_read_back(&mut self, order: ReadBackOrder) {
+        order.exclusions.iter().for_each(|exclusion| self.read_back.passes.hear_of(*exclusion, now()));
+        self.read_back.order = order;
+        self.read_tables_back();
+    }
+
+    /// Due a few times a second. `pace` is the share of its copies that the member may run.
+    pub fn pace_read_back(&mut self, drain_left: Option<Duration>, pace: f64) {
+        let ReadBack { first_asked, passes, .. } = &mut self.read_back;
+        let now = now();
+        first_asked.retain(|_, asked| passes.is_recent(*asked, now));
+        (self.read_back.drain_left, self.read_back.pace) = (drain_left, pace);
+        self.read_tables_back();
+    }
+
+    /// Of the tables that are here, how much the order still wants read.
+    pub fn bytes_to_read_back(&self) -> u64 {
+        self.ordered_tables().map(|table| table.meta.bytes).sum()
+    }
+
+    /// Whether all of the replica's files have a pass that counts. The reading of the others begins.
+    pub(super) fn has_read_back(&mut self, shard: ShardId, exclusion: Exclusion) -> bool {
+        let (read_back, now) = (&mut self.read_back, now());
+        read_back.passes.hear_of(exclusion, now);
+        let asked = read_back.first_asked.entry((shard, exclusion)).or_insert(now);
+        if !read_back.passes.is_recent(*asked, now) {
+            *asked = now;
+        }
+        let lacks_log_end = read_back.log_end_read <= *asked;
+        let oldest = self.replicas.get(&shard).and_then(|replica| replica.oldest);
+        let segments = oldest.map_or(u64::MAX, |oldest| oldest.segment)..self.synced_segment;
+        let segments = Vec::from_iter(
+            segments.filter(|it| !read_back.passes.counts(&File::Segment(*it), exclusion, now)),
+        );
+        let has_log = segments.is_empty() && !lacks_log_end;
+        read_back.awaits_log_end |= lacks_log_end;
+        read_back.awaited_segments.extend(segments);
+        self.read_log_back();
+
+        let has_tables = self.awaited_tables(shard, exclusion, now).next().is_none();
+        if !has_tables {
+            let was_hurried = !self.read_back.awaited.is_empty();
+            self.read_back.awaited.insert((shard, exclusion));
+            if !was_hurried {
+                self.read_tables_back();
+            }
+        }
+        has_log && has_tables
+    }
+
+    /// Suspects have checks of their own, and are read here once they have passed those.
+    fn readable_tables(&self, shard: ShardId) -> impl Iterator<Item = &Arc<Table>> {
+        let replica = self.replicas.get(&shard).filter(|replica| !replica.treeless);
+        replica
+            .into_iter()
+            .flat_map(|replica| replica.tree.tables())
+            .filter(|table| !self.suspects.contains(table))
+    }
+
+    fn awaited_tables(
+        &self,
+        shard: ShardId,
+        exclusion: Exclusion,
+        now: Time,
+    ) -> impl Iterator<Item = &Arc<Table>> {
+        self.readable_tables(shard)
+            .filter(move |it| !self.read_back.passes.counts(&File::Table(it.meta.number), exclusion, now))
+    }
+
+    /// A pass that has lapsed is made again only for a proof, so a removal that is held up doesn't read for ever.
+    fn ordered_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        let ReadBack { order, passes, .. } = &self.read_back;
+        order.shards.iter().flat_map(move |(shard, exclusion)| {
+            self.readable_tables(*shard)
+                .filter(move |it| !passes.follows(&File::Table(it.meta.number), *exclusion))
+        })
+    }
+
+    fn read_tables_back(&mut self) {
+        let (now, mut awaited) = (now(), std::mem::take(&mut self.read_back.awaited));
+        awaited.retain(|&(shard, exclusion)| self.awaited_tables(shard, exclusion, now).next().is_some());
+        let ReadBack { drain_left, pace, ref throttle, .. } = self.read_back;
+        let time_left = drain_left.filter(|left| *left <= HORIZON);
+        let pace = if drain_left.is_some_and(|left| !left.is_zero()) { pace } else { 1.0 };
+        // In half the time, since more tables are on their way.
+        let time = if awaited.is_empty() { time_left.unwrap_or(HORIZON) / 2 } else { Duration::ZERO };
+        throttle.set(pace, self.bytes_to_read_back(), time);
+        if self.jobs.has_room(Lane::ReadBack) {
+            let first =
+                awaited.iter().flat_map(|&(shard, exclusion)| self.awaited_tables(shard, exclusion, now));
+            let later = self.ordered_tables().take_while(|_| time_left.is_some() && awaited.is_empty());
+            let tables =
+                take_bytes(first.chain(later).cloned(), BYTES_IN_A_JOB, |table| table.meta.bytes as usize);
+            if !tables.is_empty() {
+                self.jobs.read_tables_back(tables, throttle.clone());
+            }
+        }
+        self.read_back.awaited = awaited;
+    }
+
+    fn read_log_back(&mut self) {
+        if !self.jobs.has_room(Lane::LogReadBack) {
+            return;
+        }
+        // The last segment goes last, so that one reading serves all the shards that have asked by then.
+        if let Some(segment) = self.read_back.awaited_segments.first() {
+            self.jobs.read_segment_back(*segment, false);
+        } else if std::mem::take(&mut self.read_back.awaits_log_end) {
+            self.jobs.read_segment_back(self.synced_segment, true);
+        }
+    }
+
+    pub(super) fn finish_reading_back(&mut self, findings: Findings) {
+        let read_back = &mut self.read_back;
+        match findings {
+            Findings::Tables(tables) => {
+                for (number, checked) in tables {
+                    match checked {
+                        Ok(pass) if pass.began <= self.read_back.last_io_error => {}
+                        Ok(pass) => self.read_back.passes.add(File::Table(number), pass),
+                        Err(bad) => self.suspect(&bad),
+                    }
+                }
+                self.read_tables_back();
+            }
+            Findings::Segment { number, was_last, pass, checked } => {
+                match &checked {
+                    Ok(_) if pass.began <= read_back.last_io_error => {}
+                    Ok(_) if was_last => read_back.log_end_read = pass.began,
+                    Ok(_) => read_back.passes.add(File::Segment(number), pass),
+                    Err(error) => read_back.note_log_damage(number, error),
+                }
+                read_back.awaited_segments.retain(|segment| *segment != number || was_last);
+                self.finish_log_scrub(number, checked);
+                self.read_log_back();
+            }
+        }
+        let in_use =
+            BTreeSet::from_iter(self.replicas.values().flat_map(Replica::tables).map(|it| it.meta.number));
+        self.read_back.retain(|file| match file {
+            File::Table(number) => in_use.contains(number),
+            File::Segment(number) => *number >= self.oldest_pinned_segment,
+        });
+    }
+}

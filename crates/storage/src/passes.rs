@@ -1,0 +1,109 @@
+//! Which readings of a member's files count for which exclusions.
+//!
+//! A *pass* is one reading of a whole file from the device that found it sound. It counts for the exclusions of which the
+//! member had heard when it began, until it is too old. Every time here is from one clock, which starts at a reboot.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::read_back::Exclusion;
+use serde::{Deserialize, Serialize};
+
+/// Or twice as long as all the passes took, if that is more, since the first would otherwise lapse before the last.
+const LIFETIME: Duration = Duration::from_mins(30);
+/// One that is forgotten is only read for again.
+const MOST_EXCLUSIONS: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pass {
+    pub began: Time,
+    /// Without its pauses.
+    pub took: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Passes<File: Ord> {
+    first_heard: BTreeMap<Exclusion, Time>,
+    latest: BTreeMap<File, Pass>,
+    /// The sum over `latest`.
+    took: Duration,
+}
+
+impl<File: Ord> Default for Passes<File> {
+    fn default() -> Self {
+        Self { first_heard: BTreeMap::new(), latest: BTreeMap::new(), took: Duration::ZERO }
+    }
+}
+
+impl<File: Ord> Passes<File> {
+    pub fn hear_of(&mut self, exclusion: Exclusion, now: Time) {
+        if self.first_heard.len() >= MOST_EXCLUSIONS && !self.first_heard.contains_key(&exclusion) {
+            self.first_heard.pop_first();
+        }
+        self.first_heard.entry(exclusion).or_insert(now);
+    }
+
+    pub fn add(&mut self, file: File, pass: Pass) {
+        self.took += pass.took;
+        self.took -= self.latest.insert(file, pass).map_or(Duration::ZERO, |earlier| earlier.took);
+    }
+
+    pub fn retain(&mut self, keeps: impl Fn(&File) -> bool) {
+        self.latest.retain(|file, _| keeps(file));
+        self.took = self.latest.values().map(|pass| pass.took).sum();
+    }
+
+    /// Whether the file has passed since the exclusion, however long ago.
+    pub fn follows(&self, file: &File, exclusion: Exclusion) -> bool {
+        let both = self.latest.get(file).zip(self.first_heard.get(&exclusion));
+        both.is_some_and(|(pass, heard)| pass.began > *heard || !Guard::PassesFollowTheExclusion.holds())
+    }
+
+    pub fn counts(&self, file: &File, exclusion: Exclusion, now: Time) -> bool {
+        self.follows(file, exclusion) && self.is_recent(self.latest[file].began, now)
+    }
+
+    pub fn is_recent(&self, time: Time, now: Time) -> bool {
+        now <= time + LIFETIME.max(2 * self.took)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pass(began: u64, took: u64) -> Pass {
+        Pass { began: Time::from_mins(began), took: Duration::from_mins(took) }
+    }
+
+    #[test]
+    fn a_pass_counts_only_for_the_exclusions_that_were_heard_of_before_it_began() {
+        let mut passes = Passes::default();
+        // After a recovery, a later one may have a lower number.
+        [(7, 1), (8, 3), (6, 3), (7, 3)]
+            .into_iter()
+            .for_each(|(it, at)| passes.hear_of(Exclusion(it), Time::from_mins(at)));
+        passes.add("table", pass(2, 2));
+        assert_eq!(
+            [6, 7, 8, 9].map(|it| passes.counts(&"table", Exclusion(it), Time::from_mins(5))),
+            [false, true, false, false]
+        );
+    }
+
+    #[test]
+    fn a_pass_lasts_half_an_hour_or_twice_as_long_as_all_the_reading_took() {
+        let mut passes = Passes::default();
+        passes.hear_of(Exclusion(1), Time::ZERO);
+        let lasts = |passes: &Passes<&str>| {
+            (0..).find(|age| !passes.counts(&"first", Exclusion(1), Time::from_mins(2 + age)))
+        };
+        passes.add("first", pass(1, 10));
+        assert_eq!(lasts(&passes), Some(30));
+        (0..2).for_each(|_| passes.add("second", pass(11, 15)));
+        assert_eq!(lasts(&passes), Some(50));
+        passes.retain(|file| *file == "first");
+        assert_eq!(lasts(&passes), Some(30));
+    }
+}

@@ -1,0 +1,107 @@
+//! What a replica has read back when it vouches. A bit that flips after a table's pass shows whether that pass still counts.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ebb_protocol::ShardId;
+use ebb_protocol::read_back::{Exclusion, ReadBackOrder};
+use ebb_protocol::store::Store;
+use ebb_storage::Limits;
+
+use crate::support::{EXCLUSION, Home, Running, SHARD, copy, spoil_table};
+
+const OTHER: ShardId = ShardId(1);
+
+fn open(home: &Home) -> Running {
+    home.open(Limits { tick: Duration::from_hours(1), ..Limits::default() })
+}
+
+/// Returns the table that this makes.
+fn write_table(home: &Home, running: &mut Running, shard: ShardId) -> PathBuf {
+    let (before, first) = (home.files("table"), running.store.state(shard).committed + 1);
+    running.store.hold_log(shard, false);
+    running.write(shard, first..=first + 9);
+    running.flush(shard, first + 9);
+    home.files("table").into_iter().find(|table| !before.contains(table)).unwrap()
+}
+
+fn read_ahead(running: &mut Running, exclusion: Exclusion) {
+    running.store.order_read_back(ReadBackOrder {
+        exclusions: [exclusion].into(),
+        shards: [(SHARD, exclusion)].into(),
+    });
+    running.store.pace_read_back(Some(Duration::from_secs(60)), 0.5);
+    running.until(|store| store.bytes_to_read_back() == 0);
+}
+
+fn spoilt_after_its_pass(home: &Home) -> Running {
+    let mut running = open(home);
+    let table = write_table(home, &mut running, SHARD);
+    read_ahead(&mut running, EXCLUSION);
+    spoil_table(&table, 100);
+    running
+}
+
+#[test]
+fn a_table_that_was_read_beside_the_drain_is_not_read_again_even_after_a_restart() {
+    let home = Home::new();
+    assert!(spoilt_after_its_pass(&home).vouches(SHARD));
+    drop(open(&home));
+    assert!(open(&home).vouches(SHARD));
+}
+
+#[test]
+fn a_pass_for_one_exclusion_does_not_serve_a_later_one() {
+    let home = Home::new();
+    let mut running = open(&home);
+    let table = write_table(&home, &mut running, SHARD);
+    read_ahead(&mut running, Exclusion(0));
+    spoil_table(&table, 100);
+    assert!(!running.vouches(SHARD));
+}
+
+#[test]
+fn a_reboot_voids_every_pass() {
+    let home = Home::new();
+    drop(spoilt_after_its_pass(&home));
+    home.lose_mark();
+    assert!(!open(&home).vouches(SHARD));
+}
+
+#[test]
+fn an_old_copy_of_the_disk_inherits_no_pass() {
+    let home = Home::new();
+    drop(spoilt_after_its_pass(&home));
+    let old = home.image();
+    open(&home).write(OTHER, 1..=10);
+    home.restore(&old);
+    assert!(!open(&home).vouches(SHARD));
+}
+
+#[test]
+fn an_io_error_in_another_file_voids_every_pass_for_good() {
+    let home = Home::new();
+    let other = write_table(&home, &mut spoilt_after_its_pass(&home), OTHER);
+    // Every read of a folder fails.
+    fs::rename(&other, other.with_extension("away")).unwrap();
+    fs::create_dir(&other).unwrap();
+    assert!(open(&home).store.get(OTHER, b"key 1").is_err());
+    fs::remove_dir(&other).unwrap();
+    fs::rename(other.with_extension("away"), &other).unwrap();
+    assert!(!open(&home).vouches(SHARD));
+}
+
+#[test]
+fn a_table_that_is_flushed_or_arrives_between_two_proofs_is_read_too() {
+    let (home, target_home) = (Home::new(), Home::new());
+    let (mut source, mut target) = (open(&home), open(&target_home));
+    write_table(&home, &mut source, SHARD);
+    assert!(source.vouches(SHARD) && target.vouches(SHARD));
+
+    let copy = copy(&mut source, &mut target, SHARD);
+    spoil_table(&target_home.files("table")[0], 100);
+    target.store.install(SHARD, copy);
+    spoil_table(&write_table(&home, &mut source, SHARD), 100);
+    assert!(!source.vouches(SHARD) && !target.vouches(SHARD));
+}

@@ -1,0 +1,48 @@
+# Reading back beside the drain
+
+## The problem
+
+A replica read its files back when the first proof came, and what had passed counted while proofs kept coming. Three scripts showed what that let through:
+
+| Script | The fourth release | Now |
+|---|---|---|
+| `proof_reuses_an_old_read_back`: bits flip between two removals | 11 of 12 values had two sound copies when the folder went | None |
+| `proof_reads_the_cache`: btrfs with compression, or ext4 with `data=journal`, answers a direct read from its cache | Neither bad copy was found, and the key was lost | Both are found |
+| `restart_repeats_the_read_back`: every pod is deleted at 70% | The data was read 1.76 times after the drain | 1.23 times in the whole shrink |
+
+Files that arrived after a member's first proof weren't read at all, and all the reading followed the drain.
+
+## What a pass is tagged with
+
+These were weighed by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The time of the exclusion | It compares two machines' clocks |
+| The cluster's count of exclusions | Each replacement in mid-shrink would void every pass, for every leaver |
+| The highest exclusion that the member has heard of | A lineage that gives way may leave a member with a number above all that follow |
+| **Each exclusion by name, with when this member first heard of it** | |
+
+The map records the version that excluded each leaver. A proof names it, so the order that starts the reading early decides nothing, and may be late or lost.
+Only the member's own clock is compared with itself. Passes lie among the marks, with the kernel's boot id and the process that wrote them, so they count only
+while the mark is unbroken. A failed read voids them all, and a process that stops for its disk removes the file. A bad checksum voids only its own
+table's, or twelve bad bits would have started the reading twelve times.
+
+## When it runs
+
+The coordinators say how long the copies will last, and a member reads fast enough to finish what it has in half of that. With tables arriving at a steady rate,
+what is unread then falls to nothing as the drain ends. It reads for no more of the time than its pace allows copies, waits while over 20 minutes are
+left, and runs flat out once the drain is over. A pass that has lapsed is made again only when a proof asks, or a removal that is held up would read for ever.
+
+The log's last segment can't be read for each nonce: 8 MiB at 4 MB/s outlasts a round, and the proof would never pass. It is read once after a shard's first
+request. By then the leaver is out of the epoch, so it has nothing that is logged later.
+
+## Past the cache
+
+Dropping every file's pages first would be simplest, but would empty a survivor's cache just as it takes on the leavers' clients. So pages stay where the kernel
+reports an alignment for direct reads and the file system is ext4 or XFS, and are dropped everywhere else. ZFS has a cache of its own, and wasn't tried.
+
+## What it costs
+
+Tables that are flushed or merged during a drain are now read too, and a proof may wait one more request, 200 ms, for the newest. Damage that comes after a table's
+pass is left to the scrub and to parity. The main job wasn't timed with this change.
