@@ -17,5 +17,7 @@ A copied mark also had the time of the copying, so it could later replace one th
 
 **Limits.** The original folder can still run after its copy has, since that can't be told from a trial. Marks are ordered by their files' times, so setting the clock back between two runs can make the earlier one count. A move that an earlier build made left no note.
 
-**Tests.** The script of this name, which CI runs, and in `crates/host/src/memory.rs` `a_backup_from_before_a_move_gets_the_latest_marks_wherever_it_is_put` and the five after it.
+**Since then,** [stamps](../stamps.md) have replaced this fix.
+
+**Test.** The script of this name.
 A review by a model found that `only_the_marks_that_would_vouch_for_an_old_copy_leave_with_a_moved_home` had lost two checks. It again covers a restart in place, and a new path that has later marks.

@@ -1,4 +1,4 @@
-# Destroying a trial of a backup erased the way to a moved home's marks (partly open)
+# Destroying a trial of a backup erased the way to a moved home's marks
 
 **Found by** an independent test of the fix in `backup-from-just-before-a-move-is-unnoticed.md`, by a model.
 
@@ -10,7 +10,7 @@
 
 **Cost.** A note that leads to a removed trial keeps the old marks, so the backup of a moved home that was then destroyed needs `ebb recover` (`tried_backup_outlives_a_moved_homes_destruction.py`).
 
-**Still open.** A trial at the very path where the backup was taken takes over that path's notes, and its destruction erases them (`trial_at_the_old_path_erases_a_moved_homes_marks.py`). 02cd9fd
-serves the old value there too. An independent test of this fix, by a model, found both. No further fix was tried, and both scripts are expected to fail.
+**What that missed.** A trial at the very path where the backup was taken takes over that path's notes, and its destruction erases them (`trial_at_the_old_path_erases_a_moved_homes_marks.py`). 02cd9fd
+serves the old value there too. An independent test of this fix, by a model, found both. [Stamps](../stamps.md) have since replaced the notes, which closed both.
 
-**Tests.** `destroying_a_trial_leaves_the_way_to_a_moved_homes_marks` in `crates/host/src/memory.rs`, and the script of this name.
+**Tests.** Those two scripts, and the one of this name.

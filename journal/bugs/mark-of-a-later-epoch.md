@@ -16,8 +16,8 @@ shards wait for `ebb recover`. That goes on from a higher epoch than any mark. A
 **Two follow-ups,** found by an independent test of this fix, by a model. A host kept the marks if a leaver's folder was still to be removed when the cluster was destroyed, since only
 the destruction's own tombstones clear them. The agent now leaves the marks only to those (`destruction_in_a_removal_keeps_marks.py`).
 
-The other is open. A restored cluster that grows onto a host with marks from the lost history gives the new member the lost one's number, and so its marks. The shards then wait for `ebb recover`
+The other needed [stamps](../stamps.md). A restored cluster that grows onto a host with marks from the lost history gives the new member the lost one's number, and so its marks. The shards then wait for `ebb recover`
 at their next change of epoch, and `status` says meanwhile that they take no writes. Dropping those marks was rejected, since they are true evidence that writes were lost, and an agent can't
-tell a new volume from a wiped one. `growth_of_a_restored_cluster_waits_for_recover.py` is expected to fail.
+tell a new volume from a wiped one. A restored home now starts in a new lineage, whose epochs are above every such mark (`growth_of_a_restored_cluster_waits_for_recover.py`).
 
 **Tests.** `one_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks` in the director's model, `later_epochs_mark_exposes_nothing.py` and `restored_cluster_sticks_at_a_later_restart.py`.

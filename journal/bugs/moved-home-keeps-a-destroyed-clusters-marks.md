@@ -10,4 +10,6 @@
 
 **Cost.** It lists `/dev/shm`'s marks once for each destroyed volume. If any host's folder is at the old path by then, the marks there stay, and the backup still waits for `ebb recover`.
 
-**Tests.** `a_destroyed_cluster_takes_its_marks_from_the_paths_that_it_left` and `destroying_a_copy_leaves_the_originals_marks` in `crates/host/src/memory.rs`, and the script of this name.
+**Since then,** [stamps](../stamps.md) have replaced this fix.
+
+**Test.** The script of this name.

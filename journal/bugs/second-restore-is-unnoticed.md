@@ -14,5 +14,7 @@ and a later epoch names a later process. A coordinator's or controller's mark na
 **Limit.** So a copy that was current when another copy was started elsewhere can still be run: they are two installations from then on. It costs a few KiB in `/dev/shm`.
 That now holds [only for the original folder](backup-from-just-before-a-move-is-unnoticed.md).
 
-**Tests.** `only_the_marks_that_would_vouch_for_an_old_copy_leave_with_a_moved_home` in `crates/host/src/memory.rs`, and the script of this name.
+**Since then,** [stamps](../stamps.md) have replaced this fix.
+
+**Test.** The script of this name.
 The test before it there demanded that no mark stays behind. The new one demands that of the two kinds that could vouch.

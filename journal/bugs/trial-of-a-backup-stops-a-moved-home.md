@@ -1,6 +1,6 @@
-# Trying a backup on the same machine can make a moved home need `ebb recover` (open)
+# Trying a backup on the same machine can make a moved home need `ebb recover`
 
-**Found by** an independent test of the fix in `backup-from-just-before-a-move-is-unnoticed.md`, by a model. That fix caused it, and stays because its bug served old data silently.
+**Found by** an independent test of the fix in `backup-from-just-before-a-move-is-unnoticed.md`, by a model. That fix caused it.
 
 **How it shows.** In three ways, and the recovery lost nothing in any.
 
@@ -10,6 +10,6 @@
 
 **Cause.** Notes lead from each path to every later one, and can't tell a trial from a restore once the original folder isn't there.
 
-**Why it is open.** No fix was tried. Each would let a start ignore some marks, and a wrong guess there serves old data.
+**Fix.** The notes are gone. A [stamp](../stamps.md) tells a copy from its original, and each has marks of its own.
 
-**Tests.** `trial_takes_a_moved_homes_coordinator_marks.py`, `tried_copy_stops_a_home_that_moves.py` and `tried_backup_stops_a_home_that_moves_back.py`, which are expected to fail.
+**Tests.** `trial_takes_a_moved_homes_coordinator_marks.py`, `tried_copy_stops_a_home_that_moves.py` and `tried_backup_stops_a_home_that_moves_back.py`.

@@ -14,6 +14,7 @@ use crate::{Error, ErrorKind, Result};
 
 /// ```text
 /// orchestrator.pid
+/// stamp-*                 shows whether the home is a copy
 /// token                   the API token and the CA; copy it to other machines for `ebb agent --join`
 /// remote                  only after `ebb connect`: the URL of an orchestrator on another machine
 /// viewer-key              opens the web page and metrics, and nothing else
