@@ -1,15 +1,12 @@
 #!/usr/bin/env python3
 """Hands busy stock clients over again and again, and counts what doubles, loses its order or fails.
 
-Each client has default settings, and is shared by workers that send lone writes, pipelines, transactions and scans. In Node.js
+Each client has default settings, and is shared by workers that send lone writes, pipelines, transactions and scans. In Node.js and Rust
 one more sends a stream that never waits. Each round seals the clients' gateway, switches its host off, and then has
 `ebb rebalance` bring them back. The seed decides the rounds and the workers' pauses.
 
 SEED, ROUNDS, COPIES (of each client), CLIENTS and WAYS may be set. LINK, such as "delay 1ms rate 100mbit", slows every link.
 """
-
-import re
-import urllib.request
 
 from harness import *
 
@@ -40,12 +37,8 @@ def listen(kind, name, child):
             heard[name, report["worker"]] = time.monotonic()
 
 
-def requests_by_host():
-    address, key = ((lab.home / name).read_text().strip() for name in ("orchestrator/address", "viewer-key"))
-    request = urllib.request.Request(f"http://{address}/metrics", headers={"Authorization": f"Bearer {key}"})
-    page = urllib.request.urlopen(request).read().decode()
-    counts = re.findall(r'^ebb_gateway_requests_total\{.*host="([^"]+)".* (\S+)$', page, re.MULTILINE)
-    return collections.Counter({host: int(float(count)) for host, count in counts})
+def busiest_host():
+    return max(lab.get("hosts").values(), key=lambda host: host["clients"] or 0)["name"]
 
 
 def all_go_on():
@@ -60,13 +53,9 @@ def hand_over(*words):
     lab.ebb(*words)
 
 
-def seals():
-    return sum(event["reason"] == "GatewaySealed" for event in lab.json("events"))
-
-
 with Lab() as lab:
     signal.alarm(60 + 40 * ROUNDS)
-    choices, seal_times = random.Random(SEED), []
+    choices, waits = random.Random(SEED), []
     lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2")
     lab.create(members=4, coordinators=3)
     lab.url = lab.json("endpoint", "db")["url"]
@@ -83,31 +72,24 @@ with Lab() as lab:
             lab.children.append(subprocess.Popen(words, stdout=subprocess.PIPE, text=True))
             threading.Thread(target=listen, args=(kind, name, lab.children[-1]), daemon=True).start()
     lab.expect(lab.until(lambda: len({name for name, _ in list(heard)}) == len(lab.children), 30), "all have begun")
-    host = None
+    time.sleep(2)
     for _ in range(ROUNDS):
-        if host is None:
-            time.sleep(2.5)
-            before = requests_by_host()
-            time.sleep(2.5)
-            host = (requests_by_host() - before).most_common(1)[0][0]
         time.sleep(choices.random())
-        is_retired, sealed, began = choices.random() < 0.2, seals(), time.monotonic()
+        host, is_retired, began = busiest_host(), choices.random() < 0.2, time.monotonic()
         hand_over(*(["retire", host] if is_retired else ["maintenance", host, "--for", "10m"]))
-        lab.until(lambda sealed=sealed: seals() > sealed, 20)
-        seal_times.append(time.monotonic() - began)
-        if is_retired:
-            lab.ebb("wait", "db", "--timeout", "40s")
+        lab.ebb("wait", "--hosts", host, "--timeout", "40s")
+        waits += [time.monotonic() - began] * (not is_retired)
         lab.ebb("chaos", "down", host)
         all_go_on()
         lab.ebb("chaos", "revive", host)
         lab.ebb(*(["retire", host, "--undo"] if is_retired else ["maintenance", host, "--for", "0s"]))
         lab.ebb("wait", "db", "--timeout", "40s")
-        if is_retired:
-            host = None
-        else:
-            time.sleep(1)
+        time.sleep(1.5)
+        if not is_retired:
             hand_over("rebalance", "db")
-            time.sleep(3)
+            time.sleep(3.5)
+            if not lab.until(lambda host=host: busiest_host() == host, 10):
+                raise RuntimeError(f"the clients have not come back to {host}")
             all_go_on()
 
     outcomes, reader = collections.defaultdict(set), Client(lab.url)
@@ -119,8 +101,8 @@ with Lab() as lab:
         outcomes[mishap["kind"], mishap["worker"].split(".")[0], outcome].add((mishap["name"], mishap["hand_over"]))
     counts = {" ".join(what): len(cases) for what, cases in sorted(outcomes.items())}
     lab.figure = (
-        f"{len(hand_overs)} hand-overs of {COPIES} x {len(CLIENTS)} clients, sealed in {min(seal_times):.1f} to "
-        f"{max(seal_times):.1f} s: {counts or 'no mishap'}"
+        f"{len(hand_overs)} hand-overs of {COPIES} x {len(CLIENTS)} clients, safe to stop in {min(waits, default=0):.1f} to "
+        f"{max(waits, default=0):.1f} s: {counts or 'no mishap'}"
     )
     # valkey-glide gives up on a request after 250 ms.
     lab.expect(all((kind, outcome) == ("valkey-glide", "failed") for kind, _, outcome in outcomes), "no client notices")

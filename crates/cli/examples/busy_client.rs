@@ -18,7 +18,7 @@ async fn main() -> anyhow::Result<()> {
     };
     let (seed, scanned): (u64, u64) = (seed.parse()?, scanned.parse()?);
     let client = ClusterClient::new([url])?.get_async_connection().await?;
-    let workers = ways.split(',').zip(0..).filter(|(way, _)| *way != "stream").map(|(way, number)| {
+    let workers = ways.split(',').zip(0..).map(|(way, number)| {
         work(
             client.clone(),
             &name,
@@ -45,6 +45,7 @@ async fn work(
         "lone" => (1, 20),
         "pipeline" => (200, 200),
         "transaction" => (10, 200),
+        "stream" => (1000, 200),
         _ => (0, 200),
     };
     let (mut era, mut calls, mut reported) = (0, BTreeMap::<String, u64>::new(), Instant::now());
@@ -64,7 +65,8 @@ async fn work(
                 continue;
             }
             Ok(got) => {
-                println!("{}", json!({"worker": worker, "got": got[0], "wanted": wanted[0], "calls": calls}))
+                let wrong = got.iter().zip(&wanted).filter(|(got, wanted)| got != wanted).count();
+                println!("{}", json!({"worker": worker, "count": wrong, "calls": calls}))
             }
             Err(error) => println!(
                 "{}",
@@ -83,6 +85,15 @@ async fn call(client: &mut ClusterConnection, way: &str, keys: &[String]) -> Red
                 found.insert(key?);
             }
             Ok(vec![found.len() as u64])
+        }
+        _ if way == "stream" => {
+            let mut calls = Vec::new();
+            for key in keys.iter().cloned() {
+                let mut client = client.clone();
+                calls.push(tokio::spawn(async move { client.incr(key, 1).await }));
+                tokio::time::sleep(Duration::from_millis(4)).await;
+            }
+            futures::future::join_all(calls).await.into_iter().map(|call| call.expect("no call panics")).collect()
         }
         [key] => Ok(vec![client.incr(key, 1).await?]),
         _ => {
