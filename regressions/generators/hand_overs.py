@@ -9,16 +9,8 @@ SEED, ROUNDS, COPIES (of each client), CLIENTS and WAYS may be set. LINK, such a
 """
 
 from harness import *
+from stock_clients import PROGRAMS
 
-HERE = pathlib.Path(__file__).resolve().parent
-PROGRAMS = {
-    "redis-py": [sys.executable, HERE / "clients/python.py", "blocking"],
-    "asyncio": [sys.executable, HERE / "clients/python.py", "asyncio"],
-    "ioredis": ["node", HERE / "clients/node.js", "ioredis"],
-    "node-redis": ["node", HERE / "clients/node.js", "redis"],
-    "redis-rs": [pathlib.Path(EBB).parent / "examples/busy_client"],
-    "valkey-glide": [sys.executable, HERE / "clients/python.py", "glide"],
-}
 SEED, ROUNDS, COPIES = (int(os.environ.get(*pair)) for pair in [("SEED", 1), ("ROUNDS", 5), ("COPIES", 1)])
 CLIENTS = os.environ.get("CLIENTS", ",".join(PROGRAMS)).split(",")
 WAYS = os.environ.get("WAYS", "lone,lone,lone,pipeline,pipeline,transaction,scan,stream")

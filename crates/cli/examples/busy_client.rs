@@ -42,7 +42,7 @@ async fn work(
     scanned: u64,
 ) {
     let (size, longest_pause) = match way {
-        "lone" => (1, 20),
+        "lone" | "idle" => (1, 20),
         "pipeline" => (200, 200),
         "transaction" => (10, 200),
         "stream" => (1000, 200),
@@ -58,9 +58,12 @@ async fn work(
         let wanted = if keys.is_empty() { vec![scanned] } else { keys.iter().map(next).collect() };
         match call(&mut client, way, &keys).await {
             Ok(got) if got == wanted => {
-                if reported.elapsed() > Duration::from_millis(200) {
+                if way == "idle" || reported.elapsed() > Duration::from_millis(200) {
                     reported = Instant::now();
                     println!("{}", json!({"worker": worker}));
+                }
+                if way == "idle" {
+                    tokio::time::sleep(Duration::from_secs(10)).await;
                 }
                 continue;
             }
@@ -93,7 +96,11 @@ async fn call(client: &mut ClusterConnection, way: &str, keys: &[String]) -> Red
                 calls.push(tokio::spawn(async move { client.incr(key, 1).await }));
                 tokio::time::sleep(Duration::from_millis(4)).await;
             }
-            futures::future::join_all(calls).await.into_iter().map(|call| call.expect("no call panics")).collect()
+            futures::future::join_all(calls)
+                .await
+                .into_iter()
+                .map(|call| call.expect("no call panics"))
+                .collect()
         }
         [key] => Ok(vec![client.incr(key, 1).await?]),
         _ => {

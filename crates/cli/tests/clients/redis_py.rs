@@ -70,22 +70,20 @@ fn nothing_runs_of_an_unfinished_pipeline_of_the_asyncio_client_with_its_name_tu
     assert_nothing_runs(&url, connection, UNFINISHED);
 }
 
-/// An open bug. The client's send then times out, and it sends all of the pipeline again.
+/// A send that stalls between two requests looks like a whole pipeline, and an unknown library may not resend at all. So
+/// the start runs, and then the client's send times out.
 #[test]
-#[should_panic(expected = "its start has run")]
-fn an_asyncio_pipeline_that_stalls_between_two_requests_passes_for_whole() {
+fn a_stalled_pipeline_that_is_sent_again_counts_once_with_tokens() {
     let (_ebb, url) = crate::small_cluster();
-    let connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[NAME]]);
-    assert_nothing_runs(&url, connection, b"INCR k\r\nINCR k\r\n");
-}
-
-/// An open bug, with the same outcome.
-#[test]
-#[should_panic(expected = "its start has run")]
-fn an_asyncio_pipeline_under_a_name_of_the_users_own_runs_as_it_arrives() {
-    let (_ebb, url) = crate::small_cluster();
-    let connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[b"CLIENT SETINFO LIB-NAME shop\r\n"]]);
-    assert_nothing_runs(&url, connection, UNFINISHED);
+    for (key, name, unfinished) in [("a", NAME, ""), ("b", b"CLIENT SETINFO LIB-NAME shop\r\n", "ONCE")] {
+        let requests =
+            |count| String::from_iter((1..=count).map(|token| format!("ONCE {key} {token} INCR {key}\r\n")));
+        for (count, rest) in [(2, unfinished), (3, "")] {
+            let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[name]]);
+            connection.send_bytes((requests(count) + rest).as_bytes()).unwrap();
+            (1..=count).for_each(|number| assert_eq!(connection.receive().unwrap(), Value::Integer(number)));
+        }
+    }
 }
 
 #[test]

@@ -22,7 +22,9 @@ const BETWEEN_PAGES: Duration = Duration::from_millis(200);
 /// A stream's first redirects wait this long for its next request.
 const TO_NEXT_REQUEST: Duration = Duration::from_millis(50);
 /// One that hasn't fallen silent after this long without replies isn't waiting for them.
-const STREAM_AFTER: Duration = Duration::from_millis(750);
+const STREAM_AFTER: Duration = Duration::from_millis(600);
+/// A stream is sealed at a request that comes alone, or anywhere if none has after this long.
+const TO_LONE_REQUEST: Duration = Duration::from_millis(200);
 /// Past either of these only the last byte is kept back, so that the client neither times out nor fills the gateway.
 const ALL_KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_KEPT_BYTES: usize = 128 << 10;
@@ -98,10 +100,20 @@ enum Burst {
     Sent,
 }
 
+/// A client that is not connected to the successor may open a connection for each redirected request, and so lose their
+/// order. So a stream's first request goes ahead with `ASK`, which connects the client and leaves its map alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FirstAsk {
+    Needless,
+    Due,
+    Sent(Time),
+}
+
 pub(super) struct Departure {
     pub order: Order,
     pub state: State,
     pub is_redirected: bool,
+    pub first_ask: FirstAsk,
     burst: Burst,
     ordered_at: Time,
     keeps_all_replies: bool,
@@ -127,6 +139,7 @@ impl<S: Socket> Connection<S> {
                     order,
                     state: State::Serving,
                     is_redirected: false,
+                    first_ask: FirstAsk::Needless,
                     burst: Burst::Unready,
                     ordered_at: now,
                     keeps_all_replies: true,
@@ -149,7 +162,9 @@ impl<S: Socket> Connection<S> {
     }
 
     fn review_burst(&mut self, now: Time) -> Option<Time> {
-        let has_caught_up = !self.has_requests_to_start() && !self.has_bytes_to_read();
+        // Redirects may be queued behind a page of a scan.
+        let has_caught_up =
+            self.replies.awaits_none() && !self.has_requests_to_start() && !self.has_bytes_to_read();
         let departure = self.departure.as_mut().filter(|it| it.is_redirected && has_caught_up)?;
         departure.burst = match departure.burst {
             Burst::Unready => Burst::Ready(now),
@@ -164,14 +179,13 @@ impl<S: Socket> Connection<S> {
         if let Some(lifted_at) = departure.lifted_at {
             // The rest of a pipeline must not run ahead of the part that was sent away.
             let end = (self.last_read + self.pauses.closing_silence()).min(lifted_at + STREAM_AFTER);
-            let is_over = departure.state != State::Refusing
-                && (!departure.is_redirected || end <= now && self.has_no_backlog());
-            if is_over {
-                return None;
-            } else if departure.is_redirected {
+            let is_turned_away = departure.is_redirected || departure.state == State::Refusing;
+            if !is_turned_away || end <= now && self.has_no_backlog() {
+                self.replies.release_refusal();
+            } else {
                 self.departure = Some(departure);
-                return (end > now).then_some(end);
             }
+            return (end > now).then_some(end);
         }
         self.notify(&mut departure, now);
         let stage = departure.order.stage;
@@ -210,9 +224,7 @@ impl<S: Socket> Connection<S> {
         let needed = match departure.state {
             State::Serving | State::Sealed => return None,
             _ if !Guard::SealAtPipelinesEnd.holds() => Duration::ZERO,
-            State::Draining(since) if now >= since + STREAM_AFTER && self.pauses.show_a_stream() => {
-                Duration::ZERO
-            }
+            State::Draining(since) if self.is_a_stream(since + TO_LONE_REQUEST, now) => Duration::ZERO,
             State::Draining(_) => self.pauses.closing_silence(),
             State::Refusing => self.pauses.closing_silence().max(LONGEST_QUIET),
         };
@@ -242,6 +254,12 @@ impl<S> Connection<S> {
     /// Whether it can be told of its successor. A proxy's client has no map to change.
     pub(super) fn takes_notices(&self) -> bool {
         self.session.has_asked_for_notices() && self.session.speaks_resp3() && self.follows_redirects()
+    }
+
+    /// A script that paces one long pipeline sends the same bytes, and follows no redirect. So it takes some library too.
+    pub(super) fn is_a_stream(&self, unanswered_since: Time, now: Time) -> bool {
+        let is_a_library = self.session.library().is_some() || self.session.logs_in_in_lower_case();
+        now >= unanswered_since + STREAM_AFTER && self.pauses.show_a_stream() && is_a_library
     }
 
     fn is_scanning(&self, now: Time) -> bool {

@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
-use super::departure::{Stage, State};
+use super::departure::{Departure, FirstAsk, Stage, State};
 use super::{Backend, Connection};
 
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
 const NO_SUCCESSOR: &[u8] =
     b"-UNCERTAIN not run: this gateway's host is retired or in maintenance; `ebb endpoint` names another\r\n";
+const TO_CONNECT: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// The end of a client's patience, which is kept for a redirect to reach it, or for its request to run.
 const TO_REDIRECT: Duration = Duration::from_millis(300);
@@ -36,10 +37,11 @@ pub struct Deferred {
 }
 
 impl<S> Connection<S> {
-    /// For a request that came at `since`.
+    /// For a request that came at `since`. `is_first` says that no other has been parsed in this turn.
     pub(super) fn gate(
         &mut self,
         request: &Request,
+        is_first: bool,
         backend: &mut impl Backend,
         since: Time,
         now: Time,
@@ -49,39 +51,35 @@ impl<S> Connection<S> {
             return Gate::Open;
         }
         let patience_ends = since + self.library.patience.usual;
-        let follows_redirects = self.follows_redirects();
-        match self.departure.as_deref_mut() {
-            Some(departure) if departure.state == State::Refusing => {
+        let Some(mut departure) = self.departure.take() else {
+            let may_overtake = !self.has_run_requests() && self.takes_notices() && backend.is_awaited();
+            let waits = may_overtake && now + TO_RUN < patience_ends && Guard::SuccessorWaits.holds();
+            return if waits { Gate::Wait } else { Gate::Open };
+        };
+        let came_alone = is_first && self.last_read == now && self.has_no_backlog() && !self.is_readable;
+        if matches!(departure.state, State::Draining(since) if came_alone && self.is_a_stream(since, now)) {
+            (departure.state, departure.first_ask) = (State::Sealed, FirstAsk::Due);
+        }
+        let gate = match departure.state {
+            State::Serving | State::Draining(_) => Gate::Open,
+            State::Refusing => {
                 backend.metrics().cluster_down += 1;
                 Gate::Refuse
             }
-            Some(departure) if departure.state == State::Sealed => {
-                let is_due =
-                    departure.order.stage >= Stage::Redirect || !Guard::RedirectAfterAllSeals.holds();
-                departure.is_redirected |= is_due || now + TO_REDIRECT >= patience_ends;
-                if !departure.is_redirected {
-                    return Gate::Wait;
+            State::Sealed => match (redirect(&mut departure, patience_ends, now), departure.order.to) {
+                (None, _) => Gate::Wait,
+                (Some(kind), Some(to)) if self.follows_redirects() => {
+                    backend.metrics().moved += 1;
+                    Gate::SendAway(format!("-{kind} {} {}:{}\r\n", request.slot(), to.ip(), to.port()).into())
                 }
-                let Some(to) = departure.order.to.filter(|_| follows_redirects) else {
+                (Some(_), _) => {
                     backend.metrics().cluster_down += 1;
-                    return Gate::SendAway(Bytes::from_static(NO_SUCCESSOR));
-                };
-                backend.metrics().moved += 1;
-                let mut reply = BytesMut::new();
-                ebb_resp::encode(
-                    &Outcome::Moved { slot: request.slot(), to },
-                    request.protocol(),
-                    &mut reply,
-                );
-                Gate::SendAway(reply.freeze())
-            }
-            Some(_) => Gate::Open,
-            None => {
-                let may_overtake = !self.has_run_requests() && self.takes_notices() && backend.is_awaited();
-                let waits = may_overtake && now + TO_RUN < patience_ends && Guard::SuccessorWaits.holds();
-                if waits { Gate::Wait } else { Gate::Open }
-            }
-        }
+                    Gate::SendAway(Bytes::from_static(NO_SUCCESSOR))
+                }
+            },
+        };
+        self.departure = Some(departure);
+        gate
     }
 
     pub(super) fn defer(&mut self, request: Request, since: Time, now: Time) {
@@ -95,4 +93,22 @@ impl<S> Connection<S> {
         deferred.until.take_if(|until| *until <= now);
         deferred.until
     }
+}
+
+/// The redirect that a sealed connection's request gets now, if any.
+fn redirect(departure: &mut Departure, patience_ends: Time, now: Time) -> Option<&'static str> {
+    let is_due = departure.order.stage >= Stage::Redirect || !Guard::RedirectAfterAllSeals.holds();
+    if !departure.is_redirected && now + TO_REDIRECT < patience_ends {
+        match departure.first_ask {
+            _ if !is_due => return None,
+            FirstAsk::Due => {
+                departure.first_ask = FirstAsk::Sent(now);
+                return Some("ASK");
+            }
+            FirstAsk::Sent(at) if now < at + TO_CONNECT => return None,
+            FirstAsk::Sent(_) | FirstAsk::Needless => {}
+        }
+    }
+    departure.is_redirected = true;
+    Some("MOVED")
 }

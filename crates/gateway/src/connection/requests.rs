@@ -61,7 +61,7 @@ impl<S: Socket> Connection<S> {
                 Some(_) if self.is_refusing() => self.push_refusal(backend),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
-                Some(Step::Run(request)) => match self.gate(&request, backend, came, now) {
+                Some(Step::Run(request)) => match self.gate(&request, steps == 1, backend, came, now) {
                     Gate::Open => burst.push(self.submission(request, since, now)),
                     Gate::Wait => self.defer(request, came, now),
                     Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),

@@ -253,7 +253,7 @@ impl Worker {
                 if let Some(count) = reply.strip_prefix(':') {
                     (self.ran, self.acknowledged) = (self.ran + 1, self.acknowledged + 1);
                     self.counts.push((place, count.trim().parse().expect("it is a number")));
-                } else if reply.starts_with("-MOVED") && is_stream {
+                } else if (reply.starts_with("-MOVED") || reply.starts_with("-ASK")) && is_stream {
                     self.sent -= 1;
                 } else if reply.starts_with("-MOVED") {
                     self.moved += 1;

@@ -1,7 +1,7 @@
 // node.js ioredis|redis URL NAME WAYS SEED SCANNED: a busy client for hand_overs.py.
 const [kind, url, name, ways, seed, scanned] = process.argv.slice(2);
 const library = require(kind), { hostname: host, port, password } = new URL(url);
-const SIZES = { lone: 1, pipeline: 200, transaction: 10, scan: 0, stream: 1000 };
+const SIZES = { idle: 1, lone: 1, pipeline: 200, transaction: 10, scan: 0, stream: 1000 };
 const sleep = ms => new Promise(done => setTimeout(done, ms));
 const report = fields => console.log(JSON.stringify(fields));
 
@@ -76,6 +76,7 @@ async function work({ client, batch, scan }, way, number) {
       reported = Date.now();
       report({ worker });
     }
+    if (way == "idle") await sleep(10000);
   }
 }
 

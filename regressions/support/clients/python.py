@@ -15,7 +15,7 @@ import redis
 import redis.asyncio
 
 kind, url, name, ways, seed, scanned = sys.argv[1:]
-SIZES = {"lone": 1, "pipeline": 200, "transaction": 10, "scan": 0}
+SIZES = {"idle": 1, "lone": 1, "pipeline": 200, "transaction": 10, "scan": 0}
 
 
 async def settled(value):
@@ -27,7 +27,7 @@ class RedisPy:
         self.client = await settled((redis if kind == "blocking" else redis.asyncio).RedisCluster.from_url(url))
 
     async def count(self, way, keys):
-        if way == "lone":
+        if len(keys) == 1:
             return [await settled(self.client.incr(keys[0]))]
         pipeline = self.client.pipeline(transaction=way == "transaction" or None)
         for key in keys:
@@ -50,7 +50,7 @@ class Glide:
         self.glide, self.client = glide, await glide.GlideClusterClient.create(settings)
 
     async def count(self, way, keys):
-        if way == "lone":
+        if len(keys) == 1:
             return [await self.client.incr(keys[0])]
         batch = self.glide.ClusterBatch(way == "transaction")
         for key in keys:
@@ -92,6 +92,7 @@ async def work(client, way, worker):
             if time.monotonic() > reported + 0.2:
                 reported = time.monotonic()
                 report(worker=worker)
+            await asyncio.sleep(10 * (way == "idle"))
 
 
 async def main():
