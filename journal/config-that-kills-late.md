@@ -22,7 +22,7 @@ The script is now rolled back. In the operator's stories, with kills every 10 s,
 **A wrong guess.** The canary was first used during a config's trial too. It took the victim away from the trial's own rule, which needs five exits and decides in seconds, and two stories failed. Now it judges only a settled config.
 
 **What is left.** Until the third kill the cluster is called converged: two kills by a config and two by a person are the same history so far. Random kills of the same few members can pass the test by chance: a canary outlives twice the longest of three
-exponential lives one time in ten. That goes back to a config that worked, and says so. A lost store forgets the earlier config, and then only the warning is left.
+exponential lives one time in ten. That goes back to a config that worked, and says so.
 
 ## Clocks
 

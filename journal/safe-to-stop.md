@@ -14,7 +14,7 @@ With hosts judged without regard to their clusters, forced maintenance breaks th
 **`kubectl drain`** could have meant a maintenance or a retirement. A drained node is expected to stay safe for as long as one likes, and to have no pods, which only a retirement gives. An eviction is answered with 429 until the host is safe, as a disruption budget would. Accepting it at once
 would have let `kubectl` return when the pods went, before the volumes and the clients had.
 
-**Rolling maintenance** runs in the `ebb` command, since the user's program has to run where the user's keys are. It finds its batches by halving a zone until a dry run is accepted, so it has no rule of its own. It can't tell a command that has finished from one whose reboot is still to come, and the manual says so.
+**Rolling maintenance** runs in the `ebb` command, since the user's program has to run where the user's keys are. It finds its batches by halving a zone until a dry run is accepted, so it has no rule of its own. `ssh HOST reboot` returns while the host is still up, so the first version would have unsealed a gateway that was about to die. It now goes on only once each host shows a new boot, or has run on for 8 s. A reboot that is scheduled for later still looks like none.
 
 **`ebb rebalance`** is a replacement whose successors' hosts are claimed in advance. A move needs a difference of two members between two hosts of a zone, so a second run moves nothing. Clients are spread when it ends, because a new host has no gateway until it has a member.
 

@@ -19,6 +19,8 @@ use crate::read::Outage;
 use crate::wait;
 
 const USUAL_PERIOD: Duration = Duration::from_secs(30 * 60);
+/// `reboot` returns before its machine goes down. By this time, an agent that was stopped at once has been missed.
+const SHUTDOWN: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
@@ -39,7 +41,7 @@ pub struct Options {
     pub rolling: bool,
     #[command(flatten)]
     pub mode: DryRun,
-    /// If it restarts the host, it must not return before that has gone down
+    /// A reboot that it asks for must begin at once
     #[arg(last = true, requires = "rolling")]
     command: Vec<String>,
 }
@@ -99,9 +101,20 @@ async fn batches(client: &Client, hosts: &[HostRow], duration: Duration) -> Resu
 
 async fn take(client: &Client, hosts: &[String], command: &[String], period: Duration) -> Result<()> {
     let maintain = |duration| client.command(Command::Maintenance { hosts: hosts.to_vec(), duration }, false);
-    await_whole(client, hosts, period).await?;
-    maintain(period).await?;
+    let whole = || until(period, async || missing(client, hosts).await);
+    whole().await?;
+    // A coordinator of the last batch may still be catching up.
+    until(period, async || match maintain(period).await {
+        Err(error) if error.kind == ErrorKind::Refused => Ok(Some(error.message)),
+        answer => answer.map(|_| None),
+    })
+    .await?;
     wait::safe_to_stop(client, hosts, Some(period)).await?;
+    let boots = async || {
+        let known = client.objects().await.map(|objects| objects.hosts).unwrap_or_default();
+        Vec::from_iter(hosts.iter().map(|host| Some(known.get(host)?.gateway.status.as_ref()?.boot)))
+    };
+    let before = boots().await;
     let start = |host: &String| {
         let mut process = std::process::Command::new(&command[0]);
         process
@@ -120,16 +133,21 @@ async fn take(client: &Client, hosts: &[String], command: &[String], period: Dur
         }
     }
     ensure!(failures.is_empty(), failures.join("; "));
-    await_whole(client, hosts, period).await?;
+    let (ended, is_new) =
+        (Instant::now(), |(now, then): (&Option<_>, &Option<_>)| now.zip(*then).is_some_and(|(a, b)| a != b));
+    while ended.elapsed() < SHUTDOWN && !boots().await.iter().zip(&before).all(is_new) {
+        sleep(POLL).await;
+    }
+    whole().await?;
     maintain(Duration::ZERO).await?;
-    await_whole(client, hosts, period).await
+    whole().await
 }
 
-/// Until the hosts report, their members are up, and the data of their clusters is safe.
-async fn await_whole(client: &Client, hosts: &[String], limit: Duration) -> Result<()> {
+/// Until `obstacle` finds none.
+async fn until(limit: Duration, obstacle: impl AsyncFn() -> ebb_api::Result<Option<String>>) -> Result<()> {
     let (started, mut outage, mut progress) = (Instant::now(), Outage::default(), Progress::new());
     loop {
-        let answer = outage.ride_out(missing(client, hosts).await)?;
+        let answer = outage.ride_out(obstacle().await)?;
         let Some(why) = answer.unwrap_or_else(|| Some("the orchestrator doesn't answer".into())) else {
             return Ok(());
         };
@@ -139,6 +157,7 @@ async fn await_whole(client: &Client, hosts: &[String], limit: Duration) -> Resu
     }
 }
 
+/// `None` once the hosts report, their members are up, and the data of their clusters is safe.
 async fn missing(client: &Client, hosts: &[String]) -> ebb_api::Result<Option<String>> {
     let objects = client.objects().await?;
     for name in hosts {

@@ -82,6 +82,17 @@ fn a_rolling_maintenance_restarts_every_host_copies_nothing_and_stops_at_a_failu
 }
 
 #[test]
+fn a_rolling_maintenance_does_not_take_a_host_for_done_that_is_about_to_go_down() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 8");
+    let (script, home) = (ebb.home().join("reboot"), ebb.home().display());
+    let down = format!("'{}' --home '{home}' chaos down $EBB_HOST", env!("CARGO_BIN_EXE_ebb"));
+    std::fs::write(&script, format!("(sleep 1; {down}) > /dev/null 2>&1 &")).unwrap();
+    let said = ebb.fails(1, &format!("maintenance a-1 a-2 --for 10s --rolling -- sh {}", script.display()));
+    assert!(said.contains("a-1 isn't ready") && said.contains("their turn: a-2"), "{said}");
+}
+
+#[test]
 fn a_rebalance_fills_a_new_host() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     ebb.create("db", "members: 4, coordinators: 3, shards: 8");

@@ -47,5 +47,7 @@ pub fn warning(world: &World) -> Option<String> {
     let moves = Some(moves(world)).filter(|moves| !moves.is_empty() && world.snapshot.turn.is_none())?;
     let hosts = list(std::collections::BTreeSet::from_iter(moves.iter().map(|(_, host)| host)));
     let (name, members) = (world.cluster.name(), count(moves.len(), "member"));
-    Some(format!("its hosts are unevenly used; `ebb rebalance {name}` would move {members} to {hosts}"))
+    Some(format!(
+        "its hosts are unevenly used; `ebb rebalance {name}` would move {members} to {hosts}, unless you retire those"
+    ))
 }

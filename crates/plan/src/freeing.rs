@@ -50,7 +50,7 @@ pub fn hosts_to_free(
 /// Members, each with the index of its cluster.
 type Tenants<'w, 'a> = Vec<(usize, &'w Member<'a>)>;
 
-/// The hosts that only these clusters use, the cheapest to empty first.
+/// The hosts that only these clusters use, the cheapest to empty first. Small disks go before large ones, whose room is needed.
 fn candidates<'w, 'a>(objects: &Objects, worlds: &'w [World<'a>]) -> Vec<(&'a str, Tenants<'w, 'a>)> {
     let mut hosts = BTreeMap::<&str, Tenants>::new();
     for (cluster, world) in worlds.iter().enumerate() {
@@ -63,8 +63,9 @@ fn candidates<'w, 'a>(objects: &Objects, worlds: &'w [World<'a>]) -> Vec<(&'a st
     let (voters, mut hosts) = (Vec::from_iter(worlds.iter().map(World::voters)), Vec::from_iter(hosts));
     hosts.sort_by_cached_key(|(_, tenants)| {
         let seats = tenants.iter().filter(|(cluster, member)| voters[*cluster].contains(&member.id)).count();
+        let disk = tenants[0].1.host.and_then(|host| host.disk.as_ref()).map(|disk| disk.space.size >> 30);
         // Clients are sent to the hosts of the oldest members.
-        (tenants.len(), seats, Reverse(tenants.iter().map(|(_, member)| member.id).min()))
+        (tenants.len(), disk, seats, Reverse(tenants.iter().map(|(_, member)| member.id).min()))
     });
     hosts
 }

@@ -31,8 +31,8 @@ pub fn warnings(world: &World) -> impl Iterator<Item = String> {
     let warnings = [
         emptied.map(|hosts| {
             format!(
-                "clients still use hosts that have no member left; move them with `ebb rebalance {name}`, or with \
-                 `ebb retire {}` before you switch those off",
+                "clients still use hosts that have no member left; run `ebb retire {}` before you switch those off, or \
+                 `ebb rebalance {name}` if you keep them",
                 hosts.join(" ")
             )
         }),

@@ -155,6 +155,8 @@ pub struct ClusterRecord {
     pub lineage: Lineage,
     /// With `usual_micros`, what a config on trial is judged by.
     pub settled_config: Option<Config>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_config: Option<Config>,
     pub usual_micros: Option<u64>,
 }
 
@@ -172,6 +174,7 @@ impl ClusterRecord {
             initialised: cluster.state.initialised && !cluster.state.presumed,
             lineage: cluster.state.lineage,
             settled_config: cluster.state.settled_config,
+            previous_config: cluster.state.previous_config,
             usual_micros: cluster.state.usual_micros(),
         }
     }

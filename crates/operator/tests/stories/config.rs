@@ -193,6 +193,7 @@ fn kill_slowly(
 ) -> Option<u32> {
     model.ask(apply("members: 10, config: {logLevel: debug}"));
     model.converge();
+    model.restore_store(0);
     (1..20).find(|&round| {
         model.run_for(10);
         for victim in victims.iter().copied().map(MemberId) {

@@ -174,3 +174,31 @@ fn a_damaged_shard_that_waits_for_a_member_says_how_to_go_on_without_it() {
         );
     }
 }
+
+#[test]
+fn a_recovery_is_the_next_step_only_if_no_coordinators_return_can_help() {
+    use ebb_protocol::admin::Abstention::{Awaits, LostLog, Unprovable};
+    let mut model = Model::cluster("members: 6, coordinators: 3");
+    let voters = Vec::from_iter(model.voters());
+    let blocker = |model: &Model, accounts: &[_]| {
+        let leaderless = Vec::from_iter(voters.iter().copied().zip(accounts.iter().cloned()));
+        let hindsight = ebb_plan::Hindsight { leaderless: &leaderless, ..Default::default() };
+        let mut status =
+            ebb_plan::status_with(&model.snapshot(), None, hindsight, model.status().observed_at);
+        let blocker = status.blockers.remove(0);
+        (blocker.cause, blocker.help.unwrap().starts_with("ebb recover"))
+    };
+    assert!(!blocker(&model, &[None, None, Some(LostLog)]).1);
+    assert!(blocker(&model, &[None, Some(Unprovable), Some(LostLog)]).1);
+
+    let waiting = [0, 1].map(|_| Some(Awaits([voters[2]].into())));
+    let (cause, is_next) = blocker(&model, &waiting);
+    assert!(cause.ends_with(&format!("without db-{}", voters[2])) && !is_next, "{cause}");
+    let host = model.host_of(voters[2]);
+    (model.dark, model.operator_runs) = ([host.clone()].into(), false);
+    model.run_for(7);
+    let (cause, is_next) = blocker(&model, &waiting);
+    assert!(cause.contains("if gone for good, see `ebb recover") && !is_next, "{cause}");
+    model.ask(ebb_api::Command::Forget { hosts: vec![host] });
+    assert!(blocker(&model, &waiting).1);
+}

@@ -157,6 +157,7 @@ impl Transaction<'_> {
             ..cluster
         };
         cluster.state.settled_config = record.settled_config.or(cluster.state.settled_config);
+        cluster.state.previous_config = record.previous_config;
         if known.as_ref() == Some(&cluster) && self.objects().secrets.get(name) == Some(&secret) {
             return;
         }

@@ -218,3 +218,28 @@ fn a_growth_is_refused_if_the_new_members_logs_would_fill_the_disk() {
     assert!(fleet.scale("db", 90).unwrap_err().message.contains("won't fit"));
     fleet.scale("db", 30).unwrap();
 }
+
+fn hosts_freed(fleet: &mut Fleet, members: u32, at_once: u32) -> Vec<String> {
+    let resize = Resize { members: Some(members), retire: Some(Retirement::Auto), ..Default::default() };
+    let command = Command::Each { clusters: Selection::All, action: Action::Scale(resize) }.into();
+    let pace = RolloutPace { at_once, soak: Period(Duration::ZERO) };
+    let outcome = fleet.story.command(Command::Rollout { command, pace }).unwrap();
+    assert!(outcome.clusters.iter().all(|cluster| cluster.joining.is_empty()));
+    outcome.freed_hosts
+}
+
+#[test]
+fn a_fleets_shrink_frees_small_disks_first_and_only_as_many_hosts_as_leave_room() {
+    for (disks, freed) in [([200; 4], 6), ([80; 4], 3), ([70, 70, 200, 200], 6)] {
+        let mut fleet = Fleet::new(&disks);
+        (0..10).for_each(|number| fleet.add_cluster(&format!("c{number}"), 4, 4));
+        assert_eq!(hosts_freed(&mut fleet, 6, 1).len(), freed, "{disks:?}");
+    }
+}
+
+#[test]
+fn clusters_of_90_on_shared_hosts_free_36() {
+    let mut fleet = Fleet::new(&[20_000; 30]);
+    (0..6).for_each(|number| fleet.add_cluster(&format!("c{number}"), 30, 187));
+    assert_eq!(hosts_freed(&mut fleet, 54, 4).len(), 36);
+}
