@@ -32,10 +32,10 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
     let (map_version, to_keep) = watch::channel(member.node.borrow().map_version());
     spawn_local(keep(note::map_version(&member.launch), to_keep));
-    let (commits_lag, to_keep) = watch::channel(member.node.borrow_mut().commits().suspects_lag);
+    let (commits_lag, to_keep) = watch::channel(member.node.borrow().suspects_lag());
     spawn_local(keep(note::commits_lag(&member.launch), to_keep));
     loop {
-        let latest = member.node.borrow_mut().commits().suspects_lag;
+        let latest = member.node.borrow().suspects_lag();
         commits_lag.send_if_modified(|kept| std::mem::replace(kept, latest) != latest);
         member.control.note_shards(|| member.node.borrow().knows_of_shards());
         let event = tokio::select! {

@@ -127,6 +127,10 @@ impl<S: Store, O: Operation> Node<S, O> {
         &mut self.local.commits
     }
 
+    pub fn suspects_lag(&self) -> bool {
+        self.local.commits.suspects_lag
+    }
+
     /// Whether it holds a shard, or knows that one has had a commit.
     pub fn knows_of_shards(&self) -> bool {
         !self.local.store.shards().is_empty() || !self.local.commits.all().is_empty()

@@ -85,7 +85,8 @@ impl Person {
 
 impl World {
     /// Whether the disks of all but one of the active epoch's replicas are lost, and that one's host has rebooted.
-    pub fn has_sole_witness(&self, record: &ShardRecord) -> bool {
+    /// Two such are too few as well if commits have gone unrecorded.
+    pub fn has_too_few_witnesses(&self, record: &ShardRecord) -> bool {
         let Some(active) = &record.active else { return false };
         let intact = active.epoch.replicas.iter().filter_map(|replica| {
             let store = self.members.get(&replica.member)?.process.as_ref()?.node.store();
@@ -94,7 +95,10 @@ impl World {
                     >= active.activation.start;
             is_intact.then(|| store.is_unbroken_since(replica.boot))
         });
-        active.epoch.takes_writes() && intact.eq([false])
+        let mut running = self.members.values().flat_map(|member| &member.process);
+        let commits_lag = running.any(|process| process.node.suspects_lag());
+        let intact = Vec::from_iter(intact);
+        active.epoch.takes_writes() && (intact == [false] || intact == [false; 2] && commits_lag)
     }
 
     /// Restarts the quorum, unless it has a leader. With `loses_nothing`, every key that isn't given up must stay as new

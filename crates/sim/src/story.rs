@@ -345,7 +345,7 @@ impl World {
         match self.nemesis.losses.may_be_stuck {
             true => !is_led || !self.checks.records.iter().all(|record| is_served(record.id)),
             false if is_led => {
-                self.checks.records.iter().any(|it| !is_served(it.id) && self.has_sole_witness(it))
+                self.checks.records.iter().any(|it| !is_served(it.id) && self.has_too_few_witnesses(it))
             }
             false => is_rejoining && self.may_have_lost_too_much(),
         }
