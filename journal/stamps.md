@@ -54,6 +54,7 @@ A copy and its original have the same keys and addresses, and each `ebb up` woul
 
 - A copied log was expected to need nothing more than its new node. But it still counted as its member's whole log, so `status` didn't name `ebb recover` when every machine had been restored.
 - Copied controllers elect no leader either. `--from-copy` hung for a minute, until it also recovered those.
+- Filing marks by identity let a backup from before the upgrade serve an old value with no reboot, as it had neither stamps nor marks. Such a backup now gets the marks of the upgraded host at its path.
 - A test failed with the *newer* value after `rsync -a`. The log had the same length and the same second, so `rsync` had skipped it.
 
 ## No false alarm
@@ -97,4 +98,4 @@ equals a power cut during the creation.
 
 The original's machine has the same bytes and gets the same messages in both. To refuse the second, it would have to refuse every start after a backup. So the copy's start is where the fork is announced.
 
-**A whole backup from before stamps.** After a reboot, it has the same files as a home that is being upgraded, which must open.
+**A whole backup from before stamps.** After a reboot, or on another machine, it has the same files as a home that is being upgraded, which must open. At another path it is let through as well, or trying the upgrade on a copy would stop the original.

@@ -57,7 +57,7 @@ def drop_marks(folder):
     """Does to the stopped homes in this folder what a reboot would."""
     for owner in pathlib.Path(f"/dev/shm/ebb-{os.geteuid()}/marks").iterdir():
         with contextlib.suppress(OSError):
-            if (owner / "owner").readlink().is_relative_to(folder):
+            if not owner.is_symlink() and (owner / "owner").readlink().is_relative_to(folder):
                 shutil.rmtree(owner)
 
 

@@ -23,11 +23,13 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use ebb_files::stamp::Origin;
+use ebb_protocol::launch::DATA;
 use ebb_protocol::{ClusterId, MemberId};
 use ebb_storage::DISK_USAGE_FILE;
 
 use crate::files::{create_private_dir, remove_dir};
-use crate::host_dir::children;
+use crate::host_dir::{HostDir, children};
 
 const CONTROLLER_MARK: &str = "controller";
 const OWNER: &str = "owner";
@@ -89,9 +91,7 @@ impl Memory {
         let marks = self.folder("marks")?;
         let host = marks.join(format!("{identity:016x}"));
         if !host.exists() {
-            // Releases without stamps filed them by the path.
-            let path = xxhash_rust::xxh3::xxh3_64(host_dir.as_os_str().as_bytes());
-            let _ = fs::rename(marks.join(format!("{path:016x}")), &host);
+            let _ = migrate(&marks, host_dir, &host);
             create_private_dir(&host)?;
         }
         if fs::read_link(host.join(OWNER)).is_ok_and(|owner| owner != host_dir) {
@@ -144,6 +144,29 @@ impl Memory {
             let _ = fs::remove_dir(&host);
         }
     }
+}
+
+/// Releases without stamps filed marks by the host's path. A link stays there, since only those marks can expose a
+/// backup that such a release left.
+fn migrate(marks: &Path, host_dir: &Path, host: &Path) -> Result<()> {
+    let by_path = marks.join(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(host_dir.as_os_str().as_bytes())));
+    let is_old =
+        |(volume, origin): (PathBuf, Origin)| origin == Origin::Unstamped && volume.join(DATA).exists();
+    if !by_path.is_symlink() {
+        fs::rename(&by_path, host)?;
+        symlink(host, by_path)?;
+    } else if HostDir(host_dir.into()).origins().any(is_old) {
+        for mark in children(&by_path)
+            .filter(|it| !it.is_symlink())
+            .flat_map(|member| children(&member))
+            .filter(|it| it.is_file())
+        {
+            let copy = host.join(mark.strip_prefix(&by_path)?);
+            create_private_dir(copy.parent().expect("it is in a member's folder"))?;
+            fs::copy(mark, copy)?;
+        }
+    }
+    Ok(())
 }
 
 fn is_gone(path: &Path) -> bool {
