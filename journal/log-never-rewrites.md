@@ -56,6 +56,7 @@ window, which counts memory and so is usually well ahead of them.
 
 - Counting all of the files' growth toward the next flush made a loop. A flush logs uncommitted entries again, and one large entry then brought on the next flush. Only padding counts now.
 - Doubt was first cast only by the blocks at which a next frame could begin. A test that made each block unreadable in turn showed that a long frame's later blocks count too.
+- A flipped last frame was looked for only after sound copies of the frame before. In 8 of 6,000 seeds, that frame had a flip too and was sound only in the open block's other place.
 
 ## What no log can tell apart
 

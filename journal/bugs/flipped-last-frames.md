@@ -19,3 +19,5 @@ within 30 s, a bit that flips in that very frame still looks torn. That disk the
 
 **Tests.** `a_flipped_bit_in_any_frame_...` and `an_unsynced_frame_that_keeps_any_of_its_sectors_...` in `crates/storage/tests/storage/damage.rs`,
 `a_flipped_bit_is_never_read_...` in `crates/coordinator/tests/log.rs`, and `regressions/loss/flipped_last_frames.py`.
+
+Such a bit [is now put right](../log-never-rewrites.md), and that test checks it.

@@ -15,3 +15,5 @@ Those of a new half begin with the entries that the split repeated, and used to 
 for a later sharding. Such a start reads its whole log. `a_split_past_the_damage_outlasts_...` in `crates/storage/tests/storage/gaps.rs` shows it.
 
 **Tests.** `a_split_past_the_damage_is_made_again_for_good` and `that_fragment_spans_an_epoch_...` in `crates/storage/tests/storage/mirrors.rs`, and the script of this name.
+
+[Manifest files](../manifest-files.md) have since replaced this fix, and those tests have new names.

@@ -1,5 +1,6 @@
 //! Finds a file's frames, and where the next one may go.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 
@@ -34,12 +35,13 @@ impl Scan {
     /// Elsewhere a flipped bit leaves a gap. At the end, with no trailer on the disk, it would pass for a torn write.
     pub(super) fn mending(salt: Salt, file: &mut [u8], bad_blocks: &[usize]) -> Self {
         let mut found = Found::among(salt, file);
-        let last_sound = found.last_number();
+        let sound = BTreeSet::from_iter(found.frames.iter().map(|frame| frame.number));
         while found.next_places().any(|place| file.get_mut(place..).is_some_and(|it| undo_flip(salt, it))) {
             found = Found::among(salt, file);
         }
-        let mended_after = (found.last_number() > last_sound).then_some(last_sound);
-        found.into_scan(file, bad_blocks, mended_after)
+        let first_mended =
+            found.frames.iter().map(|frame| frame.number).filter(|it| !sound.contains(it)).min();
+        found.into_scan(file, bad_blocks, first_mended)
     }
 
     /// The frames from `first` on, up to a gap, and whether any that was synced is missing.
@@ -91,11 +93,13 @@ impl Found {
         self.frames.last().map_or(0, |last| last.bytes.end.div_ceil(BLOCK_BYTES))
     }
 
-    /// Where a frame after the last would begin.
+    /// Where a frame after the last would begin. The open block's other place may have a damaged copy of the last.
     fn next_places(&self) -> impl Iterator<Item = usize> {
         let (last, fresh) = (self.last_number(), self.fresh_block() * BLOCK_BYTES);
         let copies = self.frames.iter().filter(move |frame| frame.number == last);
-        copies.map(|frame| frame.bytes.end).chain([fresh, fresh + BLOCK_BYTES])
+        let in_either_place =
+            |end: usize| [end, end + BLOCK_BYTES, end.checked_sub(BLOCK_BYTES).unwrap_or(end)];
+        copies.map(|frame| frame.bytes.end).flat_map(in_either_place).chain([fresh, fresh + BLOCK_BYTES])
     }
 
     /// The frames that end in the block before this one.
@@ -103,7 +107,7 @@ impl Found {
         self.frames.iter().filter(move |frame| frame.bytes.end.div_ceil(BLOCK_BYTES) == block)
     }
 
-    fn into_scan(self, file: &[u8], bad_blocks: &[usize], mended_after: Option<u64>) -> Scan {
+    fn into_scan(self, file: &[u8], bad_blocks: &[usize], first_mended: Option<u64>) -> Scan {
         let (last, fresh) = (self.last_number(), self.fresh_block());
         let has_trailer = |block: usize| {
             self.trailers.iter().any(|it| (it.number, it.bytes.start) == (last, block * BLOCK_BYTES))
@@ -116,7 +120,7 @@ impl Found {
         // What a failed sync wrote goes on reading back, and that was the last frame's whole block.
         let newest = self.frames.iter().rfind(|frame| frame.number == last && self.synced < last);
         let its_block = newest.iter().flat_map(|it| self.ending_before(it.bytes.end.div_ceil(BLOCK_BYTES)));
-        let first_unproved = its_block.map(|it| it.number).chain(mended_after.map(|sound| sound + 1)).min();
+        let first_unproved = its_block.map(|it| it.number).chain(first_mended).min();
 
         let next_ends =
             self.broken.iter().filter(|it| it.number > last).map(|it| it.bytes.end.div_ceil(BLOCK_BYTES));
@@ -131,7 +135,7 @@ impl Found {
         Scan {
             frames,
             synced: self.synced,
-            is_worn: mended_after.is_some() || !bad_blocks.is_empty(),
+            is_worn: first_mended.is_some() || !bad_blocks.is_empty(),
             may_hide_frames,
             tail: Tail { last, end: (fresh * BLOCK_BYTES) as u64, open_block, is_ahead, unproved },
         }

@@ -102,6 +102,21 @@ fn any_flipped_bit_in_a_last_frame_that_has_no_trailer_is_put_right_for_good() {
 }
 
 #[test]
+fn so_is_one_that_follows_a_damaged_copy_of_the_frame_before() {
+    let mut log = Log::open(Vec::new());
+    log.add(vec![1; 30]);
+    for number in 2..=3 {
+        let bytes = log.add(vec![number; 30]);
+        let last = Scan::of(SALT, &bytes).frames.pop().unwrap().bytes;
+        for offset in last.clone() {
+            let mut flipped = bytes.clone();
+            [last.start - 1, offset].into_iter().for_each(|offset| flipped[offset] ^= 1);
+            assert_eq!(Log::open(flipped).payloads, log.payloads);
+        }
+    }
+}
+
+#[test]
 fn a_trailer_or_a_later_header_exposes_heavier_damage() {
     let mut log = Log::open(Vec::new());
     log.add(vec![1; 100]);

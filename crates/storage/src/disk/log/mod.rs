@@ -168,6 +168,8 @@ impl Log {
             }
         });
         manifest_files.add(segment, abridged, 0);
+        // A start goes on to remove the tables that the log no longer names.
+        manifest_files.wait();
         let syncer = Syncer { shared: shared.clone(), segments, manifest_files, segment: 0, wake };
         let thread = Some(spawn("ebb-log", move || syncer.run()));
         Ok(Self {
