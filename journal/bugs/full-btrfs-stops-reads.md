@@ -6,7 +6,8 @@
 
 **Cause.** A Raft log relied on zeros that it had written ahead, and any error stopped its process. Btrfs copies on write, so even those need free space.
 
-**Fix.** A Raft log waits for room, as a member's own log does. So does a member's first frame after a start.
+**Fix.** A coordinator's log waits for room, as a member's own does. So does a member's first frame after a start. Controllers' logs waited too at first,
+but a controller already stands down until there is room, which is better.
 
 **Cost.** A coordinator on a full disk now looks like one whose disk hangs. A sync that fails still stops the process, whatever the reason.
 

@@ -38,7 +38,7 @@ with Lab() as lab:
                     os.pwrite(file.fileno(), bytes([value_of(key, 128)[0] ^ 1]), at)
     lab.ebb("up")
     time.sleep(6)
-    done = lab.recovery(check=False)
+    done = lab.recovery(switched_off=True, check=False)
     lab.say(f"ebb recover: exit {done.returncode}: {done.stdout}{done.stderr}")
     lab.converges(20)
     keys += early

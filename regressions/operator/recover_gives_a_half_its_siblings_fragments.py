@@ -23,7 +23,7 @@ with Lab() as lab:
             assert client.insist([("SET", key, value_of(key, 128))], time.monotonic() + 20) == ["OK"]
 
     def run(*words):
-        done = lab.recovery(*words, check=False)
+        done = lab.recovery(*words, switched_off=True, check=False)
         lab.say(f"ebb recover {' '.join(words)}: exit {done.returncode}: {done.stdout}{done.stderr}")
         return done.returncode
 

@@ -20,6 +20,8 @@ use crate::{Recovered, Write, WriteId};
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 
 pub struct Disk {
+    /// Otherwise a full disk ends [`Self::serve`].
+    pub waits_for_room: bool,
     log_path: PathBuf,
     mark_path: PathBuf,
     mark: Option<File>,
@@ -51,7 +53,10 @@ impl Disk {
         let log = found.unproved.as_ref().and(tail).map(|tail| unless_full(LogFile::reopen(&log_path, tail)));
         let log = log.transpose()?.flatten();
         found.unproved.take_if(|_| log.is_none());
-        Ok((Self { log, log_path, mark_path, mark: None, stamp, is_stamp_evidence }, found))
+        Ok((
+            Self { waits_for_room: false, log, log_path, mark_path, mark: None, stamp, is_stamp_evidence },
+            found,
+        ))
     }
 
     /// The logs that gave way to a later lineage.
@@ -68,7 +73,7 @@ impl Disk {
         Ok(logs)
     }
 
-    /// Runs until the sender is dropped. On a full disk it waits for room, and the rest of the process goes on.
+    /// Runs until the sender is dropped.
     pub fn serve(mut self, writes: &Receiver<Write>, mut done: impl FnMut(WriteId)) -> io::Result<()> {
         let mut queue = VecDeque::new();
         while let Some(mut batch) = queue.pop_front().or_else(|| writes.recv().ok()) {
@@ -78,7 +83,10 @@ impl Disk {
                 (batch.id, batch.mark) = (next.id, next.mark);
             }
             let mut has_warned = false;
-            while unless_full(self.write(&batch))?.is_none() {
+            while let Err(error) = self.write(&batch) {
+                if !(is_full(&error) && self.waits_for_room) {
+                    return Err(error);
+                }
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::error!("the disk is full, and the Raft log waits until space is freed");
                 }

@@ -178,13 +178,20 @@ fn a_coordinators_host_fills_up_and_the_others_carry_on() {
         assert_eq!(restarts(), 0, "a process died of a log line");
 
         // The coordinator's own log has room set aside, which takes more epochs to use up.
-        let exit = eventually("the coordinator to stop", || {
+        let volume =
+            trial.ebb.list("get volumes").into_iter().find(|volume| volume["name"] == *coordinator[0]);
+        let path = format!("{}/coordinator/log", volume.unwrap()["path"].as_str().unwrap());
+        let change_epochs = || {
+            let before = std::fs::read(&path).unwrap();
             trial.ebb.ok(&format!("delete pods {others}"));
+            trial.serves();
             disks.iter().for_each(Disk::fill);
-            trial.ebb.pod(&coordinator[0])["lastExit"].as_str().map(String::from)
-        });
-        assert!(exit.contains("the disk is full"), "{exit}");
-        trial.serves();
+            let has_no_room = before.iter().rev().take(16 << 10).any(|byte| *byte != 0);
+            (has_no_room && before == std::fs::read(&path).unwrap()).then_some(())
+        };
+        eventually("the coordinator's log to wait for room", change_epochs);
+        (0..3).for_each(|_| _ = change_epochs());
+        assert_eq!(restarts(), 0, "its member goes on");
         disks.iter().for_each(Disk::free);
         trial.finish(10);
     });

@@ -100,7 +100,10 @@ fn run(
 ) -> io::Result<()> {
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
     let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
-    let (disk, mut found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join(COORDINATOR_MARK))?;
+    let (mut disk, mut found) =
+        Disk::open(log_path(&shared.launch), shared.launch.marks.join(COORDINATOR_MARK))?;
+    // Stopping would end the member's reads too.
+    disk.waits_for_room = true;
     let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
     found.is_copy |= taken_over.is_some();
     let mut core =
