@@ -7,7 +7,9 @@
 - With the store and every log lost, it never named `ebb recover`.
 
 **The decision.** Only the node knows whose logs it has compared. So it now states one of three things: its log is lost, it awaits these members, or no answer could prove its log. It finds the last by counting every silent voter's log as whole,
-which needs no timer. `status` names `ebb recover` as the next step if fewer than half of the voters could ever vote, and as the alternative if the awaited machine isn't reporting either.
+which needs no timer. `status` names `ebb recover` only if fewer than half of the voters could ever vote.
+
+At first it also named it as the alternative when an awaited machine wasn't reporting. The simulator showed that for a zone that was merely cut off after a power cut, with every disk whole. Now it names `ebb forget` there, as it does for a shard's third replica, and `ebb recover` once a person has run that.
 
 A probe that broke off used to be stored as a member with nothing to say, which overwrote what it had said. Now a member's last account stands for 3 s. `status_says_why_no_leader_is_elected` gets the true verdict in 20 of 20 calls.
 

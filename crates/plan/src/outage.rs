@@ -142,10 +142,18 @@ fn absentees(world: &World, leaderless: &Leaderless) -> Wait {
     } else if awaited.is_empty() || sought.len() - stopped.len() < majority {
         format!("it needs {majority} of its coordinators ({names}) to answer")
     } else {
-        let is_attended = |id| world.members.get(id).is_some_and(Member::host_is_ready);
-        let otherwise = match awaited.iter().any(is_attended) {
-            true => String::new(),
-            false => format!("; if gone for good, see `ebb recover {} --dry-run`", world.cluster.name()),
+        // A host that is only cut off looks the same, so it is for a person to say that it is gone.
+        let hosts = awaited
+            .iter()
+            .filter_map(|id| world.members.get(id)?.host)
+            .filter(|it| !it.ready && !it.forgotten);
+        let hosts =
+            Vec::from_iter(BTreeSet::from_iter(hosts.map(|host| host.metadata.name.as_str()))).join(" ");
+        let otherwise = match hosts.is_empty() {
+            true => hosts,
+            false => format!(
+                "; if gone for good, run `ebb forget {hosts}`, and `ebb status` then gives the last resort"
+            ),
         };
         format!(
             "its coordinators ({names}) can't prove that none of their logs is out of date without {}{otherwise}",

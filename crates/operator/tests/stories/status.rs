@@ -198,7 +198,7 @@ fn a_recovery_is_the_next_step_only_if_no_coordinators_return_can_help() {
     (model.dark, model.operator_runs) = ([host.clone()].into(), false);
     model.run_for(7);
     let (cause, is_next) = blocker(&model, &waiting);
-    assert!(cause.contains("if gone for good, see `ebb recover") && !is_next, "{cause}");
+    assert!(cause.contains(&format!("if gone for good, run `ebb forget {host}`")) && !is_next, "{cause}");
     model.ask(ebb_api::Command::Forget { hosts: vec![host] });
     assert!(blocker(&model, &waiting).1);
 }
