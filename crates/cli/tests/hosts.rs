@@ -84,21 +84,23 @@ fn the_endpoint_keeps_its_address_and_its_connections_whatever_happens_to_pods()
 fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off() {
     let ebb = Ebb::with_three_members(4);
     let url = ebb.endpoint("db");
-    let gateways = |connection: &mut Connection| {
-        let ebb_check::Value::Array(all) = connection.call(&["CLUSTER", "GATEWAYS"]).unwrap() else {
-            panic!("no list")
-        };
-        all.len()
+    let version = |connection: &mut Connection| {
+        let info = connection.call(&["CLUSTER", "INFO"]).unwrap();
+        let info = info.text().filter(|info| info.contains("ebb_cut_off:0"))?;
+        info.lines().find_map(|line| line.strip_prefix("cluster_current_epoch:")?.parse::<u64>().ok())
     };
     let mut old = connect(&url);
     // The endpoint follows the map at one of them.
     for name in members(&ebb, "name") {
-        eventually("all three to take clients", || (gateways(&mut old) == 3).then_some(()));
+        ebb.wait("db");
+        let before = eventually("a map", || version(&mut old));
         ebb.ok(&format!("chaos partition {}", text(&name)));
-        eventually("the old connection to see the new map", || (gateways(&mut old) == 2).then_some(()));
-        eventually("a new connection to see the new map", || {
-            (gateways(&mut connect(&url)) == 2).then_some(())
+        eventually("its shards to move", || {
+            ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
         });
+        for connection in [&mut old, &mut connect(&url)] {
+            eventually("the new map", || version(connection).filter(|&now| now > before));
+        }
         ebb.ok("chaos heal");
         ebb.wait("db");
     }

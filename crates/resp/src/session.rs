@@ -66,6 +66,11 @@ impl Session {
         self.has_asked_for_notices
     }
 
+    /// As given with `CLIENT SETNAME`.
+    pub fn name(&self) -> Option<&[u8]> {
+        self.name.as_deref()
+    }
+
     /// Whether it has said so with `CLIENT NO-TIMEOUT`.
     pub fn has_no_timeout(&self) -> bool {
         self.has_no_timeout

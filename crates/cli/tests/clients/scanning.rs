@@ -267,6 +267,7 @@ fn ioredis_with_no_name_is_shown_one_node_and_any_answers_for_every_tag() {
     let as_ioredis = |address| {
         let mut connection = Connection::open(address, PATIENCE).unwrap();
         connection.call(&["auth", &password]).unwrap();
+        connection.call(&["client", "setname", "ioredis-cluster(refresher)"]).unwrap();
         connection
     };
     assert_eq!(map_at(&mut as_ioredis(address)).len(), 1);

@@ -46,8 +46,10 @@ impl Viewer {
         let fallback = match session.library() {
             _ if session.is_proxied() => Fallback::Nothing,
             Some(name) if name.starts_with(b"redis-py") => Fallback::StandbyAndEndpoint,
-            Some(name) if name.starts_with(b"ioredis") => Fallback::StandbyUnlessFromEndpoint,
-            None | Some(b"") if session.logs_in_in_lower_case() => Fallback::StandbyUnlessFromEndpoint,
+            // Before it named its library, it already named the connections on which it loads maps.
+            library if library.into_iter().chain(session.name()).any(|name| name.starts_with(b"ioredis")) => {
+                Fallback::StandbyUnlessFromEndpoint
+            }
             _ => Fallback::Standby,
         };
         Self { source, successor: None, fallback }
