@@ -102,4 +102,5 @@ def main(generator: str, *servers: str) -> None:
                 subprocess.run([*ebb, "down"], check=True, capture_output=True)
 
 
-main(*sys.argv[1:])
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -100,6 +100,14 @@ fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off
         });
         for connection in [&mut old, &mut connect(&url)] {
             eventually("the new map", || version(connection).filter(|&now| now > before));
+            // A pipeline is not redirected, so the endpoint must find each shard's primary itself.
+            let reads = String::from_iter((0..40).map(|key| format!("STRLEN {key}\r\n")));
+            eventually("every shard to answer", || {
+                connection.send_bytes(reads.as_bytes()).unwrap();
+                let lengths =
+                    (0..40).filter(|_| connection.receive().unwrap() == ebb_check::Value::Integer(0));
+                (lengths.count() == 40).then_some(())
+            });
         }
         ebb.ok("chaos heal");
         ebb.wait("db");

@@ -220,6 +220,42 @@ fn every_port_lists_itself_once_even_if_it_has_no_slots() {
 }
 
 #[test]
+fn enough_connections_for_several_event_loops_count_exactly_and_are_all_sealed() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 4");
+    let url = ebb.endpoint("db");
+    eventually("four gateways", || Some(gateways(&url)).filter(|all| all.len() == 4));
+    let gateway = map_of(&url)[0];
+    let mut crowd = Vec::from_iter((0..300).map(|_| log_in(gateway, &url)));
+    let mut counts = Vec::new();
+    let integer = |reply| if let Value::Integer(number) = reply { Some(number) } else { None };
+    for fault in ["wait db", "delete pods --all --new-addresses"] {
+        crowd.iter_mut().for_each(|connection| connection.send_bytes(b"INCR hot\r\nINCR hot\r\n").unwrap());
+        ebb.ok(fault);
+        for connection in &mut crowd {
+            let pair = [(); 2].map(|()| integer(connection.receive().unwrap()).unwrap());
+            assert!(pair[0] < pair[1]);
+            counts.extend(pair);
+        }
+    }
+    counts.sort_unstable();
+    assert!(counts.into_iter().eq(1..=1200));
+    ebb.wait("db");
+    for connection in crowd.iter_mut().step_by(64) {
+        eventually("the probes to end", || (connections(connection) == 300).then_some(()));
+        assert!(connection.call(&["INFO"]).unwrap().text().unwrap().contains("processed:1200\r"));
+        assert_eq!(connection.call(&["GET", "hot"]).unwrap().number(), Some(1200));
+        assert!(integer(connection.call(&["DBSIZE"]).unwrap()) > Some(0));
+    }
+
+    ebb.ok(&format!("maintenance {} --for 10m --force", host_at(&ebb, gateway)));
+    let runs =
+        |connection: &mut Connection| connection.call(&["INCR", "hot"]).is_ok_and(|it| integer(it).is_some());
+    eventually("a redirect", || (!runs(&mut crowd[0])).then_some(()));
+    assert!(!crowd.iter_mut().any(runs));
+}
+
+#[test]
 fn a_login_as_proxy_may_arrive_in_pieces() {
     let (_ebb, url) = crate::small_cluster();
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();

@@ -1,10 +1,13 @@
 //! One process's limits, and who may read when its buffers are full.
 //!
 //! Past the budget, a client that holds little is still served, so a crowd delays only itself. The others stop being
-//! read from, except for one at a time, which may finish its request: unfinished ones free nothing by waiting.
+//! read from, except for one in each event loop, which may finish its request: unfinished ones free nothing by waiting.
 //! Those that would otherwise time out, or never free what they hold, may use a reserve.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ebb_net::open_file_limit;
@@ -27,19 +30,25 @@ const SHARES: usize = 64;
 /// The replies that may wait for a client while the budget is exceeded.
 const SCARCE_UNREAD_BYTES: usize = 256 << 10;
 
-/// One turn of the event loop may have to start, or give up, this many requests, and must stay well within the margin
-/// before a client's timeout. Past it, clients share it equally.
+/// One turn of an event loop may have to start, or give up, this many requests, and must stay well within the margin
+/// before a client's timeout. Past it, clusters share it equally, and so do the clients of each.
 const REQUESTS: usize = 32 << 10;
 /// A greeting whose reply is kept back, and the request after it.
 const LEAST_SHARE: usize = 2;
 /// How many requests a client may start before the others have their turn. The fewest cover any library's greeting.
 const STEPS_PER_TURN: (usize, usize) = (16, 256);
 
+const PUBLISHED_STEP: usize = 64 << 10;
+const MOST_LOOPS: usize = 4;
+/// Each loop may need a link to each of 1,000 members.
+const LEAST_LINKS_PER_LOOP: usize = 1024;
 const MOST_CONNECTIONS: usize = 65_536;
 const BUFFER_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// Event loops, each with a thread.
+    pub loops: usize,
     /// Of clients, logged in or not.
     pub connections: usize,
     /// To members.
@@ -52,7 +61,9 @@ pub struct Limits {
 impl Limits {
     /// For a process that is a gateway and nothing else.
     pub fn of_process() -> Self {
-        Self::within(open_file_limit(), BUFFER_BYTES)
+        let limits = Self::within(open_file_limit(), BUFFER_BYTES);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { loops: cores.min(limits.links / LEAST_LINKS_PER_LOOP).clamp(1, MOST_LOOPS), ..limits }
     }
 
     /// For a member's own port, which leaves most to storage and peers.
@@ -63,7 +74,11 @@ impl Limits {
     fn within(descriptors: usize, buffer_bytes: usize) -> Self {
         let connections = (descriptors / 8 * 5).clamp(8, MOST_CONNECTIONS);
         let links = (descriptors / 4).clamp(4, MOST_CONNECTIONS);
-        Self { connections, links, dials: (links / 4).min(256), buffer_bytes }
+        Self { loops: 1, connections, links, dials: (links / 4).min(256), buffer_bytes }
+    }
+
+    pub fn of_one_loop(self) -> Self {
+        Self { loops: 1, connections: self.connections / self.loops, ..self }
     }
 
     /// The rest of the connections are kept for clients to log in on.
@@ -72,39 +87,82 @@ impl Limits {
     }
 }
 
+/// What all of a process's event loops hold. Each adds its own part in steps, so as to share few cache lines.
+struct Common {
+    total: AtomicUsize,
+    under_way: AtomicUsize,
+    /// Due when the total passes the limit either way, since any loop may have memory to take back, or readers to wake.
+    wake_all: Box<dyn Fn() + Send + Sync>,
+}
+
+/// What one cluster's clients have under way in one event loop.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    bytes: usize,
+    requests: usize,
+    /// How many of them have open requests.
+    busy: usize,
+}
+
+/// One event loop's view of the process's buffers.
 pub struct Budget {
     limit: usize,
-    used: Charge,
-    /// How many clients have open requests.
-    busy: usize,
-    under_way_of: FxHashMap<ServiceId, usize>,
+    common: Arc<Common>,
+    own: Charge,
+    /// As much of that as `common` includes.
+    published: Charge,
+    loads: FxHashMap<ServiceId, Load>,
+    busy_clusters: usize,
     waiting: VecDeque<usize>,
     turn: Option<(usize, Time)>,
 }
 
 impl Budget {
-    pub fn new(limit: usize) -> Self {
-        let (used, under_way_of, waiting) = Default::default();
-        Self { limit, used, busy: 0, under_way_of, waiting, turn: None }
+    /// One for each event loop.
+    pub fn shared(limit: usize, wake_all: impl Fn() + Send + Sync + 'static) -> impl Iterator<Item = Self> {
+        let common = Arc::new(Common { total: 0.into(), under_way: 0.into(), wake_all: Box::new(wake_all) });
+        std::iter::repeat(common).map(move |common| {
+            let (own, published, loads, waiting) = Default::default();
+            Self { limit, common, own, published, loads, busy_clusters: 0, waiting, turn: None }
+        })
     }
 
+    /// By the whole process.
     pub fn used(&self) -> usize {
-        self.used.total
+        self.common.total.load(Relaxed) + self.own.total - self.published.total
     }
 
     pub fn recharge(&mut self, service: ServiceId, old: Charge, new: Charge) {
-        self.used.total = self.used.total - old.total + new.total;
-        self.used.under_way = self.used.under_way - old.under_way + new.under_way;
-        self.used.requests = self.used.requests - old.requests + new.requests;
-        self.busy = self.busy - usize::from(old.requests > 0) + usize::from(new.requests > 0);
-        if old.under_way != new.under_way {
-            let under_way = self.under_way_of.entry(service).or_default();
-            *under_way = *under_way - old.under_way + new.under_way;
+        self.own.total = self.own.total - old.total + new.total;
+        self.own.under_way = self.own.under_way - old.under_way + new.under_way;
+        self.own.requests = self.own.requests - old.requests + new.requests;
+        if (old.under_way, old.requests) != (new.under_way, new.requests) {
+            let load = self.loads.entry(service).or_default();
+            self.busy_clusters -= usize::from(load.busy > 0);
+            load.bytes = load.bytes - old.under_way + new.under_way;
+            load.requests = load.requests - old.requests + new.requests;
+            load.busy = load.busy - usize::from(old.requests > 0) + usize::from(new.requests > 0);
+            self.busy_clusters += usize::from(load.busy > 0);
+        }
+        let (own, published) = (self.own, self.published);
+        if own.total.abs_diff(published.total).max(own.under_way.abs_diff(published.under_way))
+            >= PUBLISHED_STEP
+        {
+            self.publish();
+        }
+    }
+
+    fn publish(&mut self) {
+        let (own, published) = (self.own, std::mem::replace(&mut self.published, self.own));
+        self.common.under_way.fetch_add(own.under_way.wrapping_sub(published.under_way), Relaxed);
+        let before = self.common.total.fetch_add(own.total.wrapping_sub(published.total), Relaxed);
+        if (before > self.limit) != (before + own.total - published.total > self.limit) {
+            (self.common.wake_all)();
         }
     }
 
     pub fn forget(&mut self, service: ServiceId) {
-        self.under_way_of.remove(&service);
+        self.loads.remove(&service);
     }
 
     /// How many bytes of replies may wait for each client.
@@ -112,19 +170,29 @@ impl Budget {
         if self.is_exceeded() { SCARCE_UNREAD_BYTES } else { BACKLOG_BYTES }
     }
 
-    /// How many requests each client may have open. One that has none may always start one, so only its own replies
-    /// are needed to wake a client that waits.
-    pub fn window_share(&self) -> usize {
-        if self.used.requests < REQUESTS { usize::MAX } else { (REQUESTS / self.busy).max(LEAST_SHARE) }
+    /// How many requests each of a cluster's clients may have open. One that has none may always start one, so only its
+    /// own replies are needed to wake a client that waits.
+    pub fn window_share(&self, service: ServiceId) -> usize {
+        if self.own.requests < REQUESTS {
+            return usize::MAX;
+        }
+        let (load, share) =
+            (self.loads.get(&service).copied().unwrap_or_default(), REQUESTS / self.busy_clusters);
+        if load.requests < share.max(1) { usize::MAX } else { (share / load.busy).max(LEAST_SHARE) }
     }
 
+    /// All loops agree on this.
     pub fn is_exceeded(&self) -> bool {
-        self.used.total > self.limit
+        self.is_over(self.limit)
+    }
+
+    fn is_over(&self, bytes: usize) -> bool {
+        self.common.total.load(Relaxed) > bytes
     }
 
     /// Some replies have to be taken as they come, however full the buffers are.
     pub fn is_overrun(&self) -> bool {
-        self.used.total > 2 * self.limit
+        self.used() > 2 * self.limit
     }
 
     pub fn room_before_overrun(&self) -> usize {
@@ -133,7 +201,7 @@ impl Budget {
 
     /// How much the client may read now, if it has a claim to this much of the reserve.
     pub fn readable(&self, client: usize, charge: Charge, claim: usize) -> usize {
-        let is_full = self.used.total > self.limit + claim.min(self.limit / 4 * 3);
+        let is_full = self.is_over(self.limit + claim.min(self.limit / 4 * 3));
         match is_full && self.turn.is_none_or(|(holder, _)| holder != client) {
             true if charge.total < ALLOWANCE => ALLOWANCE,
             true => 0,
@@ -163,8 +231,8 @@ impl Budget {
             return None;
         }
         let has_room = |service| {
-            self.used.under_way <= self.limit / 4
-                || self.under_way_of.get(&service).is_none_or(|bytes| *bytes < self.limit / SHARES)
+            self.common.under_way.load(Relaxed) <= self.limit / 4
+                || self.loads.get(&service).is_none_or(|load| load.bytes < self.limit / SHARES)
         };
         let place = self.waiting.iter().position(|&client| finisher(client).is_some_and(has_room))?;
         let client = self.waiting.remove(place)?;
@@ -183,13 +251,34 @@ mod tests {
     use super::*;
     use crate::connection::replies::Replies;
 
+    fn lone_budget() -> Budget {
+        Budget::shared(BUFFER_BYTES, || ()).next().unwrap()
+    }
+
+    #[test]
+    fn what_one_loop_holds_stops_anothers_readers_and_its_release_wakes_them() {
+        let wakes = Arc::new(AtomicUsize::new(0));
+        let counted = wakes.clone();
+        let mut budgets = Budget::shared(BUFFER_BYTES, move || _ = counted.fetch_add(1, Relaxed));
+        let [mut one, mut other] = [(); 2].map(|()| budgets.next().unwrap());
+        let over_half = Charge { total: BUFFER_BYTES / 2 + 1, ..Charge::default() };
+        one.recharge(1, Charge::default(), over_half);
+        other.recharge(1, Charge::default(), over_half);
+        assert_eq!((one.readable(7, over_half, 0), wakes.load(Relaxed)), (0, 1));
+
+        one.wait(7);
+        assert_eq!(one.next_reader(Time::ZERO, |_| None), None);
+        other.recharge(1, over_half, Charge::default());
+        assert_eq!((one.next_reader(Time::ZERO, |_| None), wakes.load(Relaxed)), (Some(7), 2));
+    }
+
     #[test]
     fn a_crowd_opens_few_requests_and_each_of_it_opens_some() {
-        let (mut budget, mut charges) = (Budget::new(BUFFER_BYTES), Vec::new());
+        let (mut budget, mut charges) = (lone_budget(), Vec::new());
         for _ in 0..1000 {
             let mut replies = Replies::default();
             (0..1024).for_each(|_| replies.push("+PONG".into()));
-            replies.share = budget.window_share();
+            replies.share = budget.window_share(1);
             while replies.is_window_open() {
                 replies.reserve(1, false, Time::ZERO);
             }
@@ -198,15 +287,16 @@ mod tests {
             charges.push(charge);
         }
         assert_eq!([charges[0].requests, charges[999].requests], [1024, 32]);
-        assert!(budget.used.requests < 5 * REQUESTS);
+        assert!(budget.own.requests < 5 * REQUESTS);
+        assert_eq!(budget.window_share(2), usize::MAX, "another cluster has its own share");
         charges.into_iter().for_each(|charge| budget.recharge(1, charge, Charge::default()));
-        assert_eq!((budget.window_share(), budget.busy), (usize::MAX, 0));
+        assert_eq!((budget.window_share(1), budget.busy_clusters), (usize::MAX, 0));
         assert_eq!([0, 128, 1000, 60_000].map(steps_for_each), [256, 256, 32, 16]);
     }
 
     #[test]
     fn a_cluster_that_is_down_takes_no_turn_from_another() {
-        let mut budget = Budget::new(BUFFER_BYTES);
+        let mut budget = lone_budget();
         budget.recharge(
             1,
             Charge::default(),

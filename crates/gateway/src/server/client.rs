@@ -8,6 +8,7 @@ use ebb_resp::{Request, Server, Session};
 use mio::net::TcpStream;
 
 use super::ServiceId;
+use super::loops::Placement;
 use super::service::Service;
 use super::slot_map::Viewer;
 use crate::connection::{Backend, Charge, Connection, KeptReplies};
@@ -17,28 +18,36 @@ pub struct Client {
     pub connection: Connection<TcpStream>,
     pub source: IpAddr,
     pub service: ServiceId,
-    /// Never reused, unlike its key in the event loop.
-    pub number: u64,
+    pub placement: Placement,
     pub charge: Charge,
     /// Whether it is on each of the event loop's lists.
     pub is_due: bool,
     pub is_unsent: bool,
     pub is_waiting: bool,
+    /// Since when it has been due, if its cluster's turn has ended before it was served.
+    pub put_off_since: Option<Time>,
     /// When the event loop will next review it.
     pub alarm: Option<Time>,
 }
 
 impl Client {
-    pub fn new(socket: TcpStream, source: IpAddr, service: ServiceId, number: u64, now: Time) -> Self {
+    pub fn new(
+        socket: TcpStream,
+        source: IpAddr,
+        service: ServiceId,
+        placement: Placement,
+        now: Time,
+    ) -> Self {
         Self {
-            connection: Connection::new(socket, number, now),
+            connection: Connection::new(socket, placement.number, now),
             source,
             service,
-            number,
+            placement,
             charge: Charge::default(),
             is_due: false,
             is_unsent: false,
             is_waiting: false,
+            put_off_since: None,
             alarm: None,
         }
     }
@@ -82,7 +91,7 @@ impl Backend for Served<'_> {
     }
 
     fn kept_replies(&self) -> &KeptReplies {
-        &self.service.kept_replies
+        &self.service.contacts.kept_replies
     }
 
     fn metrics(&mut self) -> &mut GatewayMetrics {

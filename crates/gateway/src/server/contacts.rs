@@ -1,9 +1,9 @@
-//! Reaches a cluster's members, off the event loop's thread.
+//! Reaches a cluster's members, off the event loops' threads.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, relay};
@@ -18,8 +18,10 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::introductions::Introductions;
-use super::view::Question;
-use super::{Access, Event, Events, Gateway, Limits, Members, Role, ServiceId};
+use super::loops::{LoopId, Loops};
+use super::view::{Outlook, Question};
+use super::{Access, Event, Gateway, Limits, Members, Role};
+use crate::connection::KeptReplies;
 use crate::hand_over::{Census, Plan};
 
 /// `DBSIZE` does without a member that takes longer.
@@ -56,8 +58,10 @@ pub struct Contacts {
     pub asked: watch::Sender<Asked>,
     pub introductions: Introductions,
     pub dials: Arc<Dials>,
-    service: ServiceId,
-    events: Events,
+    pub loops: Arc<Loops>,
+    pub outlook: watch::Sender<Outlook>,
+    pub kept_replies: KeptReplies,
+    keys: std::sync::Mutex<BTreeMap<MemberId, u64>>,
     endpoint: Endpoint,
     runtime: Handle,
     count_turn: Mutex<()>,
@@ -103,6 +107,7 @@ impl Contacts {
         address: GatewayAddress,
         members: watch::Receiver<Members>,
     ) -> Self {
+        let outlook = Outlook { endpoint: members.borrow().endpoint, ..Outlook::default() };
         Self {
             role: gateway.role,
             endpoint: Endpoint::new(access.cluster, GATEWAY, BootId(rand::random()), &access.peer_key),
@@ -113,30 +118,42 @@ impl Contacts {
             asked: watch::Sender::default(),
             introductions: Introductions::new(),
             dials: gateway.dials.clone(),
-            service: gateway.last_service,
-            events: gateway.events.clone(),
+            loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
+            outlook: watch::Sender::new(outlook),
+            kept_replies: KeptReplies::default(),
+            keys: std::sync::Mutex::default(),
             runtime: Handle::current(),
             count_turn: Mutex::new(()),
             refusing: Mutex::default(),
         }
     }
 
-    pub fn tell(&self, event: Event) {
-        self.events.send(self.service, event);
+    /// Changes the outlook. A loop that isn't told takes it in with its next connection.
+    pub fn revise(&self, change: impl FnOnce(&mut Outlook)) {
+        self.outlook.send_modify(change);
+        self.loops.in_use().for_each(|id| self.loops.tell(id, Event::News));
     }
 
     /// Takes this gateway out of every map, or puts it back.
     pub fn set_leaving(&self, is_leaving: bool) {
         if self.is_leaving.send_if_modified(|was| std::mem::replace(was, is_leaving) != is_leaving) {
-            self.tell(Event::Leaving(is_leaving));
+            self.revise(|outlook| outlook.is_leaving = is_leaving);
         }
     }
 
     /// `None` once the service is closed.
     pub async fn census(&self, plan: Plan) -> Option<Census> {
-        let (asker, answer) = tokio::sync::oneshot::channel();
-        self.tell(Event::Census(plan, asker));
-        answer.await.ok()
+        let (parts, mut census) = (
+            self.loops.ask(self.loops.all(), |asker| Event::Census(plan.clone(), asker)).await?,
+            Census::default(),
+        );
+        parts.into_iter().for_each(|part| census.add(part));
+        Some(census)
+    }
+
+    /// How many keys each member last said that it leads.
+    pub fn keys(&self) -> MutexGuard<'_, BTreeMap<MemberId, u64>> {
+        self.keys.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The map and the orchestrator may each be the first to know a member's new address, so both are tried.
@@ -169,7 +186,7 @@ impl Contacts {
     }
 
     /// Ends in [`Event::Dialled`].
-    pub fn open_link(self: &Arc<Self>, member: MemberId, mapped: Option<SocketAddr>) {
+    pub fn open_link(self: &Arc<Self>, asker: LoopId, member: MemberId, mapped: Option<SocketAddr>) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
             let link = async {
@@ -182,7 +199,7 @@ impl Contacts {
                 let (socket, address) = contacts.in_turn(either_way).await?;
                 Some(Connection { socket, address, permit })
             };
-            contacts.tell(Event::Dialled(member, link.await));
+            contacts.loops.tell(asker, Event::Dialled(member, link.await));
         });
     }
 
@@ -227,7 +244,7 @@ impl Contacts {
     }
 
     /// Tries this address alone. Ends in [`Event::Redialled`].
-    pub fn reopen_link(self: &Arc<Self>, member: MemberId, address: SocketAddr) {
+    pub fn reopen_link(self: &Arc<Self>, asker: LoopId, member: MemberId, address: SocketAddr) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
             let link = async {
@@ -240,23 +257,23 @@ impl Contacts {
             if link.is_none() {
                 sleep(REDIAL_PAUSE).await;
             }
-            contacts.tell(Event::Redialled(member, link));
+            contacts.loops.tell(asker, Event::Redialled(member, link));
         });
     }
 
     /// Ends in [`Event::Counted`].
-    pub fn count_keys(self: &Arc<Self>, members: Vec<(MemberId, Option<SocketAddr>)>) {
+    pub fn count_keys(self: &Arc<Self>, asker: LoopId, members: Vec<(MemberId, Option<SocketAddr>)>) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
             let (end, gap) = (Instant::now() + COUNT_ALL_WITHIN, COUNT_GAP_PER_MEMBER * members.len() as u32);
             let Ok(_turn) = timeout_at(end, contacts.count_turn.lock()).await else {
-                return contacts.tell(Event::Counted);
+                return contacts.loops.tell(asker, Event::Counted);
             };
             let count = |(member, mapped)| timeout(COUNT_WITHIN, contacts.count_keys_of(member, mapped));
             let all = futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count();
             let mut all = Box::pin(all);
             let is_over = timeout_at(end, &mut all).await.is_ok();
-            contacts.tell(Event::Counted);
+            contacts.loops.tell(asker, Event::Counted);
             // The rest are for the next `DBSIZE`.
             if !is_over {
                 all.await;
@@ -267,7 +284,8 @@ impl Contacts {
 
     async fn count_keys_of(&self, member: MemberId, mapped: Option<SocketAddr>) -> Option<()> {
         let mut line = self.in_turn(self.open_line(member, mapped)).await?;
-        self.tell(Event::Keys(member, line.ask(&Question::Keys).await.ok()?));
+        let keys = line.ask(&Question::Keys).await.ok()?;
+        self.keys().insert(member, keys);
         Some(())
     }
 }

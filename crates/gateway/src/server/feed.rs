@@ -11,13 +11,13 @@ use ebb_protocol::metrics::GatewayMetrics;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
 use super::contacts::{Contacts, Line};
 use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question};
-use super::{Event, Role, probe};
+use super::{Role, probe};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
 const SOURCE_GRACE: Duration = Duration::from_millis(500);
@@ -33,11 +33,7 @@ const VIEW_GAP_PER_SHARD: Duration = Duration::from_micros(10);
 
 pub async fn run(contacts: Arc<Contacts>) {
     let follower = Follower { contacts: &contacts, latest: Mutex::default() };
-    tokio::join!(
-        follower.run(),
-        probe::run(&contacts, &follower.latest),
-        check_in_with_local_members(&contacts)
-    );
+    tokio::join!(follower.run(), probe::run(&contacts), check_in_with_local_members(&contacts));
 }
 
 struct Source {
@@ -102,8 +98,7 @@ impl Follower<'_> {
     }
 
     fn pass_on(&self, news: News) {
-        self.latest().is_cut_off = news.is_cut_off;
-        self.contacts.tell(Event::News(news));
+        self.contacts.revise(|outlook| outlook.hear(news));
     }
 
     /// Asks one member after another, ever more slowly, without waiting for those that are slow to answer.
@@ -164,7 +159,7 @@ impl Follower<'_> {
     }
 }
 
-/// The figures come from the event loop, so a gateway whose loop is stuck falls silent.
+/// The figures come from the event loops, so a gateway with one that is stuck falls silent.
 async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
     if contacts.role != Role::Host {
         return;
@@ -185,9 +180,7 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
             }
             Some(_) = tasks.join_next() => {}
             _ = beat.tick(), if !checked_in.is_empty() => {
-                let (asker, answer) = oneshot::channel();
-                contacts.tell(Event::Measure(asker));
-                if let Ok(metrics) = answer.await {
+                if let Some(metrics) = contacts.loops.measure().await {
                     pulse.send_replace(metrics);
                 }
             }
@@ -196,7 +189,7 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
 }
 
 async fn check_in(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::Receiver<GatewayMetrics>) {
-    let (mut members, mut pause, mut last_keys) = (contacts.members.clone(), FIRST_PAUSE, 0);
+    let (mut members, mut pause) = (contacts.members.clone(), FIRST_PAUSE);
     let mut leaving = contacts.is_leaving.subscribe();
     loop {
         let address = members.borrow_and_update().addresses.get(&member).copied();
@@ -205,9 +198,7 @@ async fn check_in(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::R
                 let (metrics, is_leaving) = (*pulse.borrow_and_update(), *leaving.borrow_and_update());
                 let question = Question::CheckIn { address: contacts.address, metrics, is_leaving };
                 let Ok(keys) = line.ask(&question).await else { break };
-                if std::mem::replace(&mut last_keys, keys) != keys {
-                    contacts.tell(Event::Keys(member, keys));
-                }
+                contacts.keys().insert(member, keys);
                 pause = FIRST_PAUSE;
                 tokio::select! {
                     Ok(()) = pulse.changed() => {}

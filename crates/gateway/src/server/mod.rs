@@ -1,7 +1,7 @@
 //! The gateway's shell: sockets and a clock around a [`Forwarder`](crate::forward::Forwarder) for each cluster.
 //!
-//! One thread serves every client and every link (`event_loop/`), so whatever arrives together leaves in one packet
-//! to each member. Slow work stays on the caller's runtime (`contacts.rs`): dialling, and following the map.
+//! A few threads (`loops.rs`) each serve their clients and links (`event_loop/`), so whatever arrives together leaves in
+//! one packet to each member. Slow work stays on the caller's runtime (`contacts.rs`): dialling, and following the map.
 //!
 //! The same code is a host's gateway, the endpoint, and what answers Redis clients on a member's own port. See [`Role`].
 
@@ -14,6 +14,7 @@ mod feed;
 mod hand_over;
 mod introductions;
 mod link;
+mod loops;
 mod pacer;
 mod probe;
 mod service;
@@ -23,20 +24,20 @@ pub mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, mpsc};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
 
 use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::{ClusterId, MemberId};
+use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::task::AbortHandle;
 
 pub use self::budget::Limits;
 use self::contacts::{Connection, Contacts, Dials};
-use self::event_loop::EventLoop;
-use self::view::News;
+use self::loops::{Placement, Threads};
 use crate::hand_over::{Census, Plan};
 
 const ADOPTIONS_AT_ONCE: usize = 16;
@@ -65,7 +66,7 @@ pub struct Members {
     pub addresses: BTreeMap<MemberId, SocketAddr>,
     /// Those on the gateway's own host.
     pub local: BTreeSet<MemberId>,
-    /// The address that outlasts the hosts. It is the quiet port, if the endpoint has one.
+    /// The address that outlasts the hosts.
     #[serde(default)]
     pub endpoint: Option<SocketAddr>,
 }
@@ -89,7 +90,7 @@ impl Entrance {
 /// Serves any number of clusters, within one set of [`Limits`], until the process ends.
 pub struct Gateway {
     role: Role,
-    events: Events,
+    threads: Arc<Threads>,
     dials: Arc<Dials>,
     last_service: ServiceId,
 }
@@ -104,46 +105,28 @@ pub struct Service {
 
 type ServiceId = u64;
 
-/// What the event loop is told of a service.
+/// What an event loop is told of a service.
 enum Event {
     Open(Arc<Contacts>, Entrance),
     Close,
-    Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
-    News(News),
-    Endpoint(Option<SocketAddr>),
-    /// The gateways that have failed their last probe.
-    Unfit(BTreeSet<SocketAddr>),
-    Leaving(bool),
+    /// An adopted one comes with its permit.
+    Client(TcpStream, SocketAddr, Placement, Option<OwnedSemaphorePermit>),
+    /// [`Contacts::outlook`] has changed.
+    News,
     /// Every connection is to obey the plan.
     Census(Plan, oneshot::Sender<Census>),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
-    Keys(MemberId, u64),
-    /// Every member that was asked has sent its [`Event::Keys`], or is out of reach.
+    /// Every member that was asked has counted its keys, or is out of reach.
     Counted,
-    Measure(oneshot::Sender<GatewayMetrics>),
-}
-
-#[derive(Clone)]
-struct Events {
-    queue: mpsc::Sender<(ServiceId, Event)>,
-    waker: Arc<mio::Waker>,
-}
-
-impl Events {
-    fn send(&self, service: ServiceId, event: Event) {
-        self.queue.send((service, event)).expect("the event loop runs as long as the process");
-        self.waker.wake().expect("an eventfd takes a write");
-    }
+    /// It is to publish its figures.
+    Measure(oneshot::Sender<()>),
 }
 
 impl Gateway {
     pub fn start(role: Role, limits: Limits) -> io::Result<Self> {
-        let (queue, arrivals) = mpsc::channel();
-        let (event_loop, waker) = EventLoop::new(limits, arrivals)?;
-        std::thread::Builder::new().name("gateway".into()).spawn(|| event_loop.run())?;
-        let events = Events { queue, waker: Arc::new(waker) };
-        Ok(Self { role, events, dials: Arc::new(Dials::new(limits)), last_service: 0 })
+        let (threads, dials) = (Arc::new(Threads::start(limits)?), Arc::new(Dials::new(limits)));
+        Ok(Self { role, threads, dials, last_service: 0 })
     }
 
     /// Call it inside a Tokio runtime.
@@ -152,8 +135,12 @@ impl Gateway {
         let members = watch::Sender::new(members);
         let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
         let hand_overs = hand_over::start(&contacts, entrance.is_sealed);
-        contacts.tell(Event::Open(contacts.clone(), entrance));
-        contacts.tell(Event::Endpoint(members.borrow().endpoint));
+        let Entrance { address, mut listener, is_sealed } = entrance;
+        // The listener's loop comes last, since it may at once pass connections to the others.
+        for (place, id) in Vec::from_iter(contacts.loops.all().enumerate()).into_iter().rev() {
+            let entrance = Entrance { address, listener: listener.take_if(|_| place == 0), is_sealed };
+            contacts.loops.tell(id, Event::Open(contacts.clone(), entrance));
+        }
         let tasks =
             tokio::spawn(futures::future::join(hand_overs, feed::run(contacts.clone()))).abort_handle();
         Service { contacts, members, tasks, adoptions: Arc::new(Semaphore::new(ADOPTIONS_AT_ONCE)) }
@@ -165,11 +152,9 @@ impl Gateway {
 pub struct Meter(Arc<Contacts>);
 
 impl Meter {
-    /// `None` once the service is closed. They come from the event loop, so a stuck one gives no answer.
+    /// `None` once the service is closed. They come from the event loops, so a stuck one gives no answer.
     pub async fn read(&self) -> Option<GatewayMetrics> {
-        let (asker, answer) = oneshot::channel();
-        self.0.tell(Event::Measure(asker));
-        answer.await.ok()
+        self.0.loops.measure().await
     }
 
     /// No request can start, and no write is under way.
@@ -185,7 +170,7 @@ impl Service {
     }
 
     pub fn set_members(&self, members: Members) {
-        self.contacts.tell(Event::Endpoint(members.endpoint));
+        self.contacts.revise(|outlook| outlook.endpoint = members.endpoint);
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 
@@ -206,7 +191,8 @@ impl Service {
     /// Takes a connection from this peer, of which nothing has been read. It waits while the event loop is behind.
     pub async fn adopt(&self, client: tokio::net::TcpStream, peer: SocketAddr) -> io::Result<()> {
         let turn = self.adoptions.clone().acquire_owned().await.expect("it is never closed");
-        self.contacts.tell(Event::Client(client.into_std()?, peer, turn));
+        let (socket, placement) = (TcpStream::from_std(client.into_std()?), self.contacts.loops.place());
+        self.contacts.loops.tell(placement.in_loop, Event::Client(socket, peer, placement, Some(turn)));
         Ok(())
     }
 }
@@ -215,6 +201,6 @@ impl Drop for Service {
     fn drop(&mut self) {
         self.tasks.abort();
         self.contacts.asked.send_modify(|asked| asked.is_closed = true);
-        self.contacts.tell(Event::Close);
+        self.contacts.loops.all().for_each(|id| self.contacts.loops.tell(id, Event::Close));
     }
 }

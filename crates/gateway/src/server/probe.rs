@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use ebb_protocol::map::CLIENT_GATEWAYS;
@@ -15,9 +14,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Event;
 use super::contacts::Contacts;
-use super::view::{Latest, MemberView, Presence, View};
+use super::view::{MemberView, Presence, View};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
@@ -26,13 +24,13 @@ const LONGEST_ANSWER: u64 = 256;
 /// After an outage, gateways don't all find the coordinators at the same moment.
 const CUT_OFF_GRACE: Duration = Duration::from_secs(2);
 
-pub async fn run(contacts: &Contacts, latest: &Mutex<Latest>) {
-    let (mut unfit, mut cut_off_since) = (BTreeSet::new(), BTreeMap::new());
+pub async fn run(contacts: &Contacts) {
+    let mut cut_off_since = BTreeMap::new();
     loop {
         sleep(PAUSE).await;
         let (doubtful, is_cut_off) = {
-            let latest = latest.lock().unwrap_or_else(PoisonError::into_inner);
-            (doubtful(&latest.view, latest.is_cut_off), latest.is_cut_off)
+            let outlook = contacts.outlook.borrow();
+            (doubtful(&outlook.view, outlook.is_cut_off), outlook.is_cut_off)
         };
         let probe = |address| async move { (address, timeout(ANSWER_WITHIN, ask(address)).await) };
         let mut answers = futures::stream::iter(doubtful).map(probe).buffer_unordered(PROBED_AT_ONCE);
@@ -49,9 +47,8 @@ pub async fn run(contacts: &Contacts, latest: &Mutex<Latest>) {
             };
             found.extend((!is_fit).then_some(address));
         }
-        if found != unfit {
-            unfit.clone_from(&found);
-            contacts.tell(Event::Unfit(found));
+        if found != contacts.outlook.borrow().unfit {
+            contacts.revise(|outlook| outlook.unfit = found);
         }
     }
 }

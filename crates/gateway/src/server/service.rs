@@ -1,4 +1,4 @@
-//! One cluster's part of the event loop: its map, its forwarder and its counts.
+//! One cluster's part of an event loop: its map, its forwarder and its counts.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -14,12 +14,13 @@ use ebb_protocol::{MemberId, Time};
 use ebb_resp::{Introduction, Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 use super::Entrance;
 use super::contacts::Contacts;
+use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
-use super::view::News;
-use crate::connection::KeptReplies;
+use super::view::Outlook;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
 
@@ -33,13 +34,15 @@ pub struct Service {
     /// Members that are being dialled for a link to replace the one that they have.
     pub redialling: BTreeSet<MemberId>,
     pub metrics: GatewayMetrics,
-    pub kept_replies: KeptReplies,
+    /// How many of its requests had started when this turn began.
+    pub requests_before_turn: u64,
     /// When the forwarder is next to be flushed.
     pub due: Option<Time>,
     /// For the connections that come before the next census.
     pub plan: Plan,
     is_cut_off: bool,
-    keys: FxHashMap<MemberId, u64>,
+    in_loop: LoopId,
+    outlook: watch::Receiver<Outlook>,
     /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.
     counting: Option<Vec<KeyCount>>,
     uncounted: Vec<KeyCount>,
@@ -51,7 +54,9 @@ struct KeyCount {
 }
 
 impl Service {
-    pub fn new(contacts: Arc<Contacts>, entrance: Entrance) -> Self {
+    pub fn new(contacts: Arc<Contacts>, entrance: Entrance, in_loop: LoopId) -> Self {
+        let mut outlook = contacts.outlook.subscribe();
+        outlook.mark_changed();
         let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         Self {
             map: SlotMap::new(contacts.access.cluster, contacts.role, entrance.address),
@@ -61,11 +66,12 @@ impl Service {
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
-            kept_replies: KeptReplies::default(),
+            requests_before_turn: 0,
             due: None,
             plan: if entrance.is_sealed { Plan::sealed(entrance.address.socket) } else { Plan::default() },
             is_cut_off: false,
-            keys: FxHashMap::default(),
+            in_loop,
+            outlook,
             counting: None,
             uncounted: Vec::new(),
         }
@@ -95,13 +101,23 @@ impl Service {
         }
     }
 
-    pub fn hear(&mut self, news: News, now: Time) {
-        self.is_cut_off = news.is_cut_off;
-        if let Some(view) = news.view
-            && self.map.update(&view)
-        {
+    /// Returns whether there was any news.
+    pub fn catch_up(&mut self, now: Time) -> bool {
+        let outlook = self.outlook.borrow_and_update();
+        if !outlook.has_changed() {
+            return false;
+        }
+        self.is_cut_off = outlook.is_cut_off;
+        let has_new_primary = self.map.update(&outlook);
+        drop(outlook);
+        if has_new_primary {
             self.feed(now).routes_changed();
         }
+        true
+    }
+
+    pub fn publish_metrics(&self) {
+        self.contacts.loops.publish(self.in_loop, self.metrics);
     }
 
     /// For one that is leaving: the cluster serves, and has no other.
@@ -124,13 +140,10 @@ impl Service {
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
             let members = self.map.primaries();
-            self.contacts.count_keys(members.into_iter().map(|id| (id, self.map.address(id))).collect());
+            self.contacts
+                .count_keys(self.in_loop, members.into_iter().map(|id| (id, self.map.address(id))).collect());
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
-    }
-
-    pub fn note_keys(&mut self, member: MemberId, keys: u64) {
-        self.keys.insert(member, keys);
     }
 
     /// The replies that waited for the count.
@@ -143,7 +156,8 @@ impl Service {
     }
 
     fn key_count(&self) -> u64 {
-        self.map.primaries().iter().filter_map(|member| self.keys.get(member)).sum()
+        let keys = self.contacts.keys();
+        self.map.primaries().iter().filter_map(|member| keys.get(member)).sum()
     }
 
     pub fn front(&self, viewer: Viewer) -> impl Server {
@@ -194,9 +208,10 @@ impl Server for Front<'_> {
     }
 
     fn statistics(&self) -> Vec<(&'static str, String)> {
+        self.service.publish_metrics();
         let GatewayMetrics {
             connections, most_connections, requests, refused, displaced, over_budget, ..
-        } = self.service.metrics;
+        } = self.service.contacts.loops.metrics();
         let keys = self.service.key_count();
         vec![
             ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),

@@ -17,14 +17,12 @@ use ebb_protocol::{ClusterId, MemberId};
 use ebb_resp::{Session, Topology};
 
 use super::Role;
-use super::view::{MemberView, Presence, View};
+use super::view::{MemberView, Outlook, Presence};
 
 /// Who is shown a map.
 #[derive(Clone, Copy)]
 pub struct Viewer {
     pub source: IpAddr,
-    /// The gateway to which it has been handed over.
-    pub successor: Option<SocketAddr>,
     fallback: Fallback,
 }
 
@@ -52,7 +50,7 @@ impl Viewer {
             }
             _ => Fallback::Standby,
         };
-        Self { source, successor: None, fallback }
+        Self { source, fallback }
     }
 
     /// The others may send a lost node's commands to any that they know, and so lose their order.
@@ -70,7 +68,6 @@ pub struct SlotMap {
     primaries: Vec<Option<MemberId>>,
     members: BTreeMap<MemberId, MemberView>,
     endpoint: Option<SocketAddr>,
-    /// Gateways for which no member vouches, and which have failed a probe.
     unfit: BTreeSet<SocketAddr>,
     /// The gateways to which clients are sent, each with the member that it is ranked as.
     chosen: Vec<(MemberId, GatewayAddress)>,
@@ -97,32 +94,16 @@ impl SlotMap {
     }
 
     /// Returns whether a primary has changed.
-    pub fn update(&mut self, view: &View) -> bool {
+    pub fn update(&mut self, outlook: &Outlook) -> bool {
+        let Outlook { ref view, ref unfit, is_ready, endpoint, is_leaving, .. } = *outlook;
         let has_new_primary = self.primaries != view.primaries;
         (self.version, self.sharding) = (view.version, view.sharding);
+        (self.is_ready, self.endpoint, self.is_leaving) = (is_ready, endpoint, is_leaving);
         self.primaries.clone_from(&view.primaries);
+        self.unfit.clone_from(unfit);
         self.members = view.members.iter().map(|member| (member.id, *member)).collect();
-        let is_known = |primary: &Option<MemberId>| {
-            let member = primary.and_then(|primary| self.members.get(&primary));
-            member.is_some_and(|member| !member.is_up || member.gateway != Presence::Unknown)
-        };
-        self.is_ready = self.is_ready || !self.primaries.is_empty() && self.primaries.iter().all(is_known);
         self.choose();
         has_new_primary
-    }
-
-    pub fn set_endpoint(&mut self, endpoint: Option<SocketAddr>) {
-        self.endpoint = endpoint;
-    }
-
-    pub fn set_unfit(&mut self, unfit: BTreeSet<SocketAddr>) {
-        self.unfit = unfit;
-        self.choose();
-    }
-
-    pub fn set_leaving(&mut self, is_leaving: bool) {
-        self.is_leaving = is_leaving;
-        self.choose();
     }
 
     /// A member keeps its place while its gateway is away, so that only that gateway's clients move. The next members
@@ -168,8 +149,8 @@ impl SlotMap {
             Fallback::Nothing => Vec::new(),
             _ => self.ranked_for(viewer.source),
         };
-        let primary = viewer.successor.or(ranked.first().map(|it| it.socket)).unwrap_or(myself);
-        let zone = ranked.iter().find(|it| it.socket == primary).map(|it| it.zone);
+        let primary = ranked.first().map_or(myself, |it| it.socket);
+        let zone = ranked.first().map(|it| it.zone);
         // Just one, because redis-rs and valkey-glide send a lost node's commands to any other that they know.
         let others = ranked.iter().filter(|it| it.socket != primary);
         let standby = others.min_by_key(|it| Some(it.zone) == zone).map(|it| it.socket);
@@ -184,7 +165,7 @@ impl SlotMap {
 
     /// Every node that a map for this address may name, its gateway first.
     pub fn next_map(&self, source: IpAddr) -> Vec<SocketAddr> {
-        let shown = self.topology(Viewer { source, successor: None, fallback: Fallback::StandbyAndEndpoint });
+        let shown = self.topology(Viewer { source, fallback: Fallback::StandbyAndEndpoint });
         [shown.primary].into_iter().chain(shown.standbys).collect()
     }
 

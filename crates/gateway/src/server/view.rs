@@ -1,6 +1,6 @@
 //! What a gateway and a member say on [`Channel::Map`](ebb_net::Channel::Map). Each question gets one answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -35,13 +35,35 @@ pub struct News {
     pub view: Option<View>,
 }
 
+/// What a gateway knows of a cluster, and each of its event loops copies.
+#[derive(Clone, Default)]
+pub struct Outlook {
+    pub view: View,
+    /// There has been a view with every slot in it.
+    pub is_ready: bool,
+    pub is_cut_off: bool,
+    pub endpoint: Option<SocketAddr>,
+    /// Gateways for which no member vouches, and which have failed a probe.
+    pub unfit: BTreeSet<SocketAddr>,
+    /// This gateway is to be in no map.
+    pub is_leaving: bool,
+}
+
+impl Outlook {
+    pub fn hear(&mut self, news: News) {
+        self.is_cut_off = news.is_cut_off;
+        if let Some(view) = news.view {
+            self.is_ready = self.is_ready || view.is_whole();
+            self.view = view;
+        }
+    }
+}
+
 /// The latest that a gateway has heard, by which it judges news.
 #[derive(Default)]
 pub struct Latest {
     lineage: Lineage,
     pub view: View,
-    /// As the event loop was last told.
-    pub is_cut_off: bool,
 }
 
 impl Latest {
@@ -77,6 +99,15 @@ pub struct View {
     /// By the shards' ids.
     pub primaries: Vec<Option<MemberId>>,
     pub members: Vec<MemberView>,
+}
+
+impl View {
+    /// Whether each shard has a primary, which has said where its gateway is unless it is down.
+    fn is_whole(&self) -> bool {
+        let known = self.members.iter().filter(|member| !member.is_up || member.gateway != Presence::Unknown);
+        let known = BTreeSet::from_iter(known.map(|member| Some(member.id)));
+        !self.primaries.is_empty() && self.primaries.iter().all(|primary| known.contains(primary))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

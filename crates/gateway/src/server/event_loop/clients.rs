@@ -11,15 +11,18 @@ use rustix::net::sockopt;
 
 use super::sockets::Sockets;
 use super::{CLIENT, EventLoop, token};
-use crate::connection::Charge;
+use crate::connection::{Charge, PAUSE};
 use crate::forward::ClientId;
-use crate::server::ServiceId;
 use crate::server::admission::{IDLE, Login};
 use crate::server::client::Client;
+use crate::server::loops::Placement;
 use crate::server::service::Service;
+use crate::server::{Event, ServiceId};
 
 const CLIENT_READ_BYTES: usize = 64 << 10;
 const ACCEPTS_PER_TURN: usize = 32;
+/// A few milliseconds' worth, which is as long as one cluster keeps another waiting.
+const CLUSTERS_REQUESTS_PER_TURN: u64 = 2048;
 /// A client that is given an empty map fails, or backs off for longer than the map takes to come.
 const FIRST_MAP_WITHIN: Duration = Duration::from_secs(4);
 /// A machine that loses power never closes its connections.
@@ -31,7 +34,7 @@ impl EventLoop {
         for _ in 0..ACCEPTS_PER_TURN {
             let Some(outcome) = self.services.get(&service).map(Service::accept) else { return };
             match outcome {
-                Ok((socket, peer)) => self.add_client(service, socket, peer),
+                Ok((socket, peer)) => self.place_client(service, socket, peer),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // The next connection has this tried again.
@@ -41,7 +44,21 @@ impl EventLoop {
         self.accepting.push(service);
     }
 
-    pub(super) fn add_client(&mut self, service: ServiceId, mut socket: TcpStream, peer: SocketAddr) {
+    fn place_client(&mut self, service: ServiceId, socket: TcpStream, peer: SocketAddr) {
+        let loops = &self.services[&service].contacts.loops;
+        match loops.place() {
+            placement if placement.in_loop == self.id => self.add_client(service, socket, peer, placement),
+            placement => loops.tell(placement.in_loop, Event::Client(socket, peer, placement, None)),
+        }
+    }
+
+    pub(super) fn add_client(
+        &mut self,
+        service: ServiceId,
+        mut socket: TcpStream,
+        peer: SocketAddr,
+        placement: Placement,
+    ) {
         let (key, both) = (self.sockets.clients.vacant_key(), Interest::READABLE | Interest::WRITABLE);
         let _ = socket.set_nodelay(true);
         let _ =
@@ -49,18 +66,11 @@ impl EventLoop {
         if let Err(error) = self.poll.registry().register(&mut socket, token(CLIENT, key), both) {
             return self.log("cannot watch a client", error);
         }
-        self.last_client += 1;
-        self.sockets.clients.insert(Client::new(
-            socket,
-            peer.ip(),
-            service,
-            self.last_client,
-            self.sockets.now,
-        ));
+        self.sockets.clients.insert(Client::new(socket, peer.ip(), service, placement, self.sockets.now));
         let order = self.services[&service].plan.order_for(peer.ip());
         self.sockets.clients[key].connection.obey(order, self.sockets.now);
-        self.metrics_of(key).connections += 1;
-        if let Some(other) = self.admission.arrive(key, peer.ip(), |other| self.sockets.clients[other].number)
+        if let Some(other) =
+            self.admission.arrive(key, peer.ip(), |other| self.sockets.clients[other].placement.number)
         {
             self.metrics_of(other).refused += 1;
             self.close_client(other, Some(TOO_MANY));
@@ -83,8 +93,13 @@ impl EventLoop {
         if !service.map.is_ready() && *now < client.connection.opened + FIRST_MAP_WITHIN {
             return self.held.push(key);
         }
+        if service.metrics.requests >= service.requests_before_turn + CLUSTERS_REQUESTS_PER_TURN {
+            client.put_off_since.get_or_insert(*now);
+            return self.put_off.push(key);
+        }
+        let has_waited = client.put_off_since.take().is_some_and(|since| *now > since + PAUSE);
         client.is_due = false;
-        client.connection.replies.share = budget.window_share();
+        client.connection.replies.share = budget.window_share(client.service);
         if client.connection.has_bytes_to_read() {
             pacer.note_burst();
             // What is refused takes no room.
@@ -99,7 +114,10 @@ impl EventLoop {
                 budget.wait(key);
             }
             if room > 0
-                && client.connection.read(&mut self.scratch[..room], *now < self.wary_until, *now).is_err()
+                && client
+                    .connection
+                    .read(&mut self.scratch[..room], has_waited || *now < self.wary_until, *now)
+                    .is_err()
             {
                 return self.close_client(key, None);
             }
@@ -153,7 +171,6 @@ impl EventLoop {
     }
 
     pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
-        self.metrics_of(key).connections -= 1;
         let mut client = self.sockets.clients.remove(key);
         self.admission.leave(key);
         self.sockets.budget.recharge(client.service, client.charge, Charge::default());

@@ -14,6 +14,7 @@ use crate::forward::{ClientId, Reply, Shell, Tag};
 use crate::server::ServiceId;
 use crate::server::contacts::{Connection, Contacts};
 use crate::server::link::Link;
+use crate::server::loops::LoopId;
 use crate::server::service::{self, Service};
 use crate::server::slot_map::SlotMap;
 use crate::wire::Forward;
@@ -38,7 +39,7 @@ impl EventLoop {
             if let Some(address) = service.map.better_address(member, self.sockets.links[key].address)
                 && service.redialling.insert(member)
             {
-                service.contacts.reopen_link(member, address);
+                service.contacts.reopen_link(self.id, member, address);
             }
         }
     }
@@ -79,13 +80,22 @@ impl EventLoop {
             let Service { contacts, map, forwarder, links, metrics, due, .. } = service;
             forwarder.set_time(now);
             forwarder.set_reply_room(self.sockets.budget.room_before_overrun());
-            *due = forwarder.flush(&mut Outlet { contacts, map, links, metrics, sockets: &mut self.sockets });
+            *due = forwarder.flush(&mut Outlet {
+                in_loop: self.id,
+                contacts,
+                map,
+                links,
+                metrics,
+                sockets: &mut self.sockets,
+            });
+            service.publish_metrics();
         }
     }
 }
 
 /// Carries out what one service's forwarder decides.
 struct Outlet<'a> {
+    in_loop: LoopId,
     contacts: &'a std::sync::Arc<Contacts>,
     map: &'a SlotMap,
     links: &'a mut FxHashMap<MemberId, usize>,
@@ -99,7 +109,7 @@ impl Shell<Request> for Outlet<'_> {
     }
 
     fn dial(&mut self, member: MemberId) {
-        self.contacts.open_link(member, self.map.address(member));
+        self.contacts.open_link(self.in_loop, member, self.map.address(member));
     }
 
     fn hang_up(&mut self, member: MemberId) {

@@ -1,7 +1,8 @@
-//! The thread that serves a gateway's sockets.
+//! A thread that serves its part of a gateway's sockets.
 //!
 //! Each turn reads once from every socket that has something, lets the forwarders decide, and then writes once to
 //! every socket that is owed something. A client that has more waits for the next turn, so none can hold up the rest.
+//! So do the remaining clients of a cluster that has started its share of requests, and they then come first.
 
 mod census;
 mod clients;
@@ -16,9 +17,7 @@ use std::time::Duration;
 
 use ebb_net::Stopwatch;
 use ebb_protocol::Time;
-use ebb_protocol::metrics::GatewayMetrics;
 use ebb_resp::Request;
-use mio::net::TcpStream;
 use mio::{Interest, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -27,6 +26,7 @@ use tracing::warn;
 use self::sockets::Sockets;
 use super::admission::Admission;
 use super::budget::{Budget, steps_for_each};
+use super::loops::LoopId;
 use super::pacer::Pacer;
 use super::service::Service;
 use super::{Event, Limits, ServiceId};
@@ -54,7 +54,12 @@ fn token(kind: usize, key: usize) -> Token {
     Token(key << 2 | kind)
 }
 
+pub fn waker(poll: &Poll) -> io::Result<Waker> {
+    Waker::new(poll.registry(), token(WAKER, 0))
+}
+
 pub struct EventLoop {
+    id: LoopId,
     poll: Poll,
     arrivals: mpsc::Receiver<(ServiceId, Event)>,
     started: Stopwatch,
@@ -66,7 +71,8 @@ pub struct EventLoop {
     accepting: Vec<ServiceId>,
     /// Clients that wait for their service's first map.
     held: Vec<usize>,
-    last_client: u64,
+    /// Due clients whose cluster's turn has ended.
+    put_off: Vec<usize>,
     last_sweep: Time,
     /// Until then, what it reads may have arrived while it stood still.
     wary_until: Time,
@@ -78,13 +84,17 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new(limits: Limits, arrivals: mpsc::Receiver<(ServiceId, Event)>) -> io::Result<(Self, Waker)> {
-        let poll = Poll::new()?;
-        let waker = Waker::new(poll.registry(), token(WAKER, 0))?;
+    pub fn new(
+        id: LoopId,
+        poll: Poll,
+        limits: Limits,
+        budget: Budget,
+        arrivals: mpsc::Receiver<(ServiceId, Event)>,
+    ) -> Self {
         let sockets = Sockets {
             now: Time::ZERO,
             alarms: BTreeSet::new(),
-            budget: Budget::new(limits.buffer_bytes),
+            budget,
             pacer: Pacer::default(),
             clients: Slab::new(),
             links: Slab::new(),
@@ -93,25 +103,25 @@ impl EventLoop {
             due_links: Vec::new(),
             unsent_links: Vec::new(),
         };
-        let event_loop = Self {
+        Self {
+            id,
             poll,
             arrivals,
             started: Stopwatch::start(),
             limits,
-            admission: Admission::new(limits),
+            admission: Admission::new(limits.of_one_loop()),
             services: FxHashMap::default(),
             sockets,
             accepting: Vec::new(),
             held: Vec::new(),
-            last_client: 0,
+            put_off: Vec::new(),
             last_sweep: Time::ZERO,
             wary_until: Time::ZERO,
             steps: steps_for_each(0),
             logged: FxHashMap::default(),
             scratch: vec![0; LINK_READ_BYTES],
             burst: Vec::new(),
-        };
-        Ok((event_loop, waker))
+        }
     }
 
     pub fn run(mut self) {
@@ -136,7 +146,9 @@ impl EventLoop {
             self.sockets.ring_alarms();
             self.drain(&mut keys, |sockets| &mut sockets.due_links, Self::read_link);
             self.steps = steps_for_each(self.sockets.due_clients.len());
+            self.services.values_mut().for_each(|it| it.requests_before_turn = it.metrics.requests);
             self.drain(&mut keys, |sockets| &mut sockets.due_clients, Self::serve_client);
+            self.sockets.due_clients.splice(..0, self.put_off.drain(..));
             if self.next_sweep().is_some_and(|at| at <= self.sockets.now) {
                 self.sweep();
             }
@@ -178,9 +190,11 @@ impl EventLoop {
         is_needed.then_some(self.last_sweep + if is_urgent { URGENT_SWEEP } else { SWEEP })
     }
 
-    /// The rest of the links may be dials under way.
+    /// All loops and clusters draw on one stock.
     fn is_short_of_links(&self) -> bool {
-        self.sockets.links.len() + self.limits.dials >= self.limits.links
+        let is_short =
+            |service: &Service| service.contacts.dials.links.available_permits() <= self.limits.dials;
+        !self.sockets.links.is_empty() && self.services.values().next().is_some_and(is_short)
     }
 
     fn note_readiness(&mut self, event: &mio::event::Event) {
@@ -222,7 +236,7 @@ impl EventLoop {
     fn handle(&mut self, id: ServiceId, event: Event) {
         let now = self.sockets.now;
         if let Event::Open(contacts, entrance) = event {
-            let mut service = Service::new(contacts, entrance);
+            let mut service = Service::new(contacts, entrance, self.id);
             service.metrics.most_connections = self.limits.logged_in() as u64;
             if let Some(listener) = &mut service.listener {
                 let token = token(LISTENER, id as usize);
@@ -230,6 +244,7 @@ impl EventLoop {
             }
             return drop(self.services.insert(id, service));
         }
+        self.catch_up(id);
         let Some(service) = self.services.get_mut(&id) else { return };
         match event {
             Event::Open(..) => unreachable!("it was handled above"),
@@ -241,12 +256,8 @@ impl EventLoop {
                 self.services.remove(&id);
                 self.sockets.budget.forget(id);
             }
-            Event::Client(socket, peer, _turn) => self.add_client(id, TcpStream::from_std(socket), peer),
-            Event::News(news) => {
-                service.hear(news, now);
-                self.redial_stray_links(id);
-                self.release_held();
-            }
+            Event::Client(socket, peer, placement, _turn) => self.add_client(id, socket, peer, placement),
+            Event::News => {}
             Event::Dialled(member, None) => service.feed(now).link_closed(member),
             Event::Dialled(member, Some(connection)) => self.add_link(id, member, connection),
             Event::Redialled(member, connection) => {
@@ -260,11 +271,7 @@ impl EventLoop {
                 }
                 self.redial_stray_links(id);
             }
-            Event::Endpoint(address) => service.map.set_endpoint(address),
-            Event::Unfit(gateways) => service.map.set_unfit(gateways),
-            Event::Leaving(is_leaving) => service.map.set_leaving(is_leaving),
             Event::Census(plan, asker) => drop(asker.send(self.take_census(id, plan))),
-            Event::Keys(member, keys) => service.note_keys(member, keys),
             Event::Counted => {
                 service
                     .finish_count()
@@ -272,9 +279,17 @@ impl EventLoop {
                     .for_each(|(client, tag, reply)| self.sockets.reply(client, tag, reply));
             }
             Event::Measure(asker) => {
-                let buffered_bytes = self.sockets.budget.used() as u64;
-                let _ = asker.send(GatewayMetrics { buffered_bytes, ..service.metrics });
+                service.metrics.buffered_bytes = self.sockets.budget.used() as u64;
+                service.publish_metrics();
+                let _ = asker.send(());
             }
+        }
+    }
+
+    fn catch_up(&mut self, id: ServiceId) {
+        if self.services.get_mut(&id).is_some_and(|service| service.catch_up(self.sockets.now)) {
+            self.redial_stray_links(id);
+            self.release_held();
         }
     }
 

@@ -34,7 +34,7 @@ impl Sockets {
         let client = &mut self.clients[key];
         let charge = client.connection.current_charge();
         self.budget.recharge(client.service, std::mem::replace(&mut client.charge, charge), charge);
-        client.connection.replies.share = self.budget.window_share();
+        client.connection.replies.share = self.budget.window_share(client.service);
         let has_budget = !client.is_waiting
             || self.budget.readable(key, charge, client.connection.claim_to_reserve(self.now)) > 0;
         if let Some(at) = client.connection.review_waits(has_budget, self.now)

@@ -1,4 +1,5 @@
 use super::*;
+use crate::server::view::View;
 
 const ZONES: u32 = 5;
 const ENDPOINT: u32 = 999;
@@ -19,16 +20,19 @@ fn view(members: u32) -> View {
     View { version: 1, sharding: Sharding::even(1), primaries, members }
 }
 
+fn outlook(view: &View) -> Outlook {
+    Outlook { view: view.clone(), endpoint: Some(gateway(ENDPOINT).socket), ..Outlook::default() }
+}
+
 fn map_at(id: u32, view: &View) -> SlotMap {
     let role = if id == ENDPOINT { Role::Endpoint } else { Role::Host };
     let mut map = SlotMap::new(ClusterId(1), role, gateway(id));
-    map.set_endpoint(Some(gateway(ENDPOINT).socket));
-    map.update(view);
+    map.update(&outlook(view));
     map
 }
 
 fn viewer(number: u32, fallback: Fallback) -> Viewer {
-    Viewer { source: IpAddr::from((10 << 24 | number).to_be_bytes()), successor: None, fallback }
+    Viewer { source: IpAddr::from((10 << 24 | number).to_be_bytes()), fallback }
 }
 
 /// The gateway and the standby of each of 3,000 machines.
@@ -67,8 +71,8 @@ fn only_the_clients_of_a_gateway_that_is_dead_or_leaving_get_another() {
     let (whole, mut without) = (view(90), view(90));
     without.members[2].gateway = Presence::Absent;
     let (mut probed, mut leaving) = (map_at(1, &whole), map_at(3, &whole));
-    probed.set_unfit([gateway(3).socket].into());
-    leaving.set_leaving(true);
+    probed.update(&Outlook { unfit: [gateway(3).socket].into(), ..outlook(&whole) });
+    leaving.update(&Outlook { is_leaving: true, ..outlook(&whole) });
 
     let after = shown(&map_at(1, &without));
     assert!(shown(&probed) == after && shown(&leaving) == after);

@@ -1,0 +1,191 @@
+//! A gateway's event loops, as one cluster uses them.
+//!
+//! Each loop has its own forwarder, session and links, and a connection stays in its loop. A wake-up costs as much as
+//! 30 requests, so a cluster with few connections keeps to one loop, which also has its listener. A crowd is spread
+//! evenly, which lets each loop keep to its own part of the limit on connections.
+
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+
+use ebb_protocol::metrics::GatewayMetrics;
+use mio::{Poll, Waker};
+use tokio::sync::oneshot;
+
+use super::budget::Budget;
+use super::event_loop::{self, EventLoop};
+use super::{Event, Limits, ServiceId};
+
+/// A cluster has this many connections in a loop before it uses the next.
+const CONNECTIONS_BEFORE_SPREADING: usize = 64;
+
+/// A loop's place among the gateway's.
+pub type LoopId = usize;
+
+struct Handle {
+    queue: mpsc::Sender<(ServiceId, Event)>,
+    waker: Arc<Waker>,
+    connections: AtomicUsize,
+}
+
+pub struct Threads {
+    handles: Vec<Handle>,
+    logins_in_each: usize,
+    last_connection: AtomicU64,
+}
+
+impl Threads {
+    pub fn start(limits: Limits) -> io::Result<Self> {
+        let polls = (0..limits.loops).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+        let wakers = polls.iter().map(|poll| event_loop::waker(poll).map(Arc::new));
+        let wakers = wakers.collect::<io::Result<Vec<_>>>()?;
+        let all = wakers.clone();
+        let budgets = Budget::shared(limits.buffer_bytes, move || all.iter().for_each(|waker| wake(waker)));
+        let mut handles = Vec::new();
+        for (id, ((poll, waker), budget)) in polls.into_iter().zip(wakers).zip(budgets).enumerate() {
+            let (queue, arrivals) = mpsc::channel();
+            let event_loop = EventLoop::new(id, poll, limits, budget, arrivals);
+            std::thread::Builder::new().name("gateway".into()).spawn(|| event_loop.run())?;
+            handles.push(Handle { queue, waker, connections: AtomicUsize::new(0) });
+        }
+        Ok(Self { handles, logins_in_each: limits.of_one_loop().logged_in(), last_connection: 0.into() })
+    }
+}
+
+fn wake(waker: &Waker) {
+    waker.wake().expect("an eventfd takes a write");
+}
+
+#[derive(Default)]
+struct Part {
+    connections: AtomicUsize,
+    metrics: Mutex<GatewayMetrics>,
+}
+
+impl Part {
+    fn metrics(&self) -> MutexGuard<'_, GatewayMetrics> {
+        self.metrics.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub struct Loops {
+    threads: Arc<Threads>,
+    service: ServiceId,
+    parts: Vec<Part>,
+}
+
+/// A connection's place in a loop, which counts until this is dropped.
+pub struct Placement {
+    loops: Arc<Loops>,
+    pub in_loop: LoopId,
+    /// Never reused in this process.
+    pub number: u64,
+}
+
+impl Loops {
+    pub fn new(threads: Arc<Threads>, service: ServiceId) -> Self {
+        Self { parts: threads.handles.iter().map(|_| Part::default()).collect(), threads, service }
+    }
+
+    /// The first has the listener. Clusters begin at different loops.
+    pub fn all(&self) -> impl Iterator<Item = LoopId> + Clone {
+        (0..self.parts.len()).map(|step| (self.service as usize + step) % self.parts.len())
+    }
+
+    /// The first, and those that have connections. The others needn't be woken for news.
+    pub fn in_use(&self) -> impl Iterator<Item = LoopId> {
+        self.all().take(1).chain(self.all().skip(1).filter(|&id| self.parts[id].connections.load(SeqCst) > 0))
+    }
+
+    pub fn place(self: &Arc<Self>) -> Placement {
+        let Threads { handles, logins_in_each, last_connection } = &*self.threads;
+        let total = |id: &LoopId| handles[*id].connections.load(SeqCst);
+        let has_room = |id: &LoopId| {
+            self.parts[*id].connections.load(SeqCst) < CONNECTIONS_BEFORE_SPREADING
+                && total(id) < *logins_in_each
+        };
+        let in_loop =
+            self.all().find(has_room).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
+        handles[in_loop].connections.fetch_add(1, SeqCst);
+        self.parts[in_loop].connections.fetch_add(1, SeqCst);
+        Placement { loops: self.clone(), in_loop, number: last_connection.fetch_add(1, SeqCst) + 1 }
+    }
+
+    pub fn tell(&self, id: LoopId, event: Event) {
+        let Handle { queue, waker, .. } = &self.threads.handles[id];
+        queue.send((self.service, event)).expect("an event loop runs as long as the process");
+        wake(waker);
+    }
+
+    /// `None` once the service is closed. A loop that is stuck keeps the caller waiting.
+    pub async fn ask<T>(
+        &self,
+        loops: impl Iterator<Item = LoopId>,
+        question: impl Fn(oneshot::Sender<T>) -> Event,
+    ) -> Option<Vec<T>> {
+        let answers = Vec::from_iter(loops.map(|id| {
+            let (asker, answer) = oneshot::channel();
+            self.tell(id, question(asker));
+            answer
+        }));
+        futures::future::try_join_all(answers).await.ok()
+    }
+
+    pub fn publish(&self, id: LoopId, metrics: GatewayMetrics) {
+        *self.parts[id].metrics() = metrics;
+    }
+
+    /// The sum of what the loops last published.
+    pub fn metrics(&self) -> GatewayMetrics {
+        let parts = Vec::from_iter(self.parts.iter().map(|part| *part.metrics()));
+        let sum = |count: fn(&GatewayMetrics) -> u64| parts.iter().map(count).sum();
+        let first = parts[self.all().next().expect("there is a loop")];
+        GatewayMetrics {
+            connections: self.parts.iter().map(|part| part.connections.load(SeqCst) as u64).sum(),
+            most_connections: first.most_connections,
+            buffered_bytes: first.buffered_bytes,
+            refused: sum(|it| it.refused),
+            displaced: sum(|it| it.displaced),
+            over_budget: sum(|it| it.over_budget),
+            requests: sum(|it| it.requests),
+            sent_away: sum(|it| it.sent_away),
+            moved: sum(|it| it.moved),
+            cluster_down: sum(|it| it.cluster_down),
+            uncertain: sum(|it| it.uncertain),
+            no_room: sum(|it| it.no_room),
+        }
+    }
+
+    /// The same, once each loop that is in use has shown that it runs.
+    pub async fn measure(&self) -> Option<GatewayMetrics> {
+        self.ask(self.in_use(), Event::Measure).await.map(|_| self.metrics())
+    }
+}
+
+impl Drop for Placement {
+    fn drop(&mut self) {
+        self.loops.threads.handles[self.in_loop].connections.fetch_sub(1, SeqCst);
+        self.loops.parts[self.in_loop].connections.fetch_sub(1, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_connections_share_a_loop_and_a_crowd_is_spread_evenly() {
+        let threads =
+            Arc::new(Threads::start(Limits { loops: 4, connections: 4096, ..Limits::of_process() }).unwrap());
+        let [one, other] = [1, 2].map(|service| Arc::new(Loops::new(threads.clone(), service)));
+        let place = |loops: &Arc<Loops>, count| Vec::from_iter((0..count).map(|_| loops.place()));
+        let _few = [place(&one, 64), place(&other, 10)];
+        assert!(one.in_use().eq([1]) && other.in_use().eq([2]));
+
+        let crowd = place(&one, 926);
+        assert!(threads.handles.iter().all(|handle| handle.connections.load(SeqCst) == 250));
+        drop(crowd);
+        assert!(one.in_use().eq([1]) && one.metrics().connections == 64);
+    }
+}
