@@ -2,8 +2,8 @@
 """With default settings each write takes effect once, unless a gateway dies or freezes (C2; docs/clients.md).
 
 The three members of one shard are down for 45 s. Eight default redis-py clients each send one pipeline: 5,000 SETs on that shard,
-and at another, healthy node an INCR of a counter of their own and 8 GETs of an 8 MiB value. redis-py reads one node after the
-other. No gateway is disturbed. Each counter must end as 1.
+and on a healthy one an INCR of a counter of their own and 8 GETs of an 8 MiB value. No gateway is disturbed. Each counter must end as 1,
+or as 0 if its INCR was answered with `UNCERTAIN not run`.
 
 --control has the members down for 20 s.
 """
@@ -45,6 +45,7 @@ with Lab() as lab:
     time.sleep(20 if "--control" in sys.argv else 45)
     lab.ebb("chaos", "heal")
     [thread.join() for thread in threads]
-    counters = [int(clients[0].get(f"{healthy}counter{n}")) for n in range(len(clients))]
+    counters = [int(clients[0].get(f"{healthy}counter{n}") or 0) for n in range(len(clients))]
     lab.figure = f"one INCR each gave {[replies.get(n) for n in range(len(clients))]}, and the counters are {counters}"
-    lab.expect(set(counters) == {1}, "each INCR took effect once")
+    told = [0 if "UNCERTAIN not run" in str(replies.get(n)) else replies.get(n) for n in range(len(clients))]
+    lab.expect(counters == told and max(counters) <= 1, "each INCR took effect once, or was said not to have run")

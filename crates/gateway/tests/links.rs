@@ -50,8 +50,14 @@ async fn serve(
         if peer.channel == Channel::Map {
             reader.next::<Question>().await?;
             let address = Some(*mapped.borrow());
-            let member =
-                MemberView { id: MEMBER, address, is_up: true, is_leaving: false, gateway: Presence::Absent };
+            let member = MemberView {
+                id: MEMBER,
+                address,
+                is_up: true,
+                zone: None,
+                is_leaving: false,
+                gateway: Presence::Absent,
+            };
             let view = View {
                 version: 1,
                 sharding: Sharding::even(1),
@@ -134,6 +140,7 @@ async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
         id,
         address: address(id),
         is_up: true,
+        zone: None,
         is_leaving: false,
         gateway: Presence::Absent,
     };

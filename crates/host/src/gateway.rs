@@ -12,7 +12,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
-use ebb_protocol::map::GatewayAddress;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -90,7 +89,6 @@ struct Served {
 struct Front {
     /// `None` for the endpoint.
     host: Option<String>,
-    zone: String,
     /// There are several controllers, and each one's machine serves every endpoint, on the published port.
     has_peers: bool,
     home: Home,
@@ -207,7 +205,6 @@ impl Front {
         let front = Self {
             sealer: Sealer::start(&folder),
             host: host.map(|host| host.name.clone()),
-            zone: host.map(|host| host.zone.clone()).unwrap_or_default(),
             has_peers: false,
             home,
             folder,
@@ -355,10 +352,10 @@ impl Front {
     fn open(&mut self, cluster: &str) -> Result<()> {
         let listener = self.listen(cluster)?;
         listener.set_nonblocking(true)?;
-        let address = GatewayAddress::new(listener.local_addr()?, &self.zone);
+        let address = listener.local_addr()?;
         let served = self.clusters.get_mut(cluster).expect("it is served");
-        info!("serving {cluster} at {}", address.socket);
-        served.port = Some(address.socket.port());
+        info!("serving {cluster} at {}", address);
+        served.port = Some(address.port());
         let entrance = Entrance { address, listener: Some(listener), is_sealed: self.sealer.has_a_seal() };
         let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
         self.meters.send_modify(|meters| {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ebb_gateway::server::view::{CHECK_IN_EVERY, LONGEST_POLL, MemberView, News, Presence, Question, View};
 use ebb_net::{Handshake, NetError};
 use ebb_protocol::control::Report;
-use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
+use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::slots::slot_of_rank;
 use ebb_protocol::store::Store;
@@ -38,7 +38,7 @@ pub struct MapFeed {
     version: Cell<u64>,
     gateways: RefCell<BTreeMap<MemberId, Presence>>,
     /// `None` until this host's gateway has come, or has had its time to.
-    own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
+    own_gateway: Cell<Option<Option<(SocketAddr, GatewayMetrics)>>>,
     is_gateway_leaving: Cell<bool>,
     checked_in: Notify,
     /// How many of the first release's receipts have been found in each shard. Nothing deletes them, and a split
@@ -66,7 +66,7 @@ impl MapFeed {
     }
 
     pub fn own_gateway(&self) -> Option<(SocketAddr, GatewayMetrics)> {
-        self.own_gateway.get().flatten().map(|(address, metrics)| (address.socket, metrics))
+        self.own_gateway.get().flatten()
     }
 
     /// Due in each new session with the coordinators too.
@@ -76,7 +76,7 @@ impl MapFeed {
     }
 }
 
-fn note_gateway(member: &Member, gateway: Option<(GatewayAddress, GatewayMetrics)>, is_leaving: bool) {
+fn note_gateway(member: &Member, gateway: Option<(SocketAddr, GatewayMetrics)>, is_leaving: bool) {
     let (feed, before) = (&member.map_feed, member.map_feed.report());
     feed.own_gateway.set(Some(gateway));
     feed.is_gateway_leaving.set(is_leaving);
@@ -131,6 +131,7 @@ fn view(member: &Member) -> Option<View> {
     let describe = |peer: &Peer| MemberView {
         id: peer.id,
         address: peer.address,
+        zone: peer.weighs_in,
         is_up: peer.up,
         is_leaving: peer.leaving,
         gateway: gateways.get(&peer.id).copied().unwrap_or(Presence::Unknown),

@@ -1,6 +1,7 @@
 //! A member: a disk in memory, and a process that runs the shipped core on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_director::SessionId;
@@ -11,7 +12,6 @@ use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
 use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::store::{ReplicaState, Store, SyncId};
 use ebb_protocol::waits::{Load, Sidelined};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
@@ -73,7 +73,7 @@ pub struct Process {
 #[derive(Default)]
 pub struct Told {
     pub routes: BTreeMap<ShardId, MemberId>,
-    pub gateways: BTreeMap<MemberId, Option<GatewayAddress>>,
+    pub gateways: BTreeMap<MemberId, Option<SocketAddr>>,
     pub records: BTreeSet<ShardId>,
     pub pace: Option<u64>,
     pub sidelined: Option<Sidelined>,

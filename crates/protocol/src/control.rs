@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::capacity::DiskSpace;
 use crate::copy::{CopyReport, PaceOrder};
 use crate::log::Position;
-use crate::map::{Activation, GatewayAddress, MapUpdate};
+use crate::map::{Activation, MapUpdate};
 use crate::read_back::{Exclusion, ReadBackOrder};
 use crate::recovery::Decision;
 use crate::sharding::{Depth, Sharding};
@@ -45,7 +45,7 @@ pub enum Report {
     Pong(Pong),
     /// Where the gateway of the member's host listens, or `None` if it has fallen silent. Sent at each change, and
     /// again in each session.
-    Gateway(Option<GatewayAddress>),
+    Gateway(Option<SocketAddr>),
 }
 
 /// What a member can say for its shards at the instant of a ping.

@@ -164,7 +164,7 @@ pub struct MapUpdate {
     pub routes: Vec<(ShardId, MemberId)>,
     /// What members last [said of their gateways](crate::control::Report::Gateway). Nothing commits this, so even a
     /// complete update lacks those that haven't yet told this leader, and what was known of them still stands.
-    pub gateways: Vec<(MemberId, Option<GatewayAddress>)>,
+    pub gateways: Vec<(MemberId, Option<SocketAddr>)>,
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,
@@ -172,21 +172,4 @@ pub struct MapUpdate {
     pub commits: Vec<(ShardId, Position)>,
     /// Those entries may be of any age, since shards may have served while nothing was recorded.
     pub commits_lag: bool,
-}
-
-/// Clients are sent to the gateways of this many of a cluster's members: those with the lowest ids that aren't leaving.
-pub const CLIENT_GATEWAYS: usize = 15;
-
-/// Where a gateway listens for one cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct GatewayAddress {
-    pub socket: SocketAddr,
-    /// A hash of its zone's name.
-    pub zone: u32,
-}
-
-impl GatewayAddress {
-    pub fn new(socket: SocketAddr, zone: &str) -> Self {
-        Self { socket, zone: xxhash_rust::xxh3::xxh3_64(zone.as_bytes()) as u32 }
-    }
 }

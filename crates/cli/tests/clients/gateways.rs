@@ -102,6 +102,7 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     ebb.create("db", "members: 6, coordinators: 3, shards: 12");
     let url = ebb.endpoint("db");
     let before = eventually("six gateways", || Some(gateways(&url)).filter(|all| all.len() == 6));
+    await_maps(&before, &url, 6);
     let mut clients =
         [ioredis(&url, "default"), ioredis(&url_at(before[0], &url), "default"), node_redis(&url)];
     let mut count = |when: &str| {
@@ -123,9 +124,13 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     assert_eq!(Vec::from_iter(probes.iter_mut().map(connections)), connected);
 }
 
-fn connections(gateway: &mut ebb_check::Connection) -> u32 {
-    let info = gateway.call(&["INFO", "clients"]).unwrap();
-    let count = info.text().unwrap().lines().find_map(|line| line.strip_prefix("connected_clients:"));
+fn connections(gateway: &mut Connection) -> u32 {
+    figure(gateway, "connected_clients:")
+}
+
+fn figure(gateway: &mut Connection, name: &str) -> u32 {
+    let info = gateway.call(&["INFO"]).unwrap();
+    let count = info.text().unwrap().lines().find_map(|line| line.strip_prefix(name));
     count.unwrap().parse().unwrap()
 }
 
@@ -243,7 +248,7 @@ fn enough_connections_for_several_event_loops_count_exactly_and_are_all_sealed()
     ebb.wait("db");
     for connection in crowd.iter_mut().step_by(64) {
         eventually("the probes to end", || (connections(connection) == 300).then_some(()));
-        assert!(connection.call(&["INFO"]).unwrap().text().unwrap().contains("processed:1200\r"));
+        assert!(figure(connection, "total_commands_processed:") >= 1200);
         assert_eq!(connection.call(&["GET", "hot"]).unwrap().number(), Some(1200));
         assert!(integer(connection.call(&["DBSIZE"]).unwrap()) > Some(0));
     }

@@ -7,7 +7,6 @@ use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, relay};
-use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::{BootId, MemberId};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
@@ -52,7 +51,7 @@ impl Dials {
 pub struct Contacts {
     pub role: Role,
     pub access: Access,
-    pub address: GatewayAddress,
+    pub address: SocketAddr,
     pub members: watch::Receiver<Members>,
     pub is_leaving: watch::Sender<bool>,
     pub asked: watch::Sender<Asked>,
@@ -104,7 +103,7 @@ impl Contacts {
     pub fn new(
         gateway: &Gateway,
         access: Access,
-        address: GatewayAddress,
+        address: SocketAddr,
         members: watch::Receiver<Members>,
     ) -> Self {
         let outlook = Outlook { endpoint: members.borrow().endpoint, ..Outlook::default() };

@@ -25,10 +25,7 @@ const MOST_REPLY_BYTES: u64 = 1 << 20;
 
 pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = ()> + use<> {
     contacts.asked.send_modify(|asked| asked.is_to_seal = is_sealed);
-    run(
-        contacts.clone(),
-        is_sealed.then(|| HandOver::sealed(number(), contacts.address.socket, Duration::ZERO)),
-    )
+    run(contacts.clone(), is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO)))
 }
 
 async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
@@ -47,7 +44,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             false => (is_spreading || is_to_spread).then_some(Purpose::Spread),
         };
         if purpose != current.as_ref().map(|(purpose, _)| *purpose) {
-            let from = contacts.address.socket;
+            let from = contacts.address;
             info!("hand-over at {from}: {purpose:?}");
             contacts.set_leaving(asked.is_to_seal);
             current = purpose.map(|it| (it, HandOver::new(it, number(), from, started.elapsed())));
@@ -76,7 +73,7 @@ fn number() -> u32 {
 async fn post(contacts: &Arc<Contacts>, letters: Vec<Letter>) {
     let mut by_gateway = BTreeMap::<SocketAddr, (Vec<Introduction>, bool)>::new();
     for Letter { to, introduction, is_first } in letters {
-        if to == contacts.address.socket {
+        if to == contacts.address {
             contacts.introductions.note_own(introduction);
             continue;
         }

@@ -27,7 +27,6 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
-use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::{ClusterId, MemberId};
 use mio::net::TcpStream;
@@ -73,7 +72,7 @@ pub struct Members {
 
 /// Where one cluster's clients come in.
 pub struct Entrance {
-    pub address: GatewayAddress,
+    pub address: SocketAddr,
     /// It must not block.
     pub listener: Option<TcpListener>,
     /// No request may start, from the first connection on.
@@ -83,7 +82,7 @@ pub struct Entrance {
 impl Entrance {
     /// For clients that come by [`Service::adopt`].
     pub fn adopting(address: SocketAddr) -> Self {
-        Self { address: GatewayAddress::new(address, ""), listener: None, is_sealed: false }
+        Self { address, listener: None, is_sealed: false }
     }
 }
 

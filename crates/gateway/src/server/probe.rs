@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::map::CLIENT_GATEWAYS;
 use ebb_resp::Readiness;
 use futures::StreamExt;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -15,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::contacts::Contacts;
-use super::view::{MemberView, Presence, View};
+use super::view::{CLIENT_GATEWAYS, MemberView, Presence, View};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
@@ -56,12 +55,12 @@ pub async fn run(contacts: &Contacts) {
 /// The gateways for which no member vouches. A stale view doesn't vouch for those that have clients.
 fn doubtful(view: &View, is_stale: bool) -> BTreeSet<SocketAddr> {
     let gateway = |member: &MemberView| match member.gateway {
-        Presence::At(gateway) => Some(gateway.socket),
+        Presence::At(gateway) => Some(gateway),
         _ => None,
     };
     let of =
         |is_up| BTreeSet::from_iter(view.members.iter().filter(|it| it.is_up == is_up).filter_map(gateway));
-    let chosen = view.members.iter().filter(|member| is_stale && !member.is_leaving).take(CLIENT_GATEWAYS);
+    let chosen = is_stale.then(|| view.by_seniority()).into_iter().flatten().take(CLIENT_GATEWAYS);
     (&of(false) - &of(true)).into_iter().chain(chosen.filter_map(gateway)).collect()
 }
 

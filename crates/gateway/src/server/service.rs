@@ -68,7 +68,7 @@ impl Service {
             metrics: GatewayMetrics::default(),
             requests_before_turn: 0,
             due: None,
-            plan: if entrance.is_sealed { Plan::sealed(entrance.address.socket) } else { Plan::default() },
+            plan: if entrance.is_sealed { Plan::sealed(entrance.address) } else { Plan::default() },
             is_cut_off: false,
             in_loop,
             outlook,

@@ -6,18 +6,17 @@
 //!
 //! Libraries load their next map from any node that they know, and close their connections to those that it lacks. So
 //! all nodes must show a client the same map, and its address is all that its connections share. That address ranks
-//! the longest-serving members, whose hosts a shrink keeps, and the first whose gateway is alive gets the client.
+//! the oldest members of each zone, whose hosts a shrink keeps, and the first whose gateway is alive gets the client.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
-use ebb_protocol::map::{CLIENT_GATEWAYS, GatewayAddress};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{ClusterId, MemberId};
 use ebb_resp::{Session, Topology};
 
 use super::Role;
-use super::view::{MemberView, Outlook, Presence};
+use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, Presence, View};
 
 /// Who is shown a map.
 #[derive(Clone, Copy)]
@@ -62,7 +61,7 @@ impl Viewer {
 pub struct SlotMap {
     cluster: ClusterId,
     role: Role,
-    myself: GatewayAddress,
+    myself: SocketAddr,
     version: u64,
     sharding: Sharding,
     primaries: Vec<Option<MemberId>>,
@@ -70,13 +69,13 @@ pub struct SlotMap {
     endpoint: Option<SocketAddr>,
     unfit: BTreeSet<SocketAddr>,
     /// The gateways to which clients are sent, each with the member that it is ranked as.
-    chosen: Vec<(MemberId, GatewayAddress)>,
+    chosen: Vec<(MemberId, SocketAddr)>,
     is_leaving: bool,
     is_ready: bool,
 }
 
 impl SlotMap {
-    pub fn new(cluster: ClusterId, role: Role, myself: GatewayAddress) -> Self {
+    pub fn new(cluster: ClusterId, role: Role, myself: SocketAddr) -> Self {
         Self {
             cluster,
             role,
@@ -102,16 +101,16 @@ impl SlotMap {
         self.primaries.clone_from(&view.primaries);
         self.unfit.clone_from(unfit);
         self.members = view.members.iter().map(|member| (member.id, *member)).collect();
-        self.choose();
+        self.choose(view);
         has_new_primary
     }
 
     /// A member keeps its place while its gateway is away, so that only that gateway's clients move. The next members
     /// come in only if that leaves no standby.
-    fn choose(&mut self) {
-        let (leaving, staying): (Vec<&MemberView>, Vec<_>) =
-            self.members.values().partition(|it| it.is_leaving);
-        let mut chosen: Vec<(MemberId, GatewayAddress)> = Vec::new();
+    fn choose(&mut self, view: &View) {
+        let (staying, leaving) =
+            (view.by_seniority(), Vec::from_iter(view.members.iter().filter(|it| it.is_leaving)));
+        let mut chosen: Vec<(MemberId, SocketAddr)> = Vec::new();
         for members in staying.chunks(CLIENT_GATEWAYS).chain([&leaving[..]]) {
             if chosen.iter().all(|(_, gateway)| *gateway == chosen[0].1) {
                 chosen.extend(members.iter().filter_map(|it| Some((it.id, self.live_gateway(it)?))));
@@ -120,14 +119,14 @@ impl SlotMap {
         self.chosen = chosen;
     }
 
-    fn live_gateway(&self, member: &MemberView) -> Option<GatewayAddress> {
+    fn live_gateway(&self, member: &MemberView) -> Option<SocketAddr> {
         let Presence::At(gateway) = member.gateway else { return None };
-        let is_out = self.unfit.contains(&gateway.socket) || gateway == self.myself && self.is_leaving;
+        let is_out = self.unfit.contains(&gateway) || gateway == self.myself && self.is_leaving;
         (!is_out).then_some(gateway)
     }
 
-    /// Rendezvous hashing. Its results are part of the protocol, since gateways of two releases must agree.
-    fn ranked_for(&self, source: IpAddr) -> Vec<GatewayAddress> {
+    /// Each gateway with its zone, by rendezvous hashing. Gateways of two releases must agree on the order.
+    fn ranked_for(&self, source: IpAddr) -> Vec<(Option<u32>, SocketAddr)> {
         let source = match source {
             IpAddr::V4(source) => source.to_ipv6_mapped(),
             IpAddr::V6(source) => source,
@@ -135,25 +134,24 @@ impl SlotMap {
         let hash = |member: MemberId| xxhash_rust::xxh3::xxh3_64_with_seed(&source.octets(), member.0.into());
         let mut ranked = self.chosen.clone();
         ranked.sort_by_cached_key(|(member, _)| (self.members[member].is_leaving, hash(*member)));
-        ranked.into_iter().map(|(_, gateway)| gateway).collect()
+        ranked.into_iter().map(|(member, gateway)| (self.members[&member].zone, gateway)).collect()
     }
 
     /// Where clients at this address belong. It is never this gateway while that is leaving.
     pub fn gateway_for(&self, source: IpAddr) -> Option<SocketAddr> {
-        Some(self.ranked_for(source).first()?.socket)
+        Some(self.ranked_for(source).first()?.1)
     }
 
     pub fn topology(&self, viewer: Viewer) -> Topology {
-        let myself = self.myself.socket;
+        let myself = self.myself;
         let ranked = match viewer.fallback {
             Fallback::Nothing => Vec::new(),
             _ => self.ranked_for(viewer.source),
         };
-        let primary = ranked.first().map_or(myself, |it| it.socket);
-        let zone = ranked.first().map(|it| it.zone);
+        let (zone, primary) = ranked.first().copied().unwrap_or((None, myself));
         // Just one, because redis-rs and valkey-glide send a lost node's commands to any other that they know.
-        let others = ranked.iter().filter(|it| it.socket != primary);
-        let standby = others.min_by_key(|it| Some(it.zone) == zone).map(|it| it.socket);
+        let others = ranked.iter().filter(|(_, gateway)| *gateway != primary);
+        let standby = others.min_by_key(|(other, _)| *other == zone).map(|(_, gateway)| *gateway);
         let standbys = match viewer.fallback {
             Fallback::StandbyUnlessFromEndpoint if self.role == Role::Endpoint => [None, None],
             Fallback::StandbyAndEndpoint => [standby, self.endpoint.filter(|&it| it != primary)],
@@ -171,7 +169,7 @@ impl SlotMap {
 
     /// All from which a client can start.
     pub fn gateways(&self) -> BTreeSet<SocketAddr> {
-        self.members.values().filter_map(|member| Some(self.live_gateway(member)?.socket)).collect()
+        self.members.values().filter_map(|member| self.live_gateway(member)).collect()
     }
 
     /// Whether there has been a map with every slot in it.
@@ -217,7 +215,7 @@ impl SlotMap {
     /// A client that is redirected here stays so, and would go round in a circle if it were sent back here.
     pub fn redirect_for(&self, source: IpAddr) -> SocketAddr {
         let last_known = self.unfit.first().copied();
-        self.gateway_for(source).or(last_known).unwrap_or(self.myself.socket)
+        self.gateway_for(source).or(last_known).unwrap_or(self.myself)
     }
 
     /// Whether a client had better be sent to its gateway, which outlives a member and spares the control machine. A

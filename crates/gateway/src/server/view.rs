@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{Lineage, MemberId};
@@ -12,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// The longest that a member keeps [`Question::Map`] waiting for a change.
 pub const LONGEST_POLL: Duration = Duration::from_millis(300);
+/// Clients are sent to the gateways of this many members, the first [by seniority](View::by_seniority).
+pub const CLIENT_GATEWAYS: usize = 15;
 /// The gap between two of [`Question::CheckIn`].
 pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
 
@@ -20,7 +21,7 @@ pub enum Question {
     /// Answered by [`News`], once the member has any that this connection hasn't been sent.
     Map,
     /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered like `Keys`.
-    CheckIn { address: GatewayAddress, metrics: GatewayMetrics, is_leaving: bool },
+    CheckIn { address: SocketAddr, metrics: GatewayMetrics, is_leaving: bool },
     /// Answered by a `u64`: about how many keys there are in the shards that the member leads.
     Keys,
 }
@@ -102,6 +103,16 @@ pub struct View {
 }
 
 impl View {
+    /// The members that aren't leaving: the oldest of each zone, then the second oldest of each, and so on.
+    pub fn by_seniority(&self) -> Vec<&MemberView> {
+        let mut staying = Vec::from_iter(self.members.iter().filter(|member| !member.is_leaving));
+        staying.sort_by_key(|member| (member.zone, member.id));
+        let zones = staying.chunk_by(|one, other| one.zone == other.zone);
+        let mut placed = Vec::from_iter(zones.flat_map(|zone| zone.iter().copied().enumerate()));
+        placed.sort_by_key(|&(place, member)| (member.zone.is_none(), place, member.id));
+        placed.into_iter().map(|(_, member)| member).collect()
+    }
+
     /// Whether each shard has a primary, which has said where its gateway is unless it is down.
     fn is_whole(&self) -> bool {
         let known = self.members.iter().filter(|member| !member.is_up || member.gateway != Presence::Unknown);
@@ -114,6 +125,8 @@ impl View {
 pub struct MemberView {
     pub id: MemberId,
     pub address: Option<SocketAddr>,
+    /// Only good for comparing with those of the same view. `None` if it has never started, or is gone.
+    pub zone: Option<u32>,
     pub is_up: bool,
     pub is_leaving: bool,
     pub gateway: Presence,
@@ -124,7 +137,7 @@ pub struct MemberView {
 pub enum Presence {
     Unknown,
     Absent,
-    At(GatewayAddress),
+    At(SocketAddr),
 }
 
 #[cfg(test)]

@@ -1,17 +1,19 @@
 use super::*;
 use crate::server::view::View;
+use std::net::SocketAddr;
 
 const ZONES: u32 = 5;
 const ENDPOINT: u32 = 999;
 
-fn gateway(id: u32) -> GatewayAddress {
-    GatewayAddress::new(([127, 0, 0, 1], 7000 + id as u16).into(), &(id % ZONES).to_string())
+fn gateway(id: u32) -> SocketAddr {
+    ([127, 0, 0, 1], 7000 + id as u16).into()
 }
 
 fn view(members: u32) -> View {
     let member = |id| MemberView {
         id: MemberId(id),
         address: None,
+        zone: Some(id % ZONES),
         is_up: true,
         is_leaving: false,
         gateway: Presence::At(gateway(id)),
@@ -21,7 +23,7 @@ fn view(members: u32) -> View {
 }
 
 fn outlook(view: &View) -> Outlook {
-    Outlook { view: view.clone(), endpoint: Some(gateway(ENDPOINT).socket), ..Outlook::default() }
+    Outlook { view: view.clone(), endpoint: Some(gateway(ENDPOINT)), ..Outlook::default() }
 }
 
 fn map_at(id: u32, view: &View) -> SlotMap {
@@ -57,6 +59,14 @@ fn every_node_shows_a_client_the_same_gateway_and_a_standby_in_another_zone() {
 }
 
 #[test]
+fn clients_are_sent_to_every_zone_though_ids_were_given_zone_by_zone() {
+    let mut view = view(90);
+    view.members.iter_mut().for_each(|member| member.zone = Some((member.id.0 - 1) / 18));
+    let used = BTreeSet::from_iter(shown(&map_at(1, &view)).into_iter().map(|(primary, _)| primary));
+    assert!(used.into_iter().eq((0..5).flat_map(|zone| [1, 2, 3].map(|place| 18 * zone + place))));
+}
+
+#[test]
 fn no_map_changes_in_a_shrink_that_keeps_the_first_members_or_while_members_are_down() {
     let mut changing = view(90);
     changing.members[54..].iter_mut().for_each(|member| member.is_leaving = true);
@@ -71,7 +81,7 @@ fn only_the_clients_of_a_gateway_that_is_dead_or_leaving_get_another() {
     let (whole, mut without) = (view(90), view(90));
     without.members[2].gateway = Presence::Absent;
     let (mut probed, mut leaving) = (map_at(1, &whole), map_at(3, &whole));
-    probed.update(&Outlook { unfit: [gateway(3).socket].into(), ..outlook(&whole) });
+    probed.update(&Outlook { unfit: [gateway(3)].into(), ..outlook(&whole) });
     leaving.update(&Outlook { is_leaving: true, ..outlook(&whole) });
 
     let after = shown(&map_at(1, &without));
@@ -91,7 +101,7 @@ fn later_members_and_then_leavers_stand_in_when_too_few_gateways_are_left() {
     view.members.truncate(15);
     let endpoint = map_at(ENDPOINT, &view);
     let map = endpoint.topology(viewer(0, Fallback::StandbyAndEndpoint));
-    assert_eq!((map.primary, map.standbys), (gateway(ENDPOINT).socket, vec![]));
+    assert_eq!((map.primary, map.standbys), (gateway(ENDPOINT), vec![]));
     assert!(!endpoint.is_elsewhere(0));
 }
 
@@ -102,6 +112,6 @@ fn each_kind_of_client_gets_its_own_way_back() {
     assert_eq!(standbys(Fallback::StandbyAndEndpoint), [2, 2]);
     assert_eq!(standbys(Fallback::StandbyUnlessFromEndpoint), [1, 0]);
     assert_eq!(standbys(Fallback::Nothing), [0, 0]);
-    assert_eq!(host.topology(viewer(0, Fallback::Nothing)).primary, gateway(40).socket);
+    assert_eq!(host.topology(viewer(0, Fallback::Nothing)).primary, gateway(40));
     assert_eq!([host.is_elsewhere(0), endpoint.is_elsewhere(0)], [false, true]);
 }
