@@ -157,7 +157,8 @@ impl Core {
     /// Controllers that were cut off from a recovery have an older term, and must not replace what the others have saved.
     fn keep_records(&mut self, objects: &Objects) -> Option<Action> {
         let term = objects.serial(&RecordKey::Term).term;
-        if term < self.term || objects.records_for(&self.name).eq(&self.records) {
+        let must_wait = objects.hosts.get(&self.name).is_some_and(|host| host.lacks_records);
+        if must_wait || term < self.term || objects.records_for(&self.name).eq(&self.records) {
             return None;
         }
         (self.term, self.records) = (term, objects.records_for(&self.name).cloned().collect());

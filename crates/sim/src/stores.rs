@@ -60,7 +60,7 @@ struct Installation {
     /// Of the last acknowledged request, and of unsaved ones since. `None` stands for the default.
     allowed: BTreeMap<Setting, BTreeSet<Option<String>>>,
     numbers: BTreeMap<(ClusterId, MemberId), Uid>,
-    /// Only one host is lost for good.
+    /// Only one host loses its disk, or is lost for good.
     has_lost_a_host: bool,
     summary: Summary,
 }
@@ -376,8 +376,14 @@ impl Installation {
         if has_a_mate && self.random.random_bool(0.03) && !std::mem::replace(&mut self.has_lost_a_host, true)
         {
             let name = name.clone();
-            info!("FAULT {name} is lost for good");
-            self.hosts.remove(&name);
+            if self.random.random_bool(0.5) {
+                info!("FAULT {name} is lost for good");
+                self.hosts.remove(&name);
+            } else {
+                info!("FAULT {name} loses its disk");
+                let host = self.hosts.get_mut(&name).expect("it was listed");
+                (host.records, host.labels, host.destroyed, host.is_joined) = Default::default();
+            }
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use ebb_api::{
-    Change, Error, ErrorKind, Host, Join, Pod, PodReport, PodStatus, RecordKey, Reply, Report, RequestRecord,
-    Result, Subject, Volume, validate_name,
+    Change, Error, ErrorKind, Host, Join, Pod, PodReport, PodStatus, RecordKey, Reply, Report, Result,
+    Volume, validate_name,
 };
 
 use ebb_protocol::Time;
@@ -37,6 +37,7 @@ impl Transaction<'_> {
         let Join {
             host: name, zone, ip, pid, volume_root, fingerprint, records, volumes, removed, pods, ..
         } = join;
+        let lacks_records = records.is_empty() && self.core.term.number().is_none();
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
@@ -46,6 +47,7 @@ impl Transaction<'_> {
             pid,
             volume_root,
             fingerprint,
+            lacks_records,
             ready: true,
             version: Some(join.version),
             ..before
@@ -67,10 +69,6 @@ impl Transaction<'_> {
             self.put_host(Host { set_aside, ..host });
         }
         self.take_running_pods(&name, &pods);
-        let names_it = |it: &RequestRecord| matches!(&it.subject, Subject::Keepers(it) if it.contains(&name));
-        if !records.iter().any(names_it) {
-            self.core.came_without_records.insert(name.clone());
-        }
         self.core.removed.insert(name.clone(), removed);
         self.restore_listed_volumes(Some(&name));
         self.core.saved.remove(&name);

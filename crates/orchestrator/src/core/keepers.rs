@@ -82,6 +82,9 @@ impl Transaction<'_> {
         };
         self.put_record(RequestRecord { serial: Serial::new(term, 0), subject: Subject::Term });
         self.core.term = Term::Proposed(term);
+        for host in Vec::from_iter(self.objects().hosts.values().filter(|host| host.lacks_records).cloned()) {
+            self.put_host(Host { lacks_records: false, ..host });
+        }
     }
 
     /// The drafts have met every acknowledged request by now, so they stand.

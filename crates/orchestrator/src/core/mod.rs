@@ -110,8 +110,6 @@ pub struct Core {
     is_current: bool,
     /// When the store proved to be lost or old.
     adopted_at: Option<Time>,
-    /// Hosts that had no keeper's copy when they joined, so that their word on the past counts for nothing.
-    came_without_records: BTreeSet<String>,
     /// The volumes that each host had removed when it joined.
     removed: BTreeMap<String, BTreeSet<Uid>>,
     /// Clusters that the store had at the start, and that hosts have shown to be destroyed.
@@ -142,7 +140,6 @@ impl Core {
             restored_version: 0,
             is_current: false,
             adopted_at: None,
-            came_without_records: BTreeSet::new(),
             removed: BTreeMap::new(),
             buried: BTreeMap::new(),
             restored: BTreeSet::new(),

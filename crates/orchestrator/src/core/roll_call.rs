@@ -56,8 +56,7 @@ impl Transaction<'_> {
             return !hosts.is_empty() && BTreeSet::from_iter(unheard.map(|host| &host.zone)).len() < COPIES;
         };
         let has_shown_its_copy = |name: &str| {
-            hosts.get(name).is_some_and(|host| !host.forgotten && !self.may_know_more(host))
-                && !self.core.came_without_records.contains(name)
+            hosts.get(name).is_some_and(|it| !it.forgotten && !it.lacks_records && !self.may_know_more(it))
         };
         keepers.is_read_quorum(has_shown_its_copy)
             || !keepers.hosts().any(|(name, _)| hosts.get(name).is_some_and(|host| self.may_know_more(host)))
