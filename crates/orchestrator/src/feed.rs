@@ -38,6 +38,8 @@ pub struct Logged {
     pub version: u64,
     pub change: Change,
     pub created: bool,
+    /// It shows to the hosts that it doesn't name.
+    is_public: bool,
     /// For a removal, the object that was removed, as a change that sets it.
     pub removed: Option<Change>,
 }
@@ -115,6 +117,7 @@ impl View {
         match entry {
             Entry::Change(change) => {
                 let before = self.objects.inverse(&change);
+                let is_public = is_public(&before, &change);
                 let (created, removed) = (before.is_removal(), change.is_removal().then_some(before));
                 self.objects.apply((*change).clone());
                 self.cluster_versions += usize::from(is_large(&change));
@@ -122,6 +125,7 @@ impl View {
                     version: self.objects.version + 1,
                     change: *change,
                     created,
+                    is_public,
                     removed,
                 });
             }
@@ -177,7 +181,12 @@ impl View {
         };
         // Of several versions of a cluster, only the last is worth sending.
         let (mut sent, mut records) = (BTreeSet::new(), BTreeSet::new());
-        let newest = recent.rev().filter(|logged| match &logged.change {
+        let concerns = |logged: &&Logged| match filter {
+            Filter::All => true,
+            Filter::Host(host) => logged.is_public || host_of(&logged.change) == Some(host),
+            Filter::Endpoints => logged.is_public,
+        };
+        let newest = recent.rev().filter(concerns).filter(|logged| match &logged.change {
             Change::Cluster(name, _) => sent.insert(name),
             Change::Request(key, _) => records.insert(key),
             _ => true,
@@ -218,6 +227,19 @@ impl View {
         let records = keys.iter().filter_map(|key| objects.records.get_key_value(key));
         changes.extend(records.map(|(key, it)| Change::Request(key.clone(), Some(it.clone().into()))));
         changes
+    }
+}
+
+/// Any request about a host moves every cluster's version, which matters only to the operator.
+fn is_public(before: &Change, after: &Change) -> bool {
+    match (before, after) {
+        (Change::Cluster(_, Some(before)), Change::Cluster(_, Some(after))) => {
+            let mut before = trimmed(before);
+            before.metadata.resource_version = after.metadata.resource_version;
+            before != trimmed(after)
+        }
+        (Change::Volume(_, Some(before)), Change::Volume(_, Some(after))) => before.address != after.address,
+        _ => true,
     }
 }
 

@@ -86,13 +86,20 @@ async fn only_keepers_are_sent_the_records_of_other_hosts_and_clusters() {
     let Running { client, folder: _folder, .. } = Running::with_pods().await;
     for name in ["e2", "e3", "e4"] {
         client.join(Join::new(name, "e")).await.unwrap();
+        tokio::spawn(keep_records(client.clone(), name));
     }
+    // The change of keepers is over once a request is saved.
+    client.command(Command::Pause { cluster: "db".into(), paused: false }, false).await.unwrap();
+    client.command(Command::Retire { hosts: vec!["e2".into()], undo: true }, false).await.unwrap();
     let mut watch = client.watch(Filter::Host("e4".into()));
     watch.refresh().await.unwrap();
     client.command(Command::Pause { cluster: "db".into(), paused: true }, false).await.unwrap();
     assert!(!watch.refresh().await.unwrap().records);
     let own = [RecordKey::Term, RecordKey::Machine("e4".into()), RecordKey::Keepers];
     assert!(watch.objects().records.keys().eq(&own));
+
+    client.command(Command::Retire { hosts: vec!["e3".into()], undo: true }, false).await.unwrap();
+    assert_eq!(watch.refresh().await.unwrap(), Touched::default());
 
     client.command(Command::Retire { hosts: vec!["e2".into()], undo: false }, false).await.unwrap();
     let mut keeper = client.watch(Filter::Host("c".into()));

@@ -80,3 +80,29 @@ pub fn records_of_old_row(
     };
     Ok(vec![RequestRecord { serial, subject }])
 }
+
+#[test]
+fn old_labels_are_ordered_as_their_requests_were() {
+    let spec = crate::ClusterSpec::new(3);
+    let cluster = Cluster::draft(Metadata::new("db", Uid(1), Default::default()), ClusterId(1), spec.clone());
+    let volume =
+        Volume::new(&cluster, Default::default(), &Host::new("a-1", "a"), Uid(2), Default::default());
+    let label = |generation: u64, deleted: bool, requests: Value| {
+        let label = json!({
+            "volume": volume, "secret": {"password": "", "peerKey": ""}, "generation": generation, "spec": spec,
+            "layout": cluster.layout, "deleted": deleted, "initialised": true, "requests": requests,
+        });
+        migrate_label(label).unwrap()
+    };
+    let retired = json!({"02": {"name": "a-2", "retiring": true, "history": {"01": 1}}});
+    let labels = [
+        label(1, false, Value::Null),
+        label(1, true, Value::Null),
+        label(2, false, Value::Null),
+        label(2, false, json!({"paused": true, "pause_history": {"01": 1}})),
+        label(2, false, json!({"pause_history": {"01": 1, "02": 1}, "hosts": retired})),
+    ];
+    assert!(labels.is_sorted_by(|earlier, later| earlier.serial < later.serial));
+    assert!(labels[1].cluster.requests.deleted && labels[3].cluster.requests.paused);
+    assert!(matches!(&labels[4].hosts[0].subject, Subject::Host(name, it) if name == "a-2" && it.retiring));
+}
