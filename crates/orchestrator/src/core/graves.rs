@@ -3,7 +3,7 @@
 //! The one way back is for a person to restore the volumes together with the store. A host that has deleted a cluster's
 //! folders, and has them again, shows that.
 
-use ebb_api::{Change, Cluster, ClusterRecord, Grave, Join, Volume};
+use ebb_api::{Change, Cluster, ClusterRecord, Grave, Join, RecordKey, Volume};
 use ebb_protocol::{ClusterId, guard::Guard, recovery::SET_ASIDE};
 
 use super::{Entry, Transaction, keepers::Term};
@@ -24,9 +24,20 @@ impl Transaction<'_> {
         for &id in &join.destroyed {
             if join.volumes.iter().any(|label| label.volume.cluster_id == id) {
                 self.note_restored(id);
+            } else if self.objects().serial(&RecordKey::Cluster(id)).term > 0 {
+                self.hold_folders(id, &join.host);
             } else if self.cluster_by_id(id).is_some_and(|cluster| !cluster.requests.restored) {
+                // Earlier releases left no other trace of it.
                 self.bury(id, &join.host);
             }
+        }
+    }
+
+    /// The destruction may never have been saved, and later requests may stand. Only the keepers can tell.
+    fn hold_folders(&mut self, id: ClusterId, host: &str) {
+        let held = self.volumes_on(host).filter(|it| it.cluster_id == id && self.core.term == Term::Reading);
+        for volume in Vec::from_iter(held.cloned()) {
+            self.put_volume(Volume { is_pending: true, ..volume });
         }
     }
 

@@ -176,7 +176,8 @@ fn a_restored_cluster_keeps_its_name_against_its_successor_and_its_folders_after
     let (mut story, first, second) = destroy_and_create_again(&mut Story::with_cluster());
     let cluster = &first.clusters["db"];
     // The first host had no volume when the backup was made, and has only seen the destruction.
-    story.send(Request::Join(Join { destroyed: [cluster.id].into(), ..join_of("b") })).unwrap();
+    let records = vec![second.records[&RecordKey::Cluster(cluster.id)].clone()];
+    story.send(Request::Join(Join { records, ..join_of("b") })).unwrap();
     story.send(Request::Join(Join { destroyed: [cluster.id].into(), ..join_with("a", &first) })).unwrap();
     rejoin(&mut story, &second);
     assert_eq!((story.cluster().id, story.objects().tombstones.len()), (cluster.id, 0));
@@ -461,4 +462,15 @@ fn a_retirement_from_before_every_cluster_outlives_a_lost_store() {
     rejoin(&mut story, before.objects());
     story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
     assert!(story.objects().hosts["a-2"].retiring);
+}
+
+#[test]
+fn a_destruction_that_was_never_saved_does_not_end_a_cluster_that_went_on() {
+    let mut story = Story::with_cluster();
+    let (disks, destroyed) = (story.objects().clone(), [story.cluster().id].into());
+    story.restart();
+    story.send(Request::Join(Join { destroyed, volumes: Vec::new(), ..join_with("a", &disks) })).unwrap();
+    assert!(story.objects().volumes["db-1"].is_pending);
+    ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+    assert!(story.objects().volumes.len() == 10 && !story.objects().volumes["db-1"].is_pending);
 }
