@@ -52,6 +52,17 @@ for now. That record is in its volumes' labels, so losing the store doesn't star
 | Compare with the last applied spec | It misses a file that was exported between two scales |
 | **Compare with each spec that a scale has replaced since the last apply** | It refuses exactly a value that is put back |
 
+## A step expects a generation
+
+Six hooks wrote people's requests, rollbacks and adoptions into the steps. One had a list of the spec's keys, and a key left off it was silently undone by a cancel.
+
+Plain compare-and-swap, which drops a step or its undoing at any other generation, would be simplest. It was rejected on the manual's own outcomes: a label would skip a cluster, and after
+`ebb scale --drain-rate`, the likeliest request in a troubled shrink, `ebb cancel rollout-1` would no longer undo that shrink.
+
+So a step records the generation that it expects, applies whole to that one, and is otherwise rebased once, by a three-way comparison that knows no key but the size. That removed three hooks and the list.
+The other three stay, for requests that leave no trace in a generation: asking for what a cluster already has, retiring hosts, and destroying a cluster that is yet to be started. One outcome differs: a key
+that a person changes and then sets back to the rollout's value is undone by a cancel. It costs nothing in speed.
+
 ## In the simulator
 
 The main simulator holds one cluster's processes, and 40 would be too slow to sweep. So `sim run --fleet` puts the shipped orchestrator, planner and operator over three to six toy databases. It restarts and pauses the

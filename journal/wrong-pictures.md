@@ -18,6 +18,8 @@ a loaded machine, and 0 in 40 after it.
 
 ## Which request is later
 
+[The record of requests](record-of-requests.md) has replaced this design.
+
 | Option | Why not |
 |---|---|
 | The higher generation | It is the fault |

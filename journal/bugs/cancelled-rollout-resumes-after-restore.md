@@ -13,4 +13,6 @@ cluster is being adopted waits for the hosts too.
 
 **Cost.** A rollout that began after the restart also halts if a late host shows that the store was old.
 
-**Test.** `a_waiting_change_gives_way_to_a_later_request_and_waits_after_an_old_store`, which now restarts twice.
+**Later.** Rollouts joined [the record of requests](../record-of-requests.md), so an old store gets the cancel itself, and nothing halts.
+
+**Test.** `a_waiting_change_gives_way_to_a_later_request_and_stays_cancelled_after_an_old_store`, which now restarts twice.

@@ -11,6 +11,6 @@ one of its own. Its history is left alone, since that also decides which of two 
 
 **Cost.** A short entry in each label for each retired host.
 
-**Still open.** The retirement goes with the store if every cluster was created after it (`a_retirement_from_before_every_cluster_outlives_a_lost_store`, expected to fail), or if an earlier release took the request.
+**Later.** That still lost it if every cluster was newer than the retirement. The host and the keepers now have it, in [the record of requests](../record-of-requests.md).
 
 **Tests.** `a_host_without_volumes_stays_retired_through_lost_stores_until_that_is_undone` and `a_new_host_does_not_inherit_the_retirement_of_a_forgotten_namesake`.

@@ -8,7 +8,7 @@
 
 **Fix.** They are taken from the coordinators' list, and so are the volumes that are set aside should the host return. It costs nothing.
 
-**Still open.** A store that has no volume on the host, or no record of it, can't hold it as forgotten. `status` still names `ebb forget` then, but only `ebb recover --give-up` ends the wait.
-`a_host_with_no_volume_in_the_store_cannot_stay_forgotten` is expected to fail.
+**Later.** A store with no volume on the host couldn't hold it as forgotten. It now takes the host and its volumes from [the record of requests](../record-of-requests.md)
+(`a_host_that_never_joined_a_lost_store_can_be_forgotten`).
 
 **Test.** `a_forgotten_host_takes_with_it_the_members_that_an_old_store_does_not_know` in `crates/operator/tests/stories/hosts.rs`.

@@ -18,6 +18,7 @@ then hold all removals after any restart.
 wait until one zone is back or its hosts are forgotten. If a host stays away, a resumption that the coordinators had yet
 to hear of must be repeated.
 
-**Test.** `no_volume_goes_while_hosts_in_three_zones_may_know_of_a_later_request`,
-`the_coordinators_are_asked_about_a_pause_if_a_host_never_shows_its_labels`, and
+**Later.** This fix gave way to [the record of requests](../record-of-requests.md).
+
+**Test.** `no_volume_goes_while_hosts_in_three_zones_may_know_of_a_later_request` and
 `a_pause_holds_without_the_operator_and_says_how_far_it_was_saved` on real processes.

@@ -1,4 +1,4 @@
-# An old store makes a destroyed cluster's folders again (open)
+# An old store makes a destroyed cluster's folders again
 
 **Found by** an independent test of the operator, by a model.
 
@@ -7,8 +7,7 @@
 
 **Cause.** `stop_destroyed` only marks the cluster as stopped. Its volumes stay in the store, so agents create them, and `apply` takes it for any stopped cluster.
 
-**Why it is open.** No fix was built. Dropping the cluster on the word of one host is a small change, but other hosts may have its folders back from a backup and
-join later. Those would then be moved to `volumes/set-aside`, where today they stay in place and can run again. A safe fix needs a stored state for a cluster
-that some hosts have seen destroyed, in which agents create no folder and `apply` is refused.
+**Fix.** A grave takes the cluster's place in [the record of requests](../record-of-requests.md), and the store drops the cluster. Other hosts may have its folders back from a backup, so none
+moves until the keepers are read, and such a host brings the cluster back until then.
 
-**Test.** `regressions/outage/old_store_revives_a_destroyed_cluster.py`, which is expected to fail.
+**Test.** `regressions/outage/old_store_revives_a_destroyed_cluster.py`.

@@ -24,7 +24,7 @@ Everything within reach is then as in a run in which nobody asked, so Ebb does t
 | Refuse a request that 3 zones can't save | A cluster in 3 zones could be neither paused nor cancelled with one down, and `ebb forget` of that zone's host could never succeed. |
 
 Several controllers remove the cause, since their log doesn't go back when one disk does.
-`regressions/operator/request_that_only_the_store_has.py` shows the bug, and is expected to fail.
+With [the record of requests](../record-of-requests.md), such a command exits 1, which `regressions/operator/request_that_only_the_store_has.py` checks.
 
 **Test.** `a_cancel_that_only_the_coordinators_have_heard_of_holds_the_shrink`, and
 `kb3_request_dropped_with_old_store.py --cancel`, which no longer accepts a warning.

@@ -1,0 +1,68 @@
+# One ordered record of requests
+
+## The problem
+
+Labels had become a second replicated store, with three kinds of version vector and a merge rule for each field. Each field that a rule left out was a bug. Five were
+open: an unsaved request exited 0, an empty host lost its retirement, an old store revived a destroyed cluster, a member without a folder held a change for
+`replaceAfter`, and cut-off controllers acknowledged requests that were then lost. Rollouts went with the store, and a member's number could come twice.
+
+## The design
+
+It is a quorum register, with the store as its one proposer. The essays in `api/record/` and `orchestrator/core/keepers.rs` give the rules.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who holds it? | Up to 3 keepers a zone | The cluster's own labels: a new cluster has none, nor has an empty host, a rollout or a grave. A write to any host of 3 zones also needs a read of *every* host in the other zones, so one dead host in each of 3 zones would block. Every agent: 3,600 syncs of the whole record for each request. |
+| One record or many? | One for each subject, saved together in one file | One serial for the fleet: labels and hosts' own copies couldn't then stand in for lost keepers. |
+| Which quorums? | Half of the zones' votes to write, over half to read | A plain majority of hosts: losing two large zones of five would stop requests. |
+| Replacing keepers | Joint consensus | The store's word alone: cut-off controllers could appoint their own side, and acknowledge requests. |
+| Requests before the keepers are read | Drafts, which apply, exit 1 and outrank only the copy they began from | Refusing them: `forget` is refused for a zone's last host until the zone is emptied, which is a request. Letting them win, as before: that undoes a request that exited 0. |
+| Members' numbers | Saved before the folder is made | Skipping after every restart, since any store may be old. The skip of 10,000 stays for earlier releases' labels and lost keepers. |
+| Renumber everything at each term? | Only drafts, and what a request names | Everything: each restart would rewrite every label, and forgetting keepers would bury a request that later turns up. |
+
+The alternatives were reasoned about, and not built. A stamp on the store wasn't needed: every start reads the keepers anyway, which also covers block snapshots.
+
+Two things are still merged, because they are facts and not requests: that a database has run, and what `ebb recover` passed over. A draft that loses must not take those with it.
+
+The coordinators still keep the number of the latest request, since that holds a shrink whose unsaved cancel was lost. The number now counts pauses too, which replaced
+the separate question about a pause. That question could undo a `resume` that had exited 0.
+
+## What the simulator found
+
+`sim run --stores` makes 40 random commands a seed, on 3 to 5 zones. After each it loses the store, puts back any earlier one, or starts a second group of controllers, while up to 70% of hosts are away.
+
+| Seeds that failed | Cause |
+|---|---|
+| About 20 of 200 | An old store had a volume that never got its folder, and released it after another store had used its number. Such a volume now goes if the newer roster lacks it. |
+| Over 50 of 3,000 | A zone's only unretired host was dead, so nothing could be saved in 3 zones. A retired host now stands in. |
+| 2 of 3,000 | A roster from an earlier term counted as saved once most keepers had it, and one from a term between then won. This is Figure 8 of the Raft paper. It is now renumbered first. |
+| 1 of 6,000 | A host's note of a destruction, which has no serial, ended a cluster that had gone on after that request was lost. The note now only holds back that host's folders. |
+
+Without each guard, the first failing seed was 1 (`LaterRequestWins`), 92 (`DraftsGiveWay`), 35 (`TermIsSavedFirst`) and 0 (`NumberIsSavedFirst`).
+
+Two wrong guesses showed elsewhere. Joint consensus from the very first host left a new installation stuck if that host went away, so it begins with the first cluster or the third zone. And a command waited 5 s for
+frozen keepers, long enough for the operator to be moved. It now waits 3 s for silent keepers, and 10 s for those that still report.
+
+## What remains
+
+- An unsaved request can be lost. With its hosts away and the store put back, everything in reach is the same as if nobody had asked.
+- A lost store that only new hosts have joined is the same as a new installation.
+- A keeper whose folder was itself put back counts as read. That hides a request only if the store is old too, and the other keepers that saved it are away.
+- If over half of the keepers die within 5 s of each other, requests exit 1 and no member is added until one returns or is forgotten, even if other hosts are up. To that side it looks like being cut off.
+
+## Cost
+
+On 20 hosts in 5 zones with 20 members, alternately, three runs each. The machine was busy (a load of 70 on 32 cores), and the new build was a debug build with other changes against the last release's
+optimised one, so the times are only upper bounds.
+
+| | 735e710f | New |
+|---|---|---|
+| `pause` or `resume`, median of 20 | 44, 54, 34 ms | 58, 62, 44 ms |
+| Create and wait | 686, 634, 422 ms | 838, 780, 514 ms |
+| Delete every pod and wait, median of 3 | 337, 263, 207 ms | 370, 344, 251 ms |
+| Restart the orchestrator, and pause | 380, 376, 240 ms | 355, 305, 343 ms |
+
+The counts are exact. A request is written by the 15 keepers, with two syncs each, of 13 kB here. Other hosts keep 1.3 kB. Deleting every pod wrote no record at all. A new volume waits for one round of
+keepers' syncs. A start of the orchestrator or a change of keepers has every host write its small copy two or three times.
+
+A request about a host no longer sends every cluster to every agent. A change of a cluster still sends that cluster to all of them, because every gateway serves every cluster.
