@@ -1,7 +1,8 @@
 # A gateway on each host
 
 [exactly-once.md](exactly-once.md) and [pipeline-order.md](pipeline-order.md) cover the rule by which a write counts once. This entry
-covers the process around it. It replaces the mechanisms in [stock-clients.md](stock-clients.md).
+covers the process around it. It replaces the mechanisms in [stock-clients.md](stock-clients.md). Its maps and scans have
+since been replaced by [one gateway for each client](one-gateway-a-client.md).
 
 ## The problem
 

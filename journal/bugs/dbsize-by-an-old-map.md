@@ -1,4 +1,4 @@
-# The sum of DBSIZE over a client's nodes is wrong by an old map (open)
+# The sum of DBSIZE over a client's nodes is wrong by an old map
 
 Found by an independent test of the clients, by a model. 02cd9fd doesn't have it.
 
@@ -10,6 +10,6 @@ Found by an independent test of the clients, by a model. 02cd9fd doesn't have it
 But an independent test, by a model, showed worse. Asyncio redis-py's plain `dbsize()` asks one node, and gave 0 after one host's outage. So did `redis-cli -c` after a redirect, with no fault.
 A client that was idle through an upgrade counted each key once for each host.
 
-**Why it is open.** Nothing in a `DBSIZE` tells how old its client's map is, or whether it is one of a sum. `DBSIZE` at the endpoint, or of a client that has just connected, is not affected.
+**Fix.** Nothing in a `DBSIZE` tells how old its client's map is, or whether it is one of a sum. With [one gateway for each client](../one-gateway-a-client.md), every node counts the whole cluster, and a sum has one term.
 
-**Test.** `regressions/wrong/dbsize_by_an_old_map.py`, which is expected to fail. `asyncio_dbsize_is_zero_after_an_outage.py` guards against that attempt.
+**Test.** `regressions/wrong/dbsize_by_an_old_map.py`. `asyncio_dbsize_is_zero_after_an_outage.py` guards against that attempt.

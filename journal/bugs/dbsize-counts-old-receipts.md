@@ -15,3 +15,5 @@ that it has found, until one is missing, and leaves those out of its count. No f
 
 **Test.** `regressions/wrong/dbsize_counts_old_receipts.py`, which fails without the fix. It wrote a hash tag that the first release didn't use, and now
 writes the real one.
+
+**Settled.** What is left is at most one key for each lane that the first release opened, and never grows. It stays, since `DBSIZE` is an estimate, and an exact count would scan every shard.

@@ -20,3 +20,5 @@ overwrites of the shard's own keys.
 
 **Tests.** `each_key_is_counted_once_after_a_split_and_a_restart_and_in_a_copy`, `each_key_is_counted_once_if_its_entry_is_committed_after_a_split`, the count in
 `rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen`, and `regressions/wrong/dbsize_doubles_after_a_split.py`. All fail without the fix.
+
+**Settled.** Only tables from before this fix have such rows, and a merge drops them. It stays as part of the estimate until then.

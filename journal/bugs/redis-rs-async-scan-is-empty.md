@@ -1,4 +1,4 @@
-# redis-rs's async scan, and a scan at a listed gateway, gave no keys and no error (partly open)
+# redis-rs's async scan, and a scan at a listed gateway, gave no keys and no error
 
 Found by an independent test of the clients, by a model. 02cd9fd has it too.
 
@@ -11,12 +11,12 @@ port now names itself as the scanner.
 
 **Cost.** A scan at each of the listed URLs gives each key several times.
 
-**Still open: redis-rs.** A gateway can't tell a scan of one node from a part of a scan of every node.
+**redis-rs.** A gateway can't tell a scan of one node from a part of a scan of every node. With [one gateway for each client](../one-gateway-a-client.md), which replaced the fix above, the two are the same.
 
 **An attempt that failed** (0b750fca, since undone). redis-rs was shown one gateway, as ioredis is, and both kinds of scan gave each key once. But an independent test, by a model, showed
 that it then found no other gateway when that one died, and that a blocking pipeline of 100 MB hung at one connection's limit. Both worked in 02cd9fd, and its manual promises the first.
 
 **Rejected.** A map of main ports would make `scan()` complete, but a scan of every node would then read the whole database once for each host.
 
-**Tests.** `a_scan_at_any_listed_url_...`. `the_async_scan_of_redis_rs_...` and `regressions/wrong/redis_rs_async_scan_is_empty.py` are expected to fail. `redis_rs_finds_no_other_gateway.py` and
+**Tests.** `a_scan_at_any_listed_url_...`. `the_async_scan_of_redis_rs_...` and `regressions/wrong/redis_rs_async_scan_is_empty.py` pass. `redis_rs_finds_no_other_gateway.py` and
 `redis_rs_pipeline_hangs_at_one_gateway.py` guard against that attempt.

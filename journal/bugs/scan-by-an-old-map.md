@@ -24,3 +24,5 @@ the port may come back as a quiet one, and a client that has kept its map throug
 
 **Test.** `exactly_one_node_of_any_map_answers_a_scan_whatever_the_gateways_know_by_then` tries every map of 135 views against gateways in each of those
 views. `a_map_from_a_hosts_maintenance_gives_each_key_once_when_its_members_are_gone` shows it on real processes, and fails on 02cd9fd.
+
+**Since then.** With [one gateway for each client](../one-gateway-a-client.md) there are no quiet ports. Every address scans the whole cluster, so the case that was left can't arise, and the first test has gone with the ports.
