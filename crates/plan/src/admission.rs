@@ -12,7 +12,7 @@ use jiff::Timestamp;
 
 use crate::capacity::Forecast;
 use crate::guards::check_min_members;
-use crate::membership::{Membership, keepers_by_zone};
+use crate::membership::{Membership, stayers_by_zone};
 use crate::preview::preview;
 use crate::target::{ADMISSION, Target, emptiest_first, usable_zones};
 use crate::world::{Member, World};
@@ -45,7 +45,7 @@ pub fn apply(
             layout.zones.clone()
         }
         None => {
-            zones::even(spec.members, emptiest_first(&world, usable_zones(&world)), &keepers_by_zone(&world))
+            zones::even(spec.members, emptiest_first(&world, usable_zones(&world)), &stayers_by_zone(&world))
         }
     };
     let zones = (zones, None);
@@ -225,11 +225,11 @@ pub(crate) fn rounding<'a>(world: &'a World, size: u32) -> impl Fn(&ZoneCounts) 
     let open =
         emptiest_first(world, if present.len() == members as usize { usable_zones(world) } else { in_use() });
     let (proportions, most) = (proportions(world), undisplaced(world).filter(|_| size < members));
-    move |keepers| {
+    move |stayers| {
         let wished = match cluster.spec.zones {
             Some(_) if size == members => present.clone(),
-            Some(_) => zones::proportional(size, &proportions, keepers),
-            None => zones::even(size, open.iter().copied(), keepers),
+            Some(_) => zones::proportional(size, &proportions, stayers),
+            None => zones::even(size, open.iter().copied(), stayers),
         };
         most.iter().fold(wished, zones::capped)
     }
@@ -237,7 +237,7 @@ pub(crate) fn rounding<'a>(world: &'a World, size: u32) -> impl Fn(&ZoneCounts) 
 
 /// The cluster's proportions, evened out as far as the coordinators and the data need.
 fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
-    let (cluster, wished) = (world.cluster, rounding(world, spec.members)(&keepers_by_zone(world)));
+    let (cluster, wished) = (world.cluster, rounding(world, spec.members)(&stayers_by_zone(world)));
     let works = |zones: &ZoneCounts| {
         Target::new(spec, zones.clone(), cluster.requests.replace.clone()).problem(world).is_none()
     };

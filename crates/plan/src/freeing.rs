@@ -12,7 +12,7 @@ use ebb_protocol::admin::Observation;
 use jiff::Timestamp;
 
 use crate::admission::rounding;
-use crate::membership::{keepers, keepers_by_zone};
+use crate::membership::{stayers, stayers_by_zone};
 use crate::world::{Member, World};
 use crate::zones::ZoneCounts;
 
@@ -30,7 +30,7 @@ pub fn hosts_to_free(
         let wanted = resize.zones.clone().unwrap_or_else(|| roundings[cluster](kept));
         wanted.iter().map(|(zone, count)| count.saturating_sub(*kept.get(zone).unwrap_or(&0))).sum()
     };
-    let mut kept = Vec::from_iter(worlds.iter().map(keepers_by_zone));
+    let mut kept = Vec::from_iter(worlds.iter().map(stayers_by_zone));
     let (mut chosen, mut in_zone) = (Vec::new(), BTreeMap::<&str, u32>::new());
     for (host, tenants) in candidates(objects, &worlds) {
         let (zone, mut without) = (tenants[0].1.zone(), BTreeMap::<usize, ZoneCounts>::new());
@@ -54,7 +54,7 @@ type Tenants<'w, 'a> = Vec<(usize, &'w Member<'a>)>;
 fn candidates<'w, 'a>(objects: &Objects, worlds: &'w [World<'a>]) -> Vec<(&'a str, Tenants<'w, 'a>)> {
     let mut hosts = BTreeMap::<&str, Tenants>::new();
     for (cluster, world) in worlds.iter().enumerate() {
-        keepers(world)
+        stayers(world)
             .for_each(|member| hosts.entry(&member.volume.host).or_default().push((cluster, member)));
     }
     for other in objects.clusters.keys().filter(|name| worlds.iter().all(|it| it.cluster.name() != *name)) {

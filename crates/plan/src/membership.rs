@@ -349,14 +349,14 @@ fn take_surplus<'m, 'a>(
 }
 
 /// The members that cost nothing to keep.
-pub fn keepers<'w, 'a>(world: &'w World<'a>) -> impl Iterator<Item = &'w Member<'a>> {
-    let keepers = world.staying().filter(|member| displacement(world, member).is_none() && !is_out(member));
-    keepers.filter(|it| !world.is_newcomer(it) && !world.snapshot.hosts_to_free.contains(&it.volume.host))
+pub fn stayers<'w, 'a>(world: &'w World<'a>) -> impl Iterator<Item = &'w Member<'a>> {
+    let stayers = world.staying().filter(|member| displacement(world, member).is_none() && !is_out(member));
+    stayers.filter(|it| !world.is_newcomer(it) && !world.snapshot.hosts_to_free.contains(&it.volume.host))
 }
 
 /// A zone with fewer of them is the one to round down.
-pub fn keepers_by_zone(world: &World) -> ZoneCounts {
-    tally(keepers(world).map(Member::zone))
+pub fn stayers_by_zone(world: &World) -> ZoneCounts {
+    tally(stayers(world).map(Member::zone))
 }
 
 fn already_leaving(world: &World) -> BTreeMap<MemberId, Cause> {
