@@ -30,6 +30,8 @@ A frame with such records goes to the segment's manifest file *abridged*, under 
 Each frame says how far back the last such frame is. So a start knows if it has lost one in all three files, or if the power failed before the copy. It then applies only what is true whatever the
 gap hid. The same goes for an earlier release's log, which is flushed at the first start.
 
+With this, 6,000 seeds pass. They now also restart stores, and take away every manifest file to check that no wrong value is served.
+
 ## What was given up
 
 `PastDamage`, `lineage.rs` and the search for fragments are gone. With them went one thing that they could do: go on past a lost split with no manifest file. That matters only if a split's frame is already bad

@@ -12,6 +12,9 @@ a forecast counts 48 MiB for each new member. It first counted 24 MiB, and misse
 
 **Cost.** With under 1.25 GiB to spare, members flush more often, in smaller tables, and reuse no segments. Some growths on small disks are refused.
 
+**It came back** with the new formats of logs and tables, in 3 of 6 runs of a debug build on a busy machine. We suspected the log's padding, wrongly. At their peak, logs and mirrors took 178 to 186 MiB of
+a disk, as before. Tables took about 10 MiB more, and there had been only 9 to spare. So segments now shrink to as little as 2 MiB where room is short. The peak fell to 75 MiB in two runs, for four times as many checkpoints.
+
 **What is left.** Another cluster's new members count only once their logs exist. A burst can outrun the flushes.
 
 **Tests.** `a_log_keeps_to_the_room_that_it_is_given`, `a_growth_is_refused_if_the_new_members_logs_would_fill_the_disk`, and the script of this name.

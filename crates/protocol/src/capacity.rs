@@ -20,7 +20,7 @@ use crate::{COPIES, ClusterId, MemberId, ShardId};
 pub const LOG_RESERVE_BYTES: u64 = 128 << 20;
 /// See [`DiskSpace::room_for_a_log`].
 const LOG_ROOM_PARTS: u64 = 16;
-/// What a member's log takes under writes however little room there is: three segments, and their mirrors.
+/// What a member's log may take under writes however little room there is: three whole segments, and their mirrors.
 pub const LEAST_LOG_BYTES: u64 = 48 << 20;
 /// A member's log grows by a segment at a time, so with less than this its next sync may hang.
 pub const LAST_DISK_BYTES: u64 = 8 << 20;

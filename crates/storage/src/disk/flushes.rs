@@ -63,7 +63,13 @@ impl DiskStore {
         self.flushes.log_room.is_some()
     }
 
-    /// Whole segments are freed, so a log of less than one would gain nothing.
+    /// The two newest always stay, with their mirrors, so they are smaller where room is short.
+    pub(super) fn segment_bytes(&self) -> u64 {
+        let whole = self.limits.segment_bytes;
+        self.flushes.log_room.map_or(whole, |room| (room / 4).clamp(whole / 4, whole))
+    }
+
+    /// Below one whole segment, more flushes would gain little.
     fn log_bytes(&self) -> u64 {
         self.window_bytes()
             .min(self.flushes.log_room.map_or(u64::MAX, |room| room.max(self.limits.segment_bytes)))

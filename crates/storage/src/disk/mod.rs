@@ -282,7 +282,7 @@ impl DiskStore {
         for shard in std::mem::take(&mut self.unlogged_commits) {
             self.log.push(&Record::Commit(shard, self.state(shard).committed));
         }
-        if self.log.segment_bytes() >= self.limits.segment_bytes || self.housekeeping.early_rolls > 0 {
+        if self.log.segment_bytes() >= self.segment_bytes() || self.housekeeping.early_rolls > 0 {
             self.housekeeping.early_rolls = self.housekeeping.early_rolls.saturating_sub(1);
             self.log.push(&checkpoint(self.mark.disk, self.sharding, &self.replicas));
             self.log.roll();
