@@ -45,4 +45,7 @@ reports an alignment for direct reads and the file system is ext4 or XFS, and ar
 ## What it costs
 
 Tables that are flushed or merged during a drain are now read too, and a proof may wait one more request, 200 ms, for the newest. Damage that comes after a table's
-pass is left to the scrub and to parity. The main job wasn't timed with this change.
+pass is left to the scrub and to parity.
+
+In one shrink from 10 members to 5, with 500 MiB and 8,000 requests a second, 0.58 s passed from the last `drained` to the last `destroyed`, against 1.00 s in the
+fourth release. That was a debug build against a release build, on a busy machine. The main job wasn't timed with this change.

@@ -6,6 +6,7 @@
 //! - A store that keeps its id has every acknowledged entry.
 //! - No store offers an entry that its shard never had.
 //! - A recovery gets as far as the first entry that is sound on no disk, and serves every key up to there.
+//! - A bad sector in every table costs nothing.
 //! - If all three copies of a manifest or a split are damaged, a store still serves no wrong value.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,12 +82,19 @@ fn run(seed: u64) -> Result<(), String> {
             home.lose_manifest_files();
         }
     }
+    let tables =
+        homes.iter().filter(|_| is_damaged && seed.is_multiple_of(2)).flat_map(|home| home.files("table"));
+    let tables = Vec::from_iter(tables.map(|table| (fs::read(&table).unwrap().len(), table)));
+    for (bytes, table) in tables.iter().filter(|(bytes, _)| *bytes > 0) {
+        spoil(table, 0..*bytes, &[1, 512, 4096], random);
+    }
     let left = BTreeSet::from_iter(homes.iter().flat_map(logged_frames));
     let sound = Vec::from_iter(frames.into_iter().filter(|frame| left.contains(frame)).flatten());
 
     // The first start may stop before it has synced anything more, and the next must know as much.
     for start in 1..=2 {
-        let mut stores = homes.each_ref().map(|home| home.open(limits));
+        let mut stores =
+            homes.each_ref().map(|home| open_and_repair(home, limits, start == 1 && !tables.is_empty()));
         let checked = history.check_witnesses(&stores, disks, is_damaged);
         let checked = checked.and_then(|()| match loses_manifests {
             true => stores.iter_mut().try_for_each(|running| history.check_alone(&mut running.store)),
@@ -97,6 +105,17 @@ fn run(seed: u64) -> Result<(), String> {
         })?;
     }
     Ok(())
+}
+
+/// A note has the store check a table at once, as it would after a read had failed.
+fn open_and_repair(home: &Home, limits: Limits, has_bad_tables: bool) -> Running {
+    for table in home.files("table").into_iter().filter(|_| has_bad_tables) {
+        fs::write(table.with_extension("suspect"), "").unwrap();
+    }
+    let mut running = home.open(limits);
+    // A store that has lost manifests may name tables that are gone.
+    running.eventually(|| !home.files("suspect").iter().any(|note| note.with_extension("table").exists()));
+    running
 }
 
 /// During the sync of one more entry.
