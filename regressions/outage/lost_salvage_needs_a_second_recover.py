@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The disk on which `ebb recover` gave up a bad block is lost before its first copy. The shard must go on without a second run.
 
 This is `loss/salvage_leaves_one_copy.py --three`. --control loses that disk before the command instead.

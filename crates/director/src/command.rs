@@ -8,6 +8,7 @@ use ebb_protocol::admin::{Change, MemberSpec, Refusal};
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
 use ebb_protocol::recovery::Decision;
+use ebb_protocol::store::Ranks;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,8 @@ pub(crate) enum Step {
     SwitchedOff(BTreeSet<MemberId>),
     /// See [`ebb_protocol::map::Forced::Back`].
     GoBack(ForcedEpoch, Decision),
+    /// With that decision, a person has given up the keys among these ranks that no holder can read.
+    GiveUpRanks(ShardId, Decision, Ranks),
 }
 
 /// A shard that goes on without witnesses.

@@ -88,6 +88,21 @@ impl Situation<'_> {
         Some(Decision { source: Some(*source), position: holder.last })
     }
 
+    /// A copy that is as good as the one in which keys were given up, if that one's disk has gone before anything was
+    /// copied from it or written.
+    pub fn copy_to_salvage_again(&self) -> Option<Decision> {
+        let unwritten = self.map.unwritten.get(&self.record.id)?;
+        let epoch = self.active().filter(|epoch| epoch.number >= unwritten.from)?;
+        let (source, member) = (self.replica(epoch.primary)?, self.map.members.get(&epoch.primary)?);
+        let has_gone = member.start.is_some_and(|start| start.disk != source.disk);
+        let is_stuck = self.decision.is_none() && self.roster.has_met_most && self.impasse().is_some();
+        self.map.given_up_ranks.get(&self.record.id).filter(|_| has_gone && is_stuck)?;
+        let (source, _) = self.known.holders.iter().find(|(member, holder)| {
+            holder.last == unwritten.position && self.has_tree(**member) && self.map.may_vote(**member)
+        })?;
+        Some(Decision { source: Some(*source), position: unwritten.position })
+    }
+
     /// Why the shard can't start a new epoch safely with the members that are up.
     pub fn impasse(&self) -> Option<String> {
         if let Some(decision) = self.decision {

@@ -10,8 +10,8 @@
 //! Receipts may be among the rows that go. So the epoch's first entry, which shares a sync with the new tree, starts the
 //! receipts of those slots again.
 //!
-//! The permission is kept only in memory. If it is lost, or more is unreadable than was shown, the epoch opens with the
-//! holes as they are, and the person decides again.
+//! A member keeps the permission only in memory. If it is lost, or more is unreadable than was shown, the epoch opens with
+//! the holes as they are, and the person decides again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

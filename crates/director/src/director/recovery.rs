@@ -3,7 +3,8 @@
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::{AdminReply, MemberSpec, Refusal};
 use ebb_protocol::control::Order;
-use ebb_protocol::recovery::Ruling;
+use ebb_protocol::recovery::{Decision, Ruling};
+use ebb_protocol::store::Ranks;
 
 use super::Director;
 use crate::command::{ForcedEpoch, Step};
@@ -39,31 +40,43 @@ impl Director {
             let mut holders = Vec::from_iter(situation.known.holders.keys().copied());
             holders.extend(via.iter().filter(|member| !situation.known.holders.contains_key(member)));
             shards.push((ForcedEpoch { shard, holders, epoch }, active, decision));
-            let source =
-                decision.source.filter(|_| !lost.is_empty()).and_then(|it| self.facts.roster.session(it));
-            let order = Order::Salvage { shard, decision, lost };
-            permissions.extend(source.map(|session| Action::Send { session: session.id, order }));
+            permissions.extend((!lost.is_empty()).then_some((shard, decision, lost)));
         }
-        self.actions.extend(permissions);
         for (ForcedEpoch { shard, .. }, _, decision) in &shards {
             tracing::warn!(%shard, ?decision, "recovering from the best copy left");
         }
         let holders = self.facts.shards.iter().flat_map(|known| known.holders.values());
         let newest_epoch = holders.map(|holder| holder.last.epoch).fold(self.newest_commit, Ord::max);
         self.proposer.push_for(id, Step::Decide { newest_epoch, shards }, AdminReply::Done);
+        for (shard, decision, lost) in permissions {
+            self.permit_salvage(shard, decision, lost.clone());
+            self.proposer.push(Step::GiveUpRanks(shard, decision, lost));
+        }
         Ok(())
     }
 
-    /// A recovery that has taken no write gives way to a copy that has more. Returns whether this one does.
+    fn permit_salvage(&mut self, shard: ShardId, decision: Decision, lost: Ranks) {
+        if let Some(session) = decision.source.and_then(|source| self.facts.roster.session(source)) {
+            self.actions
+                .push(Action::Send { session: session.id, order: Order::Salvage { shard, decision, lost } });
+        }
+    }
+
+    /// A recovery that has taken no write gives way to a copy that has more, or that replaces a lost one.
+    /// Returns whether this one does.
     pub(super) fn give_way(&mut self, map: &ClusterMap, shard: ShardId) -> bool {
         let situation = self.facts.view(map).situation(shard);
-        let Some(decision) = situation.better_copy() else { return false };
+        let (better, equal) = (situation.better_copy(), situation.copy_to_salvage_again());
+        let Some(decision) = better.or(equal) else { return false };
         let Some(epoch) = Situation { decision: Some(decision), ..situation }.best_epoch() else {
             return false;
         };
-        tracing::warn!(%shard, ?decision, "a better copy has come back, and nothing was written since the recovery");
+        tracing::warn!(%shard, ?decision, "going on from another copy, as nothing was written since the recovery");
         let holders =
             situation.known.holders.keys().copied().filter(|it| situation.replica(*it).is_none()).collect();
+        if let Some(lost) = map.given_up_ranks.get(&shard).filter(|_| better.is_none()) {
+            self.permit_salvage(shard, decision, lost.clone());
+        }
         self.proposer.push(Step::GoBack(ForcedEpoch { shard, holders, epoch }, decision));
         self.facts.known_mut(shard).in_flight = true;
         self.copies.withdraw(shard);

@@ -15,6 +15,7 @@ use ebb_protocol::lease::Weights;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Forced, ShardRecord};
 use ebb_protocol::read_back::Exclusion;
+use ebb_protocol::store::Ranks;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,8 @@ pub struct ClusterMap {
     pub(crate) unwritten: BTreeMap<ShardId, Unwritten>,
     /// Each member's latest. It outlasts the member, whose folder may go late.
     exclusions: BTreeMap<MemberId, Exclusion>,
+    /// For those in `unwritten`: where the keys that no holder can read may be deleted.
+    pub(crate) given_up_ranks: BTreeMap<ShardId, Ranks>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,9 +119,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last twelve fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last thirteen fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 12]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 13]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -272,9 +275,18 @@ impl ClusterMap {
                 self.recover(newest_epoch, shards, outcome)
             }
             Step::GoBack(salvage, to) => {
-                let unwritten = self.unwritten.get(&salvage.shard).filter(|it| it.position < to.position);
+                let may_repeat = self.given_up_ranks.contains_key(&salvage.shard);
+                let unwritten = self.unwritten.get(&salvage.shard);
+                let unwritten = unwritten
+                    .filter(|it| it.position < to.position || may_repeat && it.position == to.position);
                 let unwritten_from = unwritten.ok_or(Refusal::Conflict)?.from;
                 self.recover(0, [(salvage, Forced::Back { to, unwritten_from })].into_iter(), outcome)
+            }
+            Step::GiveUpRanks(shard, decision, ranks) => {
+                let proposed =
+                    self.shards.get(usize::from(shard.0)).and_then(|it| it.record.proposed.as_ref());
+                proposed.filter(|proposal| proposal.decision() == Some(decision)).ok_or(Refusal::Conflict)?;
+                self.given_up_ranks.insert(shard, ranks);
             }
             Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::Committed(commits) => self.note_commits(commits),
@@ -358,7 +370,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=12).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=13).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

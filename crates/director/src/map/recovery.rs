@@ -67,6 +67,7 @@ impl ClusterMap {
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
         self.plan_basis = 0;
         self.unwritten.clear();
+        self.given_up_ranks.clear();
     }
 
     /// Moves the version and the epoch numbers past any that members have seen. Both leap together, so an epoch
@@ -162,6 +163,9 @@ impl ClusterMap {
                 };
                 let earlier = self.unwritten.get(&shard).filter(|earlier| earlier.from == from);
                 let is_unfenced = earlier.map_or(!self.switched_off.is_empty(), |it| it.is_unfenced);
+                if earlier.is_none_or(|earlier| earlier.position != position) {
+                    self.given_up_ranks.remove(&shard);
+                }
                 self.unwritten.insert(shard, Unwritten { position, from, is_unfenced });
                 self.recovering.insert(shard);
                 // Their sources may have the history that is being given up.

@@ -19,6 +19,7 @@ impl ClusterMap {
                 if record.active.as_ref().is_some_and(|active| active.epoch.takes_writes()) {
                     self.recovering.remove(&id);
                     self.unwritten.remove(&id);
+                    self.given_up_ranks.remove(&id);
                 }
             }
             ShardStep::SetFull { epoch, member, full } => self.set_full(id, epoch, member, full)?,
