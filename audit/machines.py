@@ -28,6 +28,7 @@ echo unshared; read plugged
 ip link set lo up; ip address add "$ADDRESS/24" dev eth0; ip link set eth0 up
 mount --bind "$DISK" "$EBB_HOME"
 mount -t tmpfs -o mode=700 memory "/dev/shm/ebb-$(id -u)"
+[ -z "$IS_SNAPSHOT" ] || { "$1" chaos snapshot all; "$1" chaos restore all; } >> "$DISK.log"
 "$@" >> "$DISK.log" 2>&1 &
 sleep infinity
 """
@@ -40,9 +41,14 @@ def ip(line: str) -> None:
 
 
 class Machine:
-    """Boots at a new address. Every machine has its home at the same path."""
+    """Boots at a new address. Every machine has its home at the same path.
 
-    def __init__(self, home: Home, zone: str, disk: Path, *flags: str) -> None:
+    With `is_snapshot`, its copied files are first made to pass for a copy of the disk's blocks.
+    """
+
+    def __init__(
+        self, home: Home, zone: str, disk: Path, *flags: str, is_snapshot: bool
+    ) -> None:
         self.home, self.zone, self.disk = home, zone, disk
         number, inside = next(NUMBERS), home.path / "machine"
         self.cable, self.address = f"cable{number}", f"{NETWORK}.{number}"
@@ -55,7 +61,7 @@ class Machine:
             + [*agent.split(), "--token-file", str(home.path / "token"), *flags],
             env=home.environment
             | {"EBB_HOME": str(inside), "DISK": str(disk)}
-            | {"ADDRESS": self.address},
+            | {"ADDRESS": self.address, "IS_SNAPSHOT": "1" if is_snapshot else ""},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )
@@ -112,11 +118,13 @@ def separate_machines(home: Home, seed: int) -> None:
     ip(f"address add {NETWORK}.1/24 dev switch")
     ip("link set switch up")
     home.run(f"up --hosts none --listen {CONTROL} --ports 12000-12999")
-    machines = {z: Machine(home, z, home.path / f"disks/{z}") for z in ZONES}
+    machines = {
+        z: Machine(home, z, home.path / f"disks/{z}", is_snapshot=False) for z in ZONES
+    }
     booted = list(machines.values())
 
-    def boot(zone: str, disk: Path, *flags: str) -> Machine:
-        machines[zone] = Machine(home, zone, disk, *flags)
+    def boot(zone: str, disk: Path, *flags: str, is_snapshot: bool = False) -> Machine:
+        machines[zone] = Machine(home, zone, disk, *flags, is_snapshot=is_snapshot)
         booted.append(machines[zone])
         return machines[zone]
 
@@ -147,7 +155,7 @@ def separate_machines(home: Home, seed: int) -> None:
         boot(machine.zone, machine.copy_disk(), "--take-over")
 
     def take_over_from(original: Machine, disk: Path, takes_turns: bool) -> None:
-        heir = boot(original.zone, disk, "--take-over")
+        heir = boot(original.zone, disk, "--take-over", is_snapshot=True)
         until(lambda: heir.processes(b"member"), 30)
         if not heir.processes(b"member"):
             raise ValueError("the copy never ran a member")
