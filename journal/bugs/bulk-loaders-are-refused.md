@@ -12,3 +12,6 @@ Of those that free nothing until their sends end, whoever holds most may use mos
 **Cost.** A gateway may hold 448 MiB of requests. Past that it still refuses.
 
 **Test.** `regressions/outage/bulk_loaders_are_refused.py`.
+
+**Again.** When large replies of writes came to be previewed, so were those of reads that come before a write on their slot. The script then got 2,700 to 6,800 refusals in 70 to 90 s, with either design of maps.
+With previews for writes alone it gets none, in 12 s.

@@ -608,9 +608,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 let previewed = request.preview.as_ref().map(|(digest, _)| *digest);
                 let arrival = request.arrival.filter(|(at, _)| *at == member).map(|(_, arrival)| arrival);
                 let serials = self.links[&member].serials(arrival);
-                let wants_preview =
-                    request.work.as_ref().is_some_and(|work| work.operation.may_return_values())
-                        && !self.reply_room.reserve_any_value(&mut request.reserved);
+                // A read's reply may be dropped, and its preview would have the slot's later writes sent again.
+                let needs_room =
+                    |work: &Work<O>| work.operation.may_write() && work.operation.may_return_values();
+                let wants_preview = request.work.as_ref().is_some_and(needs_room)
+                    && !self.reply_room.reserve_any_value(&mut request.reserved);
                 let turn = Turn {
                     number,
                     is_repeat,
