@@ -74,8 +74,10 @@ That guess first went by a login in lower case, which stranded redis-rb. ioredis
 
 ## What it gives up
 
-- All clients at one address, as behind a NAT, share one gateway. A client whose address differs for each node is shown different maps.
-- A client that loads maps on a timer moves by itself, with no hand-over, when its gateway comes back or a cluster of under 15 members grows. A write that it hasn't awaited can then be overtaken. This is reasoning, and wasn't seen.
+- All clients at one address, as behind a NAT, share one gateway, and `ebb rebalance` can't part them. A client whose address differs for each node is shown different maps.
+- A client that loads maps on a timer moves by itself, with no hand-over, when its gateway comes back or a cluster of under 15 members grows. A write that it hasn't awaited can then be overtaken.
+  Four such ioredis clients moved with none of 123,000 replies out of order. With their shard stalled just then, 7,579 and 6,519 were, in two runs (`reloading_client_moves_by_itself`). **This is open**, and new for ioredis,
+  whose one gateway used to go on naming itself. The old gateway could introduce such an address to the new one, as in a hand-over, but it can't tell when the client will move, and so how long the new one must wait.
 - Clusters that share hosts may all choose the same 15.
 - A gateway's fault meets all the keys of a few clients, where it met a few keys of all. Likewise one stalled shard now ends the rest of a redis-py pipeline, and not just one node's part.
 - node-redis and redisc ignore standbys. redis-py allows 100 connections to a node.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One node of every map answers a scan, so the map may be of any age, and each key comes once (docs/clients.md).
+"""Every map has one primary, so the map may be of any age, and each key comes once (docs/clients.md).
 
 Every process crashes and `ebb up` brings the cluster back, one host 2 s after the rest (up to 6 rounds).
 Meanwhile an application that is starting tries

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""docs/clients.md: "One node of every map answers for the whole cluster and the others return nothing, so the map may be of
-any age, and each key comes once" (C14).
+"""A scan of the primaries of a map of any age gives each key once (docs/clients.md).
 
 A default redis-py client loads its map. The host of db-1 is retired. The client reads one key that has moved to db-2, and then
 runs scan_iter three times. No key is written meanwhile. Each scan must give each key once.
