@@ -3,7 +3,11 @@
 
 That must free two fifths of the hosts, add no member, and move at most 1.02 times what the leavers held. The freed hosts are
 killed right after `wait --hosts`, and the rest then go through a rolling reboot. Default redis-py clients must see no error,
-and no INCR may count twice. $CLUSTERS and $MEMBERS set the size. With --control no host is switched off.
+and no INCR may count twice. With --control no host is switched off.
+
+$CLUSTERS and $MEMBERS, a multiple of 5, set the size, and the time limits grow with it. This takes a whole machine:
+
+    CLUSTERS=40 MEMBERS=90 TIMEOUT=1300 regressions/run operator/fleet_hands_its_hosts_back.py
 """
 
 import redis
@@ -12,6 +16,7 @@ from harness import *
 control = "--control" in sys.argv
 members = int(os.environ.get("MEMBERS", "15"))
 names = ["db"] + [f"other{number}" for number in range(1, int(os.environ.get("CLUSTERS", "4")))]
+slack = max(1, (len(names) * members / 60) ** 0.5)
 
 
 def count(name: str) -> None:
@@ -23,32 +28,57 @@ def count(name: str) -> None:
             errors[repr(error)[:90]] += 1
 
 
+def within(seconds: int) -> list[str]:
+    return ["--timeout", f"{seconds * slack:.0f}s"]
+
+
+def placed() -> set[tuple[int, str]]:
+    """The shard and the member of every replica."""
+    shards = [shard for name in names for shard in lab.json("shards", name)]
+    return {(shard["id"], replica["member"]) for shard in shards for replica in shard["replicas"]}
+
+
 with Lab() as lab:
+    signal.alarm(int(150 * slack))
     lab.ebb("up", "--hosts", ",".join(f"{zone}={members // 5}" for zone in "abcde"))
     for name in names:
-        lab.create(name, members=members, shards=16 * members, drainRate="1MiB")
+        spec = lab.spec(name, members=members, shards=min(16 * members, 1024), drainRate="1MiB")
+        lab.ebb("apply", "-f", "-", stdin=spec)
+        lab.ebb("wait", name, *within(40))
         lab.ebb("bench", name, "--data", "16MiB", "--value-size", "4KiB", "--rate", 10, "--duration", "1s")
     clients = {name: redis.RedisCluster.from_url(lab.json("endpoint", name)["url"]) for name in names}
     calls, errors, stop = collections.Counter(), collections.Counter(), threading.Event()
     users = [threading.Thread(target=count, args=(name,), daemon=True) for name in names]
     [user.start() for user in users]
 
-    shrink = ["scale", "--all", "--members", members * 3 // 5, "--retire", "auto", "--at-once", min(4, len(names) // 2)]
+    before, at_once = placed(), min(4, max(1, len(names) // 2))
+    lab.say(f"{len(names)} clusters of {members} are loaded")
+    shrink = ["scale", "--all", "--members", members * 3 // 5, "--retire", "auto", "--at-once", at_once]
     plan, outcome = lab.json(*shrink, "--dry-run"), lab.json(*shrink)
     freed = outcome["freedHosts"]
     lab.expect(
         freed == plan["freedHosts"] and len(freed) == members * 2 // 5, "two fifths of the hosts are to be freed"
     )
-    assert lab.until(lambda: lab.status()["drain"]["bytesMoved"], 30)
+    assert lab.until(lambda: lab.status()["drain"]["bytesMoved"], 30 * slack)
     lab.ebb("delete", "pods", "--all")
-    lab.ebb("wait", "--hosts", *freed, "--timeout", "60s")
+    lab.ebb("wait", "--hosts", *freed, *within(60))
+    lab.say("they are safe to stop")
     if not control:
         lab.ebb("chaos", "down", *freed)
-    statuses = lab.json("wait", "--all")
+    statuses = lab.json("wait", "--all", *within(150))
     moved = sum(status["drain"]["bytesMoved"] for status in statuses)
     least = sum(leaver["bytes"] for cluster in outcome["clusters"] for leaver in cluster["leaving"])
-    lab.expect(moved <= 1.02 * least, "each byte moves once")
+    lab.expect(moved <= 1.02 * least, f"each byte moves once: {moved} for the leavers' {least}")
+    # The same from the maps, which doesn't rest on the drain's own count.
+    leavers = {leaver["member"] for cluster in outcome["clusters"] for leaver in cluster["leaving"]}
+    new, held = len(placed() - before), sum(member in leavers for _, member in before)
+    lab.expect(new <= 1.02 * held, f"{new} replicas are new, for the leavers' {held}")
     lab.expect(all(int(name.split("-")[1]) <= members for name in lab.get("volumes")), "no member joins")
+    served = calls.copy()
+    lab.expect(
+        lab.until(lambda: all(calls[name] > served[name] + 100 for name in names), 30 * slack) and not errors,
+        f"switching the hosts off costs clients nothing {dict(errors) or ''}",
+    )
 
     reboot = "true" if control else '"$0" --home "$1" chaos down $EBB_HOST && "$0" --home "$1" chaos revive $EBB_HOST'
     lab.ebb("maintenance", "--all", "--rolling", "--", "sh", "-c", reboot, EBB, lab.home)
