@@ -34,8 +34,12 @@ With this, 6,000 seeds pass. They now also restart stores, and take away every m
 
 ## What was given up
 
-`PastDamage`, `lineage.rs` and the search for fragments are gone. With them went one thing that they could do: go on past a lost split with no manifest file. That matters only if a split's frame is already bad
-in both files on every replica at the upgrade, or later in all three files on every replica. The tables and logs are then set aside.
+`PastDamage`, `lineage.rs` and the search for fragments are gone. At first we also dropped going on past a split with no manifest file, and joining an unannounced epoch to a committed entry.
+We took those for cases of nine damaged spots. But they are also the case of a log that is already damaged when it is upgraded. With an earlier release writing the logs, `split_past_the_damage_loses_the_tables` lost 640 of 940
+keys, and `idle_shard_loses_its_fragments` 922 of 1,300. Both rules are back, inside the one replay.
+
+What stays dropped needs a split whose frame no file has, on every replica. That split is no longer made again if a half has logged no manifest since. And if it was in an older segment, the new half
+no longer takes its parent's entries. The tables and logs are then set aside.
 
 Fragments stay in the protocol. A replica whose log is cut still has to offer what follows the cut.
 

@@ -16,7 +16,7 @@ use super::entry::{Arena, Head, StoredEntry};
 use super::log::manifest_file::Abridged;
 use super::log::reading::{Reader, Segment, SegmentEnd};
 use super::log::record::{self, Record, unreadable};
-use super::replay::Replay;
+use super::replay::{Forks, Replay};
 use super::replica::{Replica, Stamp};
 use super::split::first_ranks;
 use super::table::TableCache;
@@ -69,13 +69,13 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     for &number in segments.iter().filter(|&number| end.as_ref().is_none_or(|(first, _)| number >= first)) {
         replay.add(number, reader.read(number)?)?;
     }
-    let Replay { disk, sharding, manifests, mut fragments, reach, has_gaps, abridged, .. } = replay;
+    let Replay { disk, sharding, manifests, mut fragments, forks, reach, has_gaps, abridged, .. } = replay;
     damaged |= has_gaps || synced > reach.syncs || (end.is_none() && !volume.list(Kind::Table)?.is_empty());
     let mut tables = BTreeMap::new();
     let replica = |(shard, manifest)| (shard, Replica::from_manifest(table_cache, manifest, &mut tables));
     let mut replicas = BTreeMap::from_iter(manifests.into_iter().map(replica));
 
-    let mut contents = Contents::wanted_by(&replicas);
+    let mut contents = Contents::wanted_by(&replicas, forks);
     for &number in segments.iter().rev() {
         if contents.missing > 0 {
             contents.search(number, reader.read(number)?)?;
@@ -144,13 +144,12 @@ struct Contents {
     missing: u64,
     /// The cost of the entries in the segments searched so far.
     clock: u64,
-    /// Each new half's parent, and the last epoch that they share.
-    forks: BTreeMap<ShardId, (ShardId, EpochNumber)>,
+    forks: Forks,
     to_repeat: Vec<(ShardId, StoredEntry)>,
 }
 
 impl Contents {
-    fn wanted_by(replicas: &BTreeMap<ShardId, Replica>) -> Self {
+    fn wanted_by(replicas: &BTreeMap<ShardId, Replica>, forks: Forks) -> Self {
         let wanted: Vec<_> = (replicas.iter())
             .map(|(&shard, replica)| Wanted {
                 shard,
@@ -162,7 +161,7 @@ impl Contents {
             })
             .collect();
         let missing = wanted.iter().map(Wanted::count).fold(0, u64::saturating_add);
-        Self { missing, wanted, clock: 0, forks: BTreeMap::new(), to_repeat: Vec::new() }
+        Self { missing, wanted, clock: 0, forks, to_repeat: Vec::new() }
     }
 
     fn search(&mut self, number: u64, segment: &Segment) -> io::Result<()> {

@@ -12,8 +12,10 @@ use std::io;
 use bytes::Bytes;
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::Position;
+use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::{DiskId, ShardId};
+use ebb_protocol::store::ReplicaState;
+use ebb_protocol::{DiskId, EpochNumber, ShardId};
 
 use super::entry::{Head, StoredEntry};
 use super::log::manifest_file::Abridged;
@@ -23,17 +25,24 @@ use super::validate;
 use crate::mark::Reach;
 use crate::rules;
 
+/// Each new half's parent, and the last epoch that they are known to share.
+pub type Forks = BTreeMap<ShardId, (ShardId, EpochNumber)>;
+
 #[derive(Default)]
 pub struct Replay {
     pub disk: Option<DiskId>,
     pub sharding: Sharding,
     pub manifests: BTreeMap<ShardId, Manifest>,
     pub fragments: Fragments,
+    /// Those of splits whose own records may be lost.
+    pub forks: Forks,
     pub reach: Reach,
     pub has_gaps: bool,
     /// What the last segment's manifest file should have.
     pub abridged: Vec<Abridged>,
     doubt: Option<Doubt>,
+    /// A later sharding that was seen past such a gap, and its manifests so far.
+    later: (Sharding, BTreeMap<ShardId, Manifest>),
 }
 
 /// What has been seen since the last gap that may hide anything.
@@ -41,6 +50,8 @@ pub struct Replay {
 struct Doubt {
     /// No split was in it. Otherwise a half's later epochs and tables would pass for the whole shard's.
     knows_sharding: bool,
+    /// The later sharding has been seen since.
+    shows_later: bool,
     /// Their logs end where they did when the present frame was written.
     current: BTreeSet<ShardId>,
     /// Where the others' ended.
@@ -102,16 +113,27 @@ impl Replay {
                 self.manifests = BTreeMap::from_iter(all);
             }
             Record::Split(sharding) => {
-                let holds_nothing = || self.manifests.values().all(|it| it.state == rules::UNKNOWN);
-                if self.knows_sharding() || sharding == self.sharding || holds_nothing() {
-                    self.sharding = validate::check_sharding(sharding)?;
-                    self.doubt.iter_mut().for_each(|doubt| doubt.knows_sharding = true);
+                validate::check_sharding(sharding)?;
+                match &mut self.doubt {
+                    Some(doubt) if !doubt.knows_sharding => {
+                        doubt.shows_later = true;
+                        if self.later.0 != sharding {
+                            self.later = (sharding, BTreeMap::new());
+                        }
+                        self.take_up_later();
+                    }
+                    _ => self.sharding = sharding,
                 }
             }
             Record::Manifest(shard, manifest) => {
                 validate::check_manifest(&manifest)?;
                 self.note_end(shard, manifest.state.log.last(), self.knows_sharding());
-                self.manifests.extend(self.knows_sharding().then_some((shard, manifest)));
+                if self.knows_sharding() {
+                    self.manifests.insert(shard, manifest);
+                } else if self.doubt.as_ref().is_some_and(|doubt| doubt.shows_later) {
+                    self.later.1.insert(shard, manifest);
+                    self.take_up_later();
+                }
             }
             Record::Follows { shard, previous, position } => {
                 if !self.extend(shard, previous, position)? {
@@ -133,9 +155,29 @@ impl Replay {
         Ok(())
     }
 
+    /// Once every half of each shard that has split has its own manifest.
+    fn take_up_later(&mut self) {
+        let ((later, halves), count) = (&mut self.later, self.sharding.count());
+        let mut held = self.manifests.iter().filter(|(_, manifest)| manifest.state != rules::UNKNOWN);
+        let is_whole = held.all(|(parent, _)| {
+            later
+                .descendants(*parent, count)
+                .all(|half| halves.contains_key(&half) && halves.contains_key(parent))
+        });
+        if is_whole && later.count() >= count {
+            for (&parent, manifest) in &self.manifests {
+                let fork = (parent, manifest.state.log.last().epoch);
+                self.forks.extend(later.descendants(parent, count).map(|half| (half, fork)));
+            }
+            self.sharding = *later;
+            self.manifests.append(halves);
+            self.doubt.iter_mut().for_each(|doubt| doubt.knows_sharding = true);
+        }
+    }
+
     fn append(&mut self, shard: ShardId, entry: &[u8]) -> io::Result<()> {
         let (position, is_current) = (Head::of(entry).map_err(unreadable)?.position, self.is_current(shard));
-        let log = &self.manifests.entry(shard).or_default().state.log;
+        let ReplicaState { log, committed, .. } = &self.manifests.entry(shard).or_default().state;
         if log.last() == position {
             return Ok(());
         }
@@ -144,9 +186,16 @@ impl Replay {
             Some(doubt) if !is_current => doubt.ends.get(&shard).copied().filter(|end| end.index == index),
             _ => log.position_at(index),
         };
+        // Only a recovery replaces a committed entry, so short of one, whatever has the next index follows it.
+        let settled = log
+            .position_at(index)
+            .filter(|it| index <= *committed && !predates_recovery(*it, position.epoch));
         // If the entry opened its epoch, no log has this position, so none is joined there.
-        let previous =
-            shown.unwrap_or(if index > 0 { Position { index, ..position } } else { Position::default() });
+        let previous = shown.or(settled).unwrap_or(if index > 0 {
+            Position { index, ..position }
+        } else {
+            Position::default()
+        });
         if !self.extend(shard, previous, position)? {
             validate::check_entry(entry)?;
             self.fragments.add(shard, previous, StoredEntry(Bytes::copy_from_slice(entry)).entry());
@@ -180,5 +229,31 @@ impl Replay {
             ends.insert(shard, end);
             _ = if is_current { current.insert(shard) } else { current.remove(&shard) };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::log::Entry;
+    use ebb_protocol::recovery::next_era;
+
+    use super::*;
+
+    /// The first releases announced no epoch.
+    #[test]
+    fn an_epoch_that_opens_after_a_gap_is_joined_only_to_an_entry_that_the_gap_cannot_have_replaced() {
+        let (shard, at) = (ShardId(0), |epoch, index| Position { epoch, index });
+        let follows = |committed, epoch| {
+            let mut replay = Replay::default();
+            let entry = |position| Entry::new(position, &[], None).encoded().clone();
+            (1..=3).for_each(|index| replay.append(shard, &entry(at(1, index))).unwrap());
+            replay.apply(Record::Commit(shard, committed)).unwrap();
+            (replay.has_gaps, replay.doubt) = (true, Some(Doubt::default()));
+            replay.append(shard, &entry(at(epoch, 4))).unwrap();
+            replay.fragments.logs(shard)[0].base
+        };
+        assert_eq!(follows(3, 5), at(1, 3));
+        assert_eq!(follows(2, 5), at(5, 3));
+        assert_eq!(follows(3, next_era(1)), at(next_era(1), 3));
     }
 }

@@ -311,6 +311,17 @@ fn assert_halves_hold(home: &Home, entries: [u64; 2]) {
 }
 
 #[test]
+fn with_no_manifest_file_halves_still_keep_their_trimmed_tables() {
+    for (lost, kept) in [(515, [510, 521]), (521, [520, 520])] {
+        let home = Home::new();
+        split_and_trim(&home);
+        spoil_everywhere(&home, &numbered(lost));
+        home.lose_manifest_files();
+        (0..2).for_each(|_| assert_halves_hold(&home, kept));
+    }
+}
+
+#[test]
 fn a_start_gives_the_manifest_file_what_it_lacks() {
     let home = Home::new();
     split_and_trim(&home);
