@@ -366,6 +366,7 @@ fn a_stand_in_keeps_a_damaged_spill_file_and_takes_it_back_if_it_passes() {
     running.until(|store| store.back_pressure() == 0.0);
     running.sync();
     drop(running);
+    home.remove_unclaimed_tables();
     let flip = || home.files("table").iter().for_each(|file| spoil_table(file, 50));
     let mut running = home.open(Limits::default());
     flip();
@@ -394,6 +395,7 @@ fn a_spill_file_whose_entries_are_sound_is_written_again_from_them() {
         running.until(|store| store.back_pressure() == 0.0);
         running.sync();
         drop(running);
+        home.remove_unclaimed_tables();
         let mut running = home.open(Limits::default());
         let first = stored_value_of_the_first_entry();
         let has_it = |bytes: Vec<u8>| memchr::memmem::find(&bytes, &first).is_some();
@@ -416,6 +418,7 @@ fn a_full_replica_gives_up_its_log_as_far_as_a_damaged_spill_file() {
     running.until(|store| store.back_pressure() == 0.0);
     running.sync();
     drop(running);
+    home.remove_unclaimed_tables();
     let mut running = home.open(Limits::default());
     let first = stored_value_of_the_first_entry();
     let find = |file: &std::path::PathBuf| memchr::memmem::find(&fs::read(file).unwrap(), &first);

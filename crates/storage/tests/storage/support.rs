@@ -74,6 +74,11 @@ impl Home {
         self.files("mirror").iter().for_each(|file| fs::remove_file(file).unwrap());
     }
 
+    /// A start does that in the background, and a drop waits for it.
+    pub fn remove_unclaimed_tables(&self) {
+        drop(self.open(Limits::default()));
+    }
+
     pub fn lose_manifest_files(&self) {
         self.files("manifest").iter().for_each(|file| fs::remove_file(file).unwrap());
     }
