@@ -142,8 +142,8 @@ fn an_old_store_restarts_no_member_and_is_not_called_converged_before_the_hosts_
     ebb.wait("db");
     assert_eq!(field(ebb.member_pods(), "pid"), pids);
 
+    let agent = support::number(&ebb.list("get hosts")[2]["pid"]) as i32;
     ebb.ok("chaos kill orchestrator");
-    let agent = support::processes_under(&ebb.home().join("hosts/c-1/agent.json"))[0];
     support::signal(agent, rustix::process::Signal::STOP);
     std::thread::scope(|scope| {
         scope.spawn(|| ebb.ok("up"));
