@@ -36,7 +36,7 @@ the separate question about a pause. That question could undo a `resume` that ha
 | About 20 of 200 | An old store had a volume that never got its folder, and released it after another store had used its number. Such a volume now goes if the newer roster lacks it. |
 | Over 50 of 3,000 | A zone's only unretired host was dead, so nothing could be saved in 3 zones. A retired host now stands in. |
 | 2 of 3,000 | A roster from an earlier term counted as saved once most keepers had it, and one from a term between then won. This is Figure 8 of the Raft paper. It is now renumbered first. |
-| 1 of 6,000 | A host's note of a destruction, which has no serial, ended a cluster that had gone on after that request was lost. The note now only holds back that host's folders. |
+| 1 of 6,000 | A destruction was never saved, the cluster went on, and then the store with that grave was put back. Graves were an exception to the order, so it won. They no longer are, and no folder goes before the keepers are read. The first guess was a host's note of the destruction, which has no serial. That was wrong, but it could do the same, so it now only holds back that host's folders. |
 
 Without each guard, the first failing seed was 1 (`LaterRequestWins`), 92 (`DraftsGiveWay`), 35 (`TermIsSavedFirst`) and 0 (`NumberIsSavedFirst`).
 
@@ -45,7 +45,8 @@ frozen keepers, long enough for the operator to be moved. It now waits 3 s for s
 
 ## What remains
 
-- An unsaved request can be lost. With its hosts away and the store put back, everything in reach is the same as if nobody had asked.
+- An unsaved request can be lost. With its hosts away and the store put back, everything in reach is the same as if nobody had asked. It can also turn up later, even a destruction, until the
+  record of its subject has changed again.
 - A lost store that only new hosts have joined is the same as a new installation.
 - A keeper whose folder was itself put back counts as read. That hides a request only if the store is old too, and the other keepers that saved it are away.
 - If over half of the keepers die within 5 s of each other, requests exit 1 and no member is added until one returns or is forgotten, even if other hosts are up. To that side it looks like being cut off.

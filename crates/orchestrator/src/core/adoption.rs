@@ -42,8 +42,16 @@ impl Transaction<'_> {
     }
 
     fn adopt_record(&mut self, record: RequestRecord, from: &str) {
-        if matches!(&record.subject, Subject::Cluster(it) if self.is_buried(it.id) && !it.requests.restored) {
-            return;
+        if let Subject::Cluster(cluster) = &record.subject
+            && self.is_buried(cluster.id)
+        {
+            if !cluster.requests.restored && !self.is_grave_numbered(cluster.id) {
+                return;
+            }
+            // Its destruction was never saved, or was undone. Hosts that have joined must show their labels again.
+            for volume in self.spare_folders(cluster.id) {
+                self.core.heard.remove(&volume.host);
+            }
         }
         self.put_record(record.clone());
         let changes = self.changes_made();

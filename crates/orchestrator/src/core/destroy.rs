@@ -186,8 +186,8 @@ impl Transaction<'_> {
             return Ok(false);
         };
         if self.has_grave(gone.cluster_id) {
-            // A host that has yet to join may show that a person has restored it.
-            return Ok(self.core.term != Term::Reading || !self.core.buried.contains_key(&gone.cluster_id));
+            // A host that has yet to join may show that it was restored, or went on after an unsaved destruction.
+            return Ok(self.core.term != Term::Reading);
         }
         if !Guard::LateDeletionNeedsProof.holds() {
             return Ok(true);

@@ -36,9 +36,7 @@ impl Transaction<'_> {
                 continue;
             }
             let record = match self.objects().subject(&RecordKey::Cluster(volume.cluster_id)) {
-                Some(Subject::Cluster(it)) if it.requests.restored || !self.is_buried(it.id) => {
-                    Some(it.clone())
-                }
+                Some(Subject::Cluster(it)) => Some(it.clone()),
                 _ => None,
             };
             let is_stored = self.cluster_by_id(volume.cluster_id).is_some();
@@ -77,6 +75,7 @@ impl Transaction<'_> {
         let cluster = self.cluster_by_id(volume.cluster_id);
         volume.is_kept |= cluster.is_none_or(|cluster| cluster.requests.kept.contains(&volume.member));
         if cluster.is_none() {
+            volume.cluster_destroyed = true;
             let Volume { metadata, cluster, host, .. } = &volume;
             let message = format!(
                 "{} belongs to a {cluster} that was destroyed; any folder that it has on {host} goes to volumes/{SET_ASIDE}",

@@ -3,7 +3,7 @@
 //! The one way back is for a person to restore the volumes together with the store. A host that has deleted a cluster's
 //! folders, and has them again, shows that.
 
-use ebb_api::{Change, Cluster, ClusterRecord, Grave, Join, RecordKey, Volume};
+use ebb_api::{Change, Cluster, ClusterRecord, Grave, Join, RecordKey, Subject, Volume};
 use ebb_protocol::{ClusterId, guard::Guard, recovery::SET_ASIDE};
 
 use super::{Entry, Transaction, keepers::Term};
@@ -11,12 +11,33 @@ use super::{Entry, Transaction, keepers::Term};
 impl Transaction<'_> {
     pub(super) fn is_buried(&self, id: ClusterId) -> bool {
         let has_successor = self.objects().clusters.values().any(|it| it.predecessors.contains(&id));
-        self.has_grave(id) || has_successor
+        self.has_grave(id) || has_successor && !self.is_recorded_as_live(id)
     }
 
-    /// A grave doesn't count once its cluster has been restored.
+    /// A grave doesn't count once its cluster is back.
     pub(super) fn has_grave(&self, id: ClusterId) -> bool {
-        self.graves().any(|grave| grave.id == id) && self.cluster_by_id(id).is_none()
+        self.graves().any(|grave| grave.id == id)
+            && self.cluster_by_id(id).is_none()
+            && !self.is_recorded_as_live(id)
+    }
+
+    fn is_recorded_as_live(&self, id: ClusterId) -> bool {
+        matches!(self.objects().subject(&RecordKey::Cluster(id)), Some(Subject::Cluster(_)))
+    }
+
+    /// Whether a higher serial shows that the cluster went on. It doesn't if the store has only inferred the destruction.
+    pub(super) fn is_grave_numbered(&self, id: ClusterId) -> bool {
+        let serial = self.objects().serial(&RecordKey::Cluster(id));
+        serial.term > 0 && serial.draft == 0
+    }
+
+    /// Takes back the tombstones of a destroyed cluster, and returns their volumes.
+    pub(super) fn spare_folders(&mut self, id: ClusterId) -> Vec<Volume> {
+        let buried =
+            self.objects().tombstones.values().filter(|it| it.cluster_id == id && it.cluster_destroyed);
+        let spared = Vec::from_iter(buried.map(|it| Volume { cluster_destroyed: false, ..it.clone() }));
+        spared.iter().for_each(|volume| self.change(Change::Tombstone(volume.metadata.uid, None)));
+        spared
     }
 
     /// Goes by the clusters whose folders the host has deleted.
@@ -74,12 +95,7 @@ impl Transaction<'_> {
         {
             self.change(Change::Secret(cluster.name().into(), Some(secret)));
             self.put_cluster(cluster);
-            let buried =
-                self.objects().tombstones.values().filter(|it| it.cluster_id == id && it.cluster_destroyed);
-            for volume in Vec::from_iter(buried.cloned()) {
-                self.change(Change::Tombstone(volume.metadata.uid, None));
-                self.put_volume(Volume { cluster_destroyed: false, ..volume });
-            }
+            self.spare_folders(id).into_iter().for_each(|volume| self.put_volume(volume));
         }
         if let Some(cluster) = self.cluster_by_id(id) {
             self.put_cluster(restored(cluster.clone()));

@@ -474,3 +474,24 @@ fn a_destruction_that_was_never_saved_does_not_end_a_cluster_that_went_on() {
     ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
     assert!(story.objects().volumes.len() == 10 && !story.objects().volumes["db-1"].is_pending);
 }
+
+#[test]
+fn a_store_with_an_unsaved_destruction_deletes_no_folder_of_a_cluster_that_went_on() {
+    let mut story = Story::with_cluster();
+    let (before, stale) = (story.disk.clone(), story.objects().clone());
+    story.command(Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) }).unwrap();
+    let with_the_grave = std::mem::replace(&mut story.disk, before);
+    story.restart();
+    rejoin(&mut story, &stale);
+    story.command(pause(true)).unwrap();
+    let disks = story.objects().clone();
+
+    story.disk = with_the_grave;
+    story.restart();
+    rejoin_zone(&mut story, "a", &stale);
+    let question = Request::MayDelete { host: "a-1".into(), volume: disks.volumes["db-1"].metadata.uid };
+    assert!(matches!(story.send(question), Ok(Reply::MayDelete(false))));
+    ["b", "c", "d", "e", "a"].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+    assert!(story.cluster().requests.paused);
+    assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (10, 0));
+}
