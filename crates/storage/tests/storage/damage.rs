@@ -399,7 +399,7 @@ fn a_spill_file_whose_entries_are_sound_is_written_again_from_them() {
         let mut running = home.open(Limits::default());
         let first = stored_value_of_the_first_entry();
         let has_it = |bytes: Vec<u8>| memchr::memmem::find(&bytes, &first).is_some();
-        let spill = home.files("table").into_iter().find(|file| has_it(fs::read(file).unwrap())).unwrap();
+        let spill = home.files("table").into_iter().find(|file| fs::read(file).is_ok_and(has_it)).unwrap();
         spoil_table(&spill, crate::support::end_of_rows(&spill) + past_the_rows);
         assert!(running.store.entries(SHARD, 1, 1).is_err());
         running
@@ -421,7 +421,7 @@ fn a_full_replica_gives_up_its_log_as_far_as_a_damaged_spill_file() {
     home.remove_unclaimed_tables();
     let mut running = home.open(Limits::default());
     let first = stored_value_of_the_first_entry();
-    let find = |file: &std::path::PathBuf| memchr::memmem::find(&fs::read(file).unwrap(), &first);
+    let find = |file: &std::path::PathBuf| memchr::memmem::find(&fs::read(file).ok()?, &first);
     let (spill, offset) =
         home.files("table").into_iter().find_map(|it| find(&it).map(|at| (it, at))).unwrap();
     spoil_table(&spill, offset);
