@@ -26,7 +26,8 @@ with Lab() as lab:
         switch(new)
         time.sleep(4)
         switch(old)
-        lab.ebb("chaos", "heal")
+        # The old program may refuse the store too.
+        lab.ebb("chaos", "heal", check=False)
     serves = lab.ebb("wait", "db", "--timeout", "10s", check=False).returncode == 0
     lab.say(f"the old program {'converges' if serves else 'does not converge'}")
     if serves:
