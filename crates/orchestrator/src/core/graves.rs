@@ -10,8 +10,11 @@ use super::{Entry, Transaction, keepers::Term};
 
 impl Transaction<'_> {
     pub(super) fn is_buried(&self, id: ClusterId) -> bool {
-        let has_successor = self.objects().clusters.values().any(|it| it.predecessors.contains(&id));
-        self.has_grave(id) || has_successor && !self.is_recorded_as_live(id)
+        self.has_grave(id) || self.has_successor(id) && !self.is_recorded_as_live(id)
+    }
+
+    fn has_successor(&self, id: ClusterId) -> bool {
+        self.objects().clusters.values().any(|cluster| cluster.predecessors.contains(&id))
     }
 
     /// A grave doesn't count once its cluster is back.
@@ -28,7 +31,7 @@ impl Transaction<'_> {
     /// Whether a higher serial shows that the cluster went on. It doesn't if the store has only inferred the destruction.
     pub(super) fn is_grave_numbered(&self, id: ClusterId) -> bool {
         let serial = self.objects().serial(&RecordKey::Cluster(id));
-        serial.term > 0 && serial.draft == 0
+        serial.term > 0 && (serial.draft == 0 || !self.has_successor(id))
     }
 
     /// Takes back the tombstones of a destroyed cluster, and returns their volumes.
