@@ -186,6 +186,9 @@ pub struct Grave {
     pub id: ClusterId,
     pub name: String,
     pub next_member: MemberId,
+    /// Its last [`Requests::number`].
+    #[serde(default)]
+    pub last_request: u64,
 }
 
 /// A cluster's volumes. It is saved before a new one gets its folder.

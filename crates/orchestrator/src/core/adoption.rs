@@ -138,7 +138,7 @@ impl Transaction<'_> {
     pub(super) fn adopt_cluster(&mut self, record: &ClusterRecord, from: &str) {
         let name = &record.metadata.name;
         self.bury_predecessors(record);
-        self.drop_unsaved_namesake(record);
+        self.drop_unsaved_namesake(name, record.id, record.requests.number());
         let known = self.objects().clusters.get(name).cloned();
         if validate_name("cluster", name).is_err() || known.as_ref().is_some_and(|it| it.id != record.id) {
             return;

@@ -314,7 +314,12 @@ impl Transaction<'_> {
         warrants.into_iter().for_each(|warrant| self.delete_volume(warrant));
         let grave = match self.objects().subject(&RecordKey::Cluster(cluster.id)) {
             Some(Subject::Grave(adopted)) => adopted.clone(),
-            _ => Grave { id: cluster.id, name: name.into(), next_member: cluster.state.next_member },
+            _ => Grave {
+                id: cluster.id,
+                name: name.into(),
+                next_member: cluster.state.next_member,
+                last_request: cluster.requests.number(),
+            },
         };
         self.set_record(Subject::Grave(grave.clone()));
         self.save(Entry::Grave(grave));

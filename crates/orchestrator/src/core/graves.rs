@@ -123,22 +123,32 @@ impl Transaction<'_> {
         }
         for &id in &record.predecessors {
             if self.graves().all(|grave| grave.id != id) {
-                self.save(Entry::Grave(Grave { id, name: name.clone(), next_member: Default::default() }));
+                self.save(Entry::Grave(Grave {
+                    id,
+                    name: name.clone(),
+                    next_member: Default::default(),
+                    last_request: 0,
+                }));
             }
         }
     }
 
     /// A creation that was never saved may turn up beside a later one of the same name. It got no folder, and the later
     /// request stands, whichever of the two the store has met first.
-    pub(super) fn drop_unsaved_namesake(&mut self, record: &ClusterRecord) {
-        let name = &record.metadata.name;
-        let Some(holder) = self.objects().clusters.get(name).filter(|it| it.id != record.id).cloned() else {
-            return;
-        };
+    pub(super) fn drop_unsaved_namesake(&mut self, name: &str, id: ClusterId, last_request: u64) {
+        let is_unrelated = |it: &&Cluster| it.id != id && !it.predecessors.contains(&id);
+        let Some(holder) = self.objects().clusters.get(name).filter(is_unrelated).cloned() else { return };
         let has_run = holder.state.initialised && !holder.state.presumed;
         let has_folders = self.objects().volumes_of(name).any(|(_, volume)| !volume.is_pending);
-        if !has_run && !has_folders && record.requests.number() > holder.requests.number() {
+        if !has_run && !has_folders && last_request > holder.requests.number() {
             self.remove_cluster(&holder, true);
+        }
+    }
+
+    /// The later one may have been destroyed since.
+    pub(super) fn drop_unsaved_namesakes_of_graves(&mut self) {
+        for Grave { id, name, last_request, .. } in Vec::from_iter(self.graves().cloned()) {
+            self.drop_unsaved_namesake(&name, id, last_request);
         }
     }
 }

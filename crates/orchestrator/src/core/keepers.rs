@@ -43,6 +43,7 @@ impl Transaction<'_> {
     /// Takes whichever steps are due.
     pub(super) fn attend_to_keepers(&mut self) {
         if self.core.term == Term::Reading && self.awaited_host().is_none() && self.has_read_the_keepers() {
+            self.drop_unsaved_namesakes_of_graves();
             self.propose_term();
         }
         let Some(term) = self.core.term.number() else { return };
