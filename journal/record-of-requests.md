@@ -38,6 +38,7 @@ the separate question about a pause. That question could undo a `resume` that ha
 | 2 of 3,000 | A roster from an earlier term counted as saved once most keepers had it, and one from a term between then won. This is Figure 8 of the Raft paper. It is now renumbered first. |
 | 1 of 6,000 | A destruction was never saved, the cluster went on, and then the store with that grave was put back. Graves were an exception to the order, so it won. They no longer are, and no folder goes before the keepers are read. The first guess was a host's note of the destruction, which has no serial. That was wrong, but it could do the same, so it now only holds back that host's folders. |
 | 1 of 7,900 | An unsaved creation turned up after a later cluster of its name had been destroyed. A grave now has the number of its last request, and the earlier creation gives way to it. |
+| 1 of 9,900 | The fix for the note let one join hold back a volume and then drop it, which the invariant on tombstones took for a lost folder, and panicked. |
 
 Without each guard, the first failing seed was 1 (`LaterRequestWins`), 92 (`DraftsGiveWay`), 35 (`TermIsSavedFirst`) and 0 (`NumberIsSavedFirst`).
 

@@ -13,7 +13,8 @@ pub(super) fn check(objects: &Objects, undo: &[Change]) {
                         "volume {name} belongs to no cluster"
                     ),
                     (None, Some(volume)) => assert!(
-                        volume.is_pending || objects.tombstones.contains_key(&volume.metadata.uid),
+                        objects.tombstones.contains_key(&volume.metadata.uid)
+                            || was_pending_at_last(undo, name),
                         "volume {name} is gone without a tombstone"
                     ),
                     (None, None) => {}
@@ -43,6 +44,12 @@ pub(super) fn check(objects: &Objects, undo: &[Change]) {
             _ => {}
         }
     }
+}
+
+/// Such a volume has no folder. It may have become pending in this very transaction.
+fn was_pending_at_last(undo: &[Change], name: &str) -> bool {
+    let last = undo.iter().rfind(|change| matches!(change, Change::Volume(it, _) if it == name));
+    matches!(last, Some(Change::Volume(_, Some(volume))) if volume.is_pending)
 }
 
 fn check_pod(objects: &Objects, name: &str) {
