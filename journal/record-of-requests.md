@@ -39,6 +39,7 @@ the separate question about a pause. That question could undo a `resume` that ha
 | 1 of 6,000 | A destruction was never saved, the cluster went on, and then the store with that grave was put back. Graves were an exception to the order, so it won. They no longer are, and no folder goes before the keepers are read. The first guess was a host's note of the destruction, which has no serial. That was wrong, but it could do the same, so it now only holds back that host's folders. |
 | 1 of 7,900 | An unsaved creation turned up after a later cluster of its name had been destroyed. A grave now has the number of its last request, and the earlier creation gives way to it. |
 | 1 of 9,900 | The fix for the note let one join hold back a volume and then drop it, which the invariant on tombstones took for a lost folder, and panicked. |
+| 1 of 13,800 | A request that changed nothing renumbered its record only once in a term, so other controllers' unsaved pause outranked a later `resume`. It now always does, which rewrites that cluster's labels. |
 
 Without each guard, the first failing seed was 1 (`LaterRequestWins`), 92 (`DraftsGiveWay`), 35 (`TermIsSavedFirst`) and 0 (`NumberIsSavedFirst`).
 
@@ -49,7 +50,8 @@ frozen keepers, long enough for the operator to be moved. It now waits 3 s for s
 
 - An unsaved request can be lost. With its hosts away and the store put back, everything in reach is the same as if nobody had asked. It can also turn up later, even a destruction, until the
   record of its subject has changed again.
-- A lost store that only new hosts have joined is the same as a new installation.
+- A lost store that only new hosts have joined is the same as a new installation: in both, an empty store meets hosts with empty disks. It acknowledges requests without
+  having the old ones, which it adopts when an old host joins. The simulator draws this about once in 14,000 seeds, as in seed 13307, and reports it.
 - A keeper whose folder was itself put back counts as read. That hides a request only if the store is old too, and the other keepers that saved it are away.
 - If over half of the keepers die within 5 s of each other, requests exit 1 and no member is added until one returns or is forgotten, even if other hosts are up. To that side it looks like being cut off.
 

@@ -93,6 +93,7 @@ impl Transaction<'_> {
         };
         let (names, is_all) = (select(self.objects(), &clusters)?, clusters == Selection::All);
         for name in steered {
+            self.renumber_as_it_is(&ebb_api::RecordKey::Rollout(name.clone()));
             let Some(rollout) = self.objects().rollouts.get(&name).filter(|it| it.is_open()).cloned() else {
                 continue;
             };

@@ -22,7 +22,9 @@ impl Transaction<'_> {
             match change {
                 Change::Cluster(name, _) if seen.insert(name) => self.record_cluster(name, is_request),
                 Change::Host(name, _) => self.record_host(name),
-                Change::Rollout(name, _) => self.record_rollout(name, is_request),
+                Change::Rollout(name, _) => {
+                    self.set_record(Subject::of_rollout(name, self.objects().rollouts.get(name)))
+                }
                 Change::Volume(name, before) => {
                     volumes.extend(self.objects().volumes.get(name).or(before.as_ref()).cloned())
                 }
@@ -60,16 +62,14 @@ impl Transaction<'_> {
         cluster.requests.count = (cluster.requests.number() + 1).max(self.core.term.number().unwrap_or(0));
     }
 
-    /// For a request that changes nothing. It must still outrank an unsaved one that an earlier store took.
-    pub(super) fn reaffirm(&self, cluster: &mut Cluster) {
+    /// For a request that changes nothing. It must still outrank an unsaved one that another store took.
+    pub(super) fn reaffirm(&mut self, cluster: &mut Cluster) {
+        self.renumber_as_it_is(&RecordKey::Cluster(cluster.id));
         cluster.requests.count = cluster.requests.count.max(self.core.term.number().unwrap_or(0));
     }
 
-    /// A request counts whether or not it has changed anything.
-    fn record_rollout(&mut self, name: &str, is_request: bool) {
-        let subject = Subject::of_rollout(name, self.objects().rollouts.get(name));
-        let is_of_this_term = Some(self.objects().serial(&subject.key()).term) == self.core.term.number();
-        if is_request && !is_of_this_term { self.renumber(subject) } else { self.set_record(subject) }
+    pub(super) fn renumber_as_it_is(&mut self, key: &RecordKey) {
+        self.objects().subject(key).cloned().into_iter().for_each(|subject| self.renumber(subject));
     }
 
     fn record_host(&mut self, name: &str) {
