@@ -24,7 +24,7 @@ def listen(kind, name, child):
         report = json.loads(line)
         if "calls" in report:
             mishaps.append({"kind": kind, "name": name, "hand_over": len(hand_overs), **report})
-            lab.say(f"{name} {line.strip()[:400]}")
+            lab.say(f"{name} {json.dumps(report | {'calls': None})[:400]}")
         else:
             heard[name, report["worker"]] = time.monotonic()
 

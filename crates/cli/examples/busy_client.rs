@@ -68,8 +68,10 @@ async fn work(
                 continue;
             }
             Ok(got) => {
-                let wrong = got.iter().zip(&wanted).filter(|(got, wanted)| got != wanted).count();
-                println!("{}", json!({"worker": worker, "count": wrong, "calls": calls}))
+                let wrong = Vec::from_iter(
+                    wanted.iter().zip(&got).enumerate().filter(|(_, (wanted, got))| got != wanted),
+                );
+                println!("{}", json!({"worker": worker, "wrong": wrong, "calls": calls}))
             }
             Err(error) => println!(
                 "{}",

@@ -22,9 +22,9 @@ const BETWEEN_PAGES: Duration = Duration::from_millis(200);
 /// A stream's first redirects wait this long for its next request.
 const TO_NEXT_REQUEST: Duration = Duration::from_millis(50);
 /// One that hasn't fallen silent after this long without replies isn't waiting for them.
-const STREAM_AFTER: Duration = Duration::from_millis(600);
-/// A stream is sealed at a request that comes alone, or anywhere if none has after this long.
-const TO_LONE_REQUEST: Duration = Duration::from_millis(200);
+pub const STREAM_AFTER: Duration = Duration::from_millis(600);
+/// A stream is sealed just before a short send, or anywhere if none has come after this long.
+const TO_SHORT_SEND: Duration = Duration::from_millis(200);
 /// Past either of these only the last byte is kept back, so that the client neither times out nor fills the gateway.
 const ALL_KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_KEPT_BYTES: usize = 128 << 10;
@@ -101,11 +101,17 @@ enum Burst {
 }
 
 /// A client that is not connected to the successor may open a connection for each redirected request, and so lose their
-/// order. So a stream's first request goes ahead with `ASK`, which connects the client and leaves its map alone.
+/// order. So a stream's first send goes ahead with `ASK`, which connects the client and leaves its map alone.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FirstAsk {
+    Undecided,
     Needless,
-    Due,
+    /// For the requests up to byte `end`, if it has sent others behind them. They may be one pipeline, which must get one
+    /// kind of redirect. The first of them went at `at`.
+    Due {
+        end: u64,
+        at: Option<Time>,
+    },
     Sent(Time),
 }
 
@@ -139,7 +145,7 @@ impl<S: Socket> Connection<S> {
                     order,
                     state: State::Serving,
                     is_redirected: false,
-                    first_ask: FirstAsk::Needless,
+                    first_ask: FirstAsk::Undecided,
                     burst: Burst::Unready,
                     ordered_at: now,
                     keeps_all_replies: true,
@@ -224,7 +230,11 @@ impl<S: Socket> Connection<S> {
         let needed = match departure.state {
             State::Serving | State::Sealed => return None,
             _ if !Guard::SealAtPipelinesEnd.holds() => Duration::ZERO,
-            State::Draining(since) if self.is_a_stream(since + TO_LONE_REQUEST, now) => Duration::ZERO,
+            State::Draining(since)
+                if now >= since + STREAM_AFTER + TO_SHORT_SEND && self.may_be_a_stream() =>
+            {
+                Duration::ZERO
+            }
             State::Draining(_) => self.pauses.closing_silence(),
             State::Refusing => self.pauses.closing_silence().max(LONGEST_QUIET),
         };
@@ -257,9 +267,9 @@ impl<S> Connection<S> {
     }
 
     /// A script that paces one long pipeline sends the same bytes, and follows no redirect. So it takes some library too.
-    pub(super) fn is_a_stream(&self, unanswered_since: Time, now: Time) -> bool {
-        let is_a_library = self.session.library().is_some() || self.session.logs_in_in_lower_case();
-        now >= unanswered_since + STREAM_AFTER && self.pauses.show_a_stream() && is_a_library
+    pub(super) fn may_be_a_stream(&self) -> bool {
+        self.pauses.show_a_stream()
+            && (self.session.library().is_some() || self.session.logs_in_in_lower_case())
     }
 
     fn is_scanning(&self, now: Time) -> bool {

@@ -8,13 +8,15 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
-use super::departure::{Departure, FirstAsk, Stage, State};
+use super::departure::{Departure, FirstAsk, STREAM_AFTER, Stage, State};
 use super::{Backend, Connection};
 
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
 const NO_SUCCESSOR: &[u8] =
     b"-UNCERTAIN not run: this gateway's host is retired or in maintenance; `ebb endpoint` names another\r\n";
+/// Less than any segment, so the network has not cut it from something longer.
+const WHOLE_SEND_BYTES: usize = 512;
 const TO_CONNECT: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// The end of a client's patience, which is kept for a redirect to reach it, or for its request to run.
@@ -37,11 +39,11 @@ pub struct Deferred {
 }
 
 impl<S> Connection<S> {
-    /// For a request that came at `since`. `is_first` says that no other has been parsed in this turn.
+    /// For a request that came at `since`.
     pub(super) fn gate(
         &mut self,
         request: &Request,
-        is_first: bool,
+        begins_a_send: bool,
         backend: &mut impl Backend,
         since: Time,
         now: Time,
@@ -56,9 +58,20 @@ impl<S> Connection<S> {
             let waits = may_overtake && now + TO_RUN < patience_ends && Guard::SuccessorWaits.holds();
             return if waits { Gate::Wait } else { Gate::Open };
         };
-        let came_alone = is_first && self.last_read == now && self.has_no_backlog() && !self.is_readable;
-        if matches!(departure.state, State::Draining(since) if came_alone && self.is_a_stream(since, now)) {
-            (departure.state, departure.first_ask) = (State::Sealed, FirstAsk::Due);
+        let is_short_send = self.last_read_bytes <= WHOLE_SEND_BYTES && self.may_be_a_stream();
+        // Its other callers still wait for their replies, so this send has none of their pipelines.
+        if matches!(departure.state, State::Draining(since) if now >= since + STREAM_AFTER)
+            && is_short_send
+            && begins_a_send
+        {
+            departure.state = State::Sealed;
+        }
+        if (departure.state, departure.first_ask) == (State::Sealed, FirstAsk::Undecided) {
+            departure.first_ask = if is_short_send {
+                FirstAsk::Due { end: self.bytes_read, at: None }
+            } else {
+                FirstAsk::Needless
+            };
         }
         let gate = match departure.state {
             State::Serving | State::Draining(_) => Gate::Open,
@@ -66,7 +79,7 @@ impl<S> Connection<S> {
                 backend.metrics().cluster_down += 1;
                 Gate::Refuse
             }
-            State::Sealed => match (redirect(&mut departure, patience_ends, now), departure.order.to) {
+            State::Sealed => match (self.redirect(&mut departure, patience_ends, now), departure.order.to) {
                 (None, _) => Gate::Wait,
                 (Some(kind), Some(to)) if self.follows_redirects() => {
                     backend.metrics().moved += 1;
@@ -93,22 +106,28 @@ impl<S> Connection<S> {
         deferred.until.take_if(|until| *until <= now);
         deferred.until
     }
-}
 
-/// The redirect that a sealed connection's request gets now, if any.
-fn redirect(departure: &mut Departure, patience_ends: Time, now: Time) -> Option<&'static str> {
-    let is_due = departure.order.stage >= Stage::Redirect || !Guard::RedirectAfterAllSeals.holds();
-    if !departure.is_redirected && now + TO_REDIRECT < patience_ends {
-        match departure.first_ask {
-            _ if !is_due => return None,
-            FirstAsk::Due => {
-                departure.first_ask = FirstAsk::Sent(now);
-                return Some("ASK");
+    /// The redirect that a sealed connection's request gets now, if any.
+    fn redirect(&self, departure: &mut Departure, patience_ends: Time, now: Time) -> Option<&'static str> {
+        let is_due = departure.order.stage >= Stage::Redirect || !Guard::RedirectAfterAllSeals.holds();
+        if !departure.is_redirected && now + TO_REDIRECT < patience_ends {
+            match departure.first_ask {
+                _ if !is_due => return None,
+                FirstAsk::Due { at: Some(at), .. } if now < at + TO_CONNECT => return None,
+                FirstAsk::Due { end, at } if at.is_some() || self.bytes_read > end || self.is_readable => {
+                    let is_last = self.bytes_read - self.input.len() as u64 >= end;
+                    departure.first_ask = if is_last {
+                        FirstAsk::Sent(now)
+                    } else {
+                        FirstAsk::Due { end, at: at.or(Some(now)) }
+                    };
+                    return Some("ASK");
+                }
+                FirstAsk::Sent(at) if now < at + TO_CONNECT => return None,
+                _ => {}
             }
-            FirstAsk::Sent(at) if now < at + TO_CONNECT => return None,
-            FirstAsk::Sent(_) | FirstAsk::Needless => {}
         }
+        departure.is_redirected = true;
+        Some("MOVED")
     }
-    departure.is_redirected = true;
-    Some("MOVED")
 }

@@ -97,6 +97,8 @@ pub struct Connection<S> {
     /// As the forwarder knows it.
     patience: Patience,
     pauses: Pauses,
+    bytes_read: u64,
+    last_read_bytes: usize,
     /// When a read last found nothing.
     found_empty_at: Time,
     /// Its latest request on keys that went to the forwarder. Scans don't count.
@@ -136,6 +138,8 @@ impl<S> Connection<S> {
             ignores_redirects: false,
             patience: Patience::of(PATIENCE),
             pauses: Pauses::default(),
+            bytes_read: 0,
+            last_read_bytes: 0,
             found_empty_at: now,
             last_run: None,
             deferred: None,

@@ -34,6 +34,8 @@ impl<S: Socket> Connection<S> {
         let mut steps = 0;
         while steps < most_steps && self.has_requests_to_start() && !self.awaits_admission() {
             let (before, viewer) = (self.input.len(), backend.viewer(&self.session));
+            let begins_a_send =
+                before == self.last_read_bytes && self.session.is_at_rest() && self.deferred.is_none();
             let (step, came) = match self.deferred.take() {
                 Some(deferred) => (Some(Step::Run(deferred.request)), deferred.since),
                 None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
@@ -61,7 +63,7 @@ impl<S: Socket> Connection<S> {
                 Some(_) if self.is_refusing() => self.push_refusal(backend),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
-                Some(Step::Run(request)) => match self.gate(&request, steps == 1, backend, came, now) {
+                Some(Step::Run(request)) => match self.gate(&request, begins_a_send, backend, came, now) {
                     Gate::Open => burst.push(self.submission(request, since, now)),
                     Gate::Wait => self.defer(request, came, now),
                     Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
