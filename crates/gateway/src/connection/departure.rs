@@ -100,17 +100,20 @@ enum Burst {
     Sent,
 }
 
-/// A client that is not connected to the successor may open a connection for each redirected request, and so lose their
-/// order. So a stream's first send goes ahead with `ASK`, which connects the client and leaves its map alone.
+/// A client may lose the order of redirected requests if it opens a connection for each, or has many to resend at once.
+/// So a stream's backlog goes ahead with `ASK`, which leaves its map alone: first one request, and then a few at a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FirstAsk {
+pub(super) enum Asks {
     Undecided,
     Needless,
-    /// For the requests up to byte `end`, if it has sent others behind them. They may be one pipeline, which must get one
-    /// kind of redirect. The first of them went at `at`.
+    /// If it sends anything after byte `end`, and so shows that it awaits no reply.
     Due {
         end: u64,
-        at: Option<Time>,
+    },
+    Sending {
+        since: Time,
+        next_at: Time,
+        count: u64,
     },
     Sent(Time),
 }
@@ -119,7 +122,7 @@ pub(super) struct Departure {
     pub order: Order,
     pub state: State,
     pub is_redirected: bool,
-    pub first_ask: FirstAsk,
+    pub asks: Asks,
     burst: Burst,
     ordered_at: Time,
     keeps_all_replies: bool,
@@ -145,7 +148,7 @@ impl<S: Socket> Connection<S> {
                     order,
                     state: State::Serving,
                     is_redirected: false,
-                    first_ask: FirstAsk::Undecided,
+                    asks: Asks::Undecided,
                     burst: Burst::Unready,
                     ordered_at: now,
                     keeps_all_replies: true,

@@ -8,7 +8,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
-use super::departure::{Departure, FirstAsk, STREAM_AFTER, Stage, State};
+use super::departure::{Asks, Departure, STREAM_AFTER, Stage, State};
 use super::{Backend, Connection};
 
 pub const CUT_OFF: &str =
@@ -17,7 +17,11 @@ const NO_SUCCESSOR: &[u8] =
     b"-UNCERTAIN not run: this gateway's host is retired or in maintenance; `ebb endpoint` names another\r\n";
 /// Less than any segment, so the network has not cut it from something longer.
 const WHOLE_SEND_BYTES: usize = 512;
-const TO_CONNECT: Duration = Duration::from_millis(250);
+const TO_CONNECT: Duration = Duration::from_millis(200);
+const TO_FOLLOW_ASKS: Duration = Duration::from_millis(100);
+const ASKS_AT_ONCE: u64 = 12;
+/// A stream that is faster than that would never be caught up with.
+const LONGEST_PACING: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// The end of a client's patience, which is kept for a redirect to reach it, or for its request to run.
 const TO_REDIRECT: Duration = Duration::from_millis(300);
@@ -66,12 +70,8 @@ impl<S> Connection<S> {
         {
             departure.state = State::Sealed;
         }
-        if (departure.state, departure.first_ask) == (State::Sealed, FirstAsk::Undecided) {
-            departure.first_ask = if is_short_send {
-                FirstAsk::Due { end: self.bytes_read, at: None }
-            } else {
-                FirstAsk::Needless
-            };
+        if (departure.state, departure.asks) == (State::Sealed, Asks::Undecided) {
+            departure.asks = if is_short_send { Asks::Due { end: self.bytes_read } } else { Asks::Needless };
         }
         let gate = match departure.state {
             State::Serving | State::Draining(_) => Gate::Open,
@@ -111,19 +111,23 @@ impl<S> Connection<S> {
     fn redirect(&self, departure: &mut Departure, patience_ends: Time, now: Time) -> Option<&'static str> {
         let is_due = departure.order.stage >= Stage::Redirect || !Guard::RedirectAfterAllSeals.holds();
         if !departure.is_redirected && now + TO_REDIRECT < patience_ends {
-            match departure.first_ask {
+            match departure.asks {
                 _ if !is_due => return None,
-                FirstAsk::Due { at: Some(at), .. } if now < at + TO_CONNECT => return None,
-                FirstAsk::Due { end, at } if at.is_some() || self.bytes_read > end || self.is_readable => {
-                    let is_last = self.bytes_read - self.input.len() as u64 >= end;
-                    departure.first_ask = if is_last {
-                        FirstAsk::Sent(now)
-                    } else {
-                        FirstAsk::Due { end, at: at.or(Some(now)) }
+                Asks::Due { end } if self.bytes_read > end || self.is_readable => {
+                    departure.asks = Asks::Sending { since: now, next_at: now + TO_CONNECT, count: 0 };
+                    return Some("ASK");
+                }
+                Asks::Sending { next_at, .. } if now < next_at => return None,
+                Asks::Sending { since, count, .. } => {
+                    let pauses = (count + 1) % ASKS_AT_ONCE == 0 && now < since + LONGEST_PACING;
+                    let next_at = if pauses { now + LOOK_EVERY } else { now };
+                    departure.asks = match self.has_no_backlog() && !self.is_readable {
+                        true => Asks::Sent(now),
+                        false => Asks::Sending { since, next_at, count: count + 1 },
                     };
                     return Some("ASK");
                 }
-                FirstAsk::Sent(at) if now < at + TO_CONNECT => return None,
+                Asks::Sent(at) if now < at + TO_FOLLOW_ASKS => return None,
                 _ => {}
             }
         }
