@@ -11,7 +11,7 @@ still arriving after 3.5 s is refused whole.
 
 **What is left.** The end is still inferred from silence, since the protocol doesn't mark it, and the client sends the rest even after it has timed out. The head can run twice if the stream stalls exactly between two requests for longer
 than that wait, and the send then times out. A proxy that cuts the stream anew hides the segments. Waiting 750 ms for every pipeline would narrow this and not close it.
-`an_asyncio_pipeline_that_stalls_between_two_requests_passes_for_whole` in `crates/cli/tests/clients/redis_py.rs` is expected to fail.
+Two histories give the same bytes: a pipeline of two whose client awaits the replies, and the first two of a longer one whose link has stalled. No server can tell that resend from a new write. `a_stalled_pipeline_that_is_sent_again_counts_once_with_tokens` shows that `ONCE` covers it.
 
 **Cost.** A gathered pipeline of over 1 KiB waits about as long again as it took to arrive. One that fills its last segment exactly, about one in 1,400 on Ethernet, waits 750 ms.
 

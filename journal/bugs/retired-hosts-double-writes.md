@@ -1,6 +1,6 @@
 # Switching off a retired host doubled redis-py's writes
 
-Found by an independent test of the gateway's fixes, by a model. It is open.
+Found by an independent test of the gateway's fixes, by a model. [The hand-over](../hand-over.md) has since fixed it. What follows is from before that.
 
 **How it showed.** `ebb retire` had converged, and the empty hosts were switched off under a default client. About 6 of 19,000 `INCR`s counted twice. 02cd9fd had redirected the client by then, and
 [the end of redirects](shared-client-splits-a-pipeline.md) caused this.
@@ -27,5 +27,5 @@ On paper, `ASK` would keep the map as it is, but the client follows it only to a
 
 So clients must connect anew before a retired host is switched off. No command says that a host may go. The runbook did, once its volumes had left, and now asks for the clients to be checked first.
 
-**Tests**, in `regressions/wrong/`. `retired_hosts_double_writes` and `retired_hosts_double_pipelines` are expected to fail. `retire_doubles_a_shared_asyncio_client`, `retire_breaks_scans_and_transactions`,
+**Tests**, in `regressions/wrong/`. `retired_hosts_double_writes` and `retired_hosts_double_pipelines` show it. `retire_doubles_a_shared_asyncio_client`, `retire_breaks_scans_and_transactions`,
 `retired_hosts_split_a_pipeline` and `retired_hosts_split_a_tagged_pipeline` guard against the failed attempt.

@@ -14,4 +14,4 @@ A redirect at retired hosts alone would cure that, but any change of map can reo
 
 **Cost.** `get_nodes()` lists the endpoint. While the control machine is off, loading a map may first wait for a connection there. A gateway's `served.json` has one more optional field.
 
-**Tests.** `every_map_of_redis_py_names_the_endpoint_...` in `crates/cli/tests/clients/redis_py.rs`, and `regressions/outage/retired_hosts_strand_clients.py`. `regressions/wrong/retired_hosts_double_writes.py` is expected to fail.
+**Tests.** `every_map_of_redis_py_names_the_endpoint_...` in `crates/cli/tests/clients/redis_py.rs`, and `regressions/outage/retired_hosts_strand_clients.py`. [The hand-over](../hand-over.md) has since fixed what was left.

@@ -8,7 +8,8 @@ Found by an independent test of clients and gateways, by a model.
 
 **Fix.** A host's gateway redirects nobody, and no library is redirected anywhere. The rules for when a move had settled, and for lifting a fence, went with that.
 
-**What is left.** redis-py also loads a map when a gateway dies, and no server can see a pipeline that is being split then.
+**What is left.** redis-py also loads a map when a gateway dies, and no server can see a pipeline that is being split then. That is order across a broken connection, which the manual
+leaves to the client. In [a hand-over](../hand-over.md), which came later, the successor holds its part of a split pipeline until the old gateway has run the other.
 
 **Cost.** A client keeps its map until it loses a node, so keys that have moved take one more hop, and it uses no new host. redis-py no longer leaves a retired host by itself: it must connect anew before that is
 switched off, as the other libraries always had to. See `retired-hosts-strand-clients.md`. `ebb bench` now loads the map each second.

@@ -9,7 +9,7 @@ Found by an independent test of stock clients, by a model.
 **Fix.** So does one with no name that awaits its login and then `CLIENT MAINT_NOTIFICATIONS`. node-redis sends those two together, and ioredis [logs in in lower case](unnamed-ioredis-proxy-is-refused.md). Both are left out, since their streams need never fall silent.
 
 **What is left.** redis-py under a name of the user's own passes for an unknown library, which may be such a stream too. With `protocol=2` as well it [shows no sign at all](unnamed-redis-py-outwaits.md).
-`an_asyncio_pipeline_under_a_name_of_the_users_own_runs_as_it_arrives` is expected to fail.
+No server can tell that resend from a new write. `a_stalled_pipeline_that_is_sent_again_counts_once_with_tokens` shows that `ONCE` covers it.
 
 **Cost.** The blocking client with that setting looks the same, so its pipelines are refused if they take over about 2.75 s to arrive.
 

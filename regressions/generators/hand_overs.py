@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail: the bug is open.
 """Hands busy stock clients over again and again, and counts what doubles, loses its order or fails.
 
 Each client has default settings, and is shared by workers that send lone writes, pipelines, transactions and scans. In Node.js and Rust
