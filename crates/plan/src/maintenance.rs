@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ebb_api::words::{count, list};
 use ebb_api::{Error, Result, Snapshot, Stage};
 use ebb_protocol::admin::Observation;
+use ebb_protocol::lease::Weights;
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
 
@@ -12,7 +13,8 @@ use crate::waits::Wait;
 use crate::world::{Member, World, ids};
 
 /// Judges a snapshot in which hosts have just been put in maintenance. Nothing is rebuilt for them, so with all of
-/// them stopped every shard must have a full live copy and zones to write in, and the coordinators a majority.
+/// them stopped every shard must have a full live copy and zones to write in, the coordinators a majority, and the members
+/// their leases.
 pub fn check_maintenance(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<()> {
     let world = World::new(snapshot, seen, now);
     problem(&world).map_or(Ok(()), |problem| {
@@ -26,9 +28,10 @@ pub fn check_maintenance(snapshot: &Snapshot, seen: Option<&Observation>, now: T
 
 pub fn problem(world: &World) -> Option<String> {
     match world.observation {
-        Some(seen) => {
-            lacks_copies(world, seen).or_else(|| lacks_a_majority(world, seen)).or_else(|| lacks_zones(world))
-        }
+        Some(seen) => lacks_copies(world, seen)
+            .or_else(|| lacks_a_majority(world, seen))
+            .or_else(|| lacks_zones(world))
+            .or_else(|| lacks_leases(world)),
         None if world.state.initialised => {
             Some("its coordinators don't answer, so nobody knows where its live copies are".into())
         }
@@ -70,6 +73,17 @@ fn lacks_zones(world: &World) -> Option<String> {
     let zones = BTreeSet::from_iter(world.staying().filter(is_left).map(Member::zone)).len();
     (zones < COPIES).then(|| {
         format!("it would have live members in {}, and a write needs {COPIES}", count(zones, "zone"))
+    })
+}
+
+/// A member that is down keeps its weight until it leaves or is forgotten. A leaver's may end at any moment.
+fn lacks_leases(world: &World) -> Option<String> {
+    let weighed = &world.observation?.weighed;
+    let is_left = |member: &Member| !member.in_maintenance && member.is_up();
+    let counts = |it: &&Member| weighed.contains(&it.id) && (it.stage.is_none() || !is_left(it));
+    let weights = Weights::new(world.members().filter(counts).map(|member| (member.id, member.zone())));
+    (!weights.is_empty() && !weights.most(|id| is_left(&world.members[&id]))).then(|| {
+        "half of it or more would be down, with each zone weighing the same, so the rest would stop serving".into()
     })
 }
 

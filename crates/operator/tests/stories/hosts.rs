@@ -183,3 +183,15 @@ fn the_cancel_of_a_replacement_holds_through_a_lost_store() {
     model.converge();
     assert_eq!(model.members(), before);
 }
+
+#[test]
+fn no_maintenance_leaves_too_little_of_the_cluster_to_grant_leases() {
+    let mut model = Model::cluster("members: 10");
+    let dead = model.members_where(|volume| volume.zone.as_str() >= "d");
+    let spare = *model.members_where(|volume| volume.zone == "c").difference(&model.voters()).next().unwrap();
+    model.dark = dead.iter().map(|member| model.host_of(*member)).collect();
+    model.run_for(10);
+    let hosts = vec![model.host_of(spare)];
+    let refusal = model.refused(Command::Maintenance { hosts, duration: Duration::from_secs(60) });
+    assert!(refusal.contains("half of it or more"), "{refusal}");
+}

@@ -257,6 +257,10 @@ impl ToyDatabase {
         let is_draining = |view: &MemberView| view.standing != Standing::Active && view.replicas > 0;
         self.seen.balanced =
             !self.seen.members.iter().any(|view| self.is_overfull(view) || is_draining(view));
+        let has_weight = |view: &&MemberView| {
+            view.standing == Standing::Active && !self.seen.given_up.contains(&view.spec.id)
+        };
+        self.seen.weighed = self.seen.members.iter().filter(has_weight).map(|view| view.spec.id).collect();
         let Observation { members, quorum, shards, .. } = &mut self.seen;
         for view in members.iter_mut() {
             let votes =
