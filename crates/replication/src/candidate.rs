@@ -130,7 +130,7 @@ impl Candidate {
         if self.fetching.is_some() || self.silent_new_replica().is_some() || !local.is_full(self.term.shard) {
             return false;
         }
-        if self.may_be_the_refused_copy(local) {
+        if self.may_be_the_refused_copy(local, local.me) {
             return false;
         }
         let may_hold_more = |member| local.routing.peer(member).is_some_and(|peer| peer.up);
@@ -189,7 +189,7 @@ impl Candidate {
 
     /// That a rebuild is getting further, or why the epoch can't be opened, once that is clear.
     pub fn trouble<S: Store, R>(&self, local: &Local<S, R>) -> Option<ShardNews> {
-        if !local.is_full(self.term.shard) || self.may_be_the_refused_copy(local) {
+        if !local.is_full(self.term.shard) || self.may_be_the_refused_copy(local, local.me) {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
         }
         let mut silent = Vec::from_iter(self.silent());
@@ -206,7 +206,7 @@ impl Candidate {
     }
 
     /// A position that is known to cover every acknowledged write, once there are enough witnesses.
-    fn required_position<S, R>(&self, local: &Local<S, R>) -> Option<Position> {
+    fn required_position<S: Store, R>(&self, local: &Local<S, R>) -> Option<Position> {
         let old = match (self.proposal.forced, &self.old) {
             (Forced::No, Some(old)) => old,
             (Forced::No, None) => return Some(Position::default()),
@@ -223,6 +223,9 @@ impl Candidate {
             .map(Testimony::witness)
             .or(self.relayed.get(member).copied())
         {
+            Some(witness) if self.may_be_the_refused_copy(local, *member) => {
+                Word::Answered(Witness { last: Position::default(), ..witness })
+            }
             Some(witness) => Word::Answered(witness),
             None if local.routing.peer(*member).is_some_and(|peer| peer.given_up) => Word::GivenUp,
             None => Word::Awaited,
@@ -243,10 +246,10 @@ impl Candidate {
     }
 
     /// Two copies of this member have led the old epoch, and its log may be the one that the others refused.
-    fn may_be_the_refused_copy<S: Store, R>(&self, local: &Local<S, R>) -> bool {
+    fn may_be_the_refused_copy<S: Store, R>(&self, local: &Local<S, R>, member: MemberId) -> bool {
         let old = self.old.as_ref().filter(|_| self.proposal.forced == Forced::No);
         old.is_some_and(|old| {
-            old.epoch.primary == local.me && local.has_forked(self.term.shard, old.epoch.number)
+            old.epoch.primary == member && local.has_forked(self.term.shard, old.epoch.number)
         })
     }
 
@@ -257,7 +260,10 @@ impl Candidate {
     /// Whose it is, where it meets this member's, and its end if it is a fragment. Only a recovery takes those.
     fn better_log<S: Store, R>(&self, local: &Local<S, R>) -> Option<(MemberId, Position, Option<Position>)> {
         let mine = local.store.state(self.term.shard);
-        let others = self.testimonies.iter().filter(|(member, _)| **member != local.me);
+        let others = self
+            .testimonies
+            .iter()
+            .filter(|(member, _)| **member != local.me && !self.may_be_the_refused_copy(local, **member));
         let promised = self.decision().filter(|decision| decision.is_reached_by(&mine.log));
         let kept = mine.committed.max(promised.map_or(0, |decision| decision.position.index));
         let fragments = (self.testimonies.iter().filter(|_| self.proposal.decision().is_some()))

@@ -44,3 +44,47 @@ fn followers_that_took_different_copies_entries_end_with_one_log() {
         assert_eq!(cluster.ask(members[0], Op::Read), Some(Outcome::Done(1)));
     }
 }
+
+#[test]
+fn no_follower_takes_the_refused_copys_longer_log() {
+    let mut cluster = Cluster::new();
+    assert_eq!([1, 2].map(|_| cluster.ask(1, Op::Increment)), [1, 2].map(|count| Some(Outcome::Done(count))));
+    cluster.swap_process(1, &mut Cluster::new());
+    [Op::Bulk(1), Op::Bulk(2), Op::Increment].into_iter().for_each(|op| _ = cluster.send(1, op));
+    for members in [[2, 1, 3], [1, 2, 3]] {
+        assert!(cluster.change_epoch(&members));
+        assert_eq!(cluster.ask(members[0], Op::Read), Some(Outcome::Done(2)));
+    }
+}
+
+/// The original takes an increment. Its copy logs another write there, which reaches nobody before the next epoch.
+fn diverge_unseen(cluster: &mut Cluster) -> u64 {
+    assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(1)));
+    cluster.swap_process(1, &mut Cluster::new());
+    cluster.cut_links.extend([(1, 2), (1, 3)]);
+    let ticket = cluster.send(1, Op::Bulk(1));
+    cluster.cut_links.clear();
+    ticket
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the increment is lost")]
+fn a_copy_that_nobody_saw_diverge_is_found_out_at_the_next_epoch() {
+    for first in [[1, 2, 3], [2, 1, 3], [2, 3, 4]] {
+        let mut cluster = Cluster::new();
+        let ticket = diverge_unseen(&mut cluster);
+        cluster.restart_process(3);
+        for members in [first, [2, 1, 3], [1, 2, 3]] {
+            if cluster.change_epoch(&members) {
+                assert_eq!(
+                    cluster.ask(members[0], Op::Read),
+                    Some(Outcome::Done(1)),
+                    "the increment is lost"
+                );
+            }
+        }
+        assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
+        assert!(!matches!(cluster.reply(ticket), Some(Outcome::Done(_))), "{first:?}");
+    }
+}
