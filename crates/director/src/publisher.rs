@@ -160,7 +160,7 @@ impl Publisher {
             up,
             leaving: member.standing != Standing::Active,
             given_up: !up && view.map.given_up.contains(&id),
-            weighs_in: view.roster.get(id).filter(|_| view.map.has_weight(id)).map(|it| it.zone as u32),
+            weighs_in: view.roster.get(id).filter(|_| view.map.may_have_weight(id)).map(|it| it.zone as u32),
         })
     }
 

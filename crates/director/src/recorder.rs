@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_protocol::control::{COMMITS_LAG_AFTER, Order};
+use ebb_protocol::control::{Order, SLOW_COMMIT};
 use ebb_protocol::{MemberId, Time};
 
-use crate::Action;
 use crate::facts::View;
 use crate::proposer::Proposer;
+use crate::{Action, SessionId};
 
 const RECORD_EVERY: Duration = Duration::from_secs(1);
 
@@ -22,11 +22,13 @@ pub(crate) struct Recorder {
     was_complete: bool,
     /// The members that have noted a lag, each with when this leader learned of it.
     doubters: BTreeMap<MemberId, Time>,
+    /// The members that know of a slow commit: in which session they heard, and when it was proposed.
+    told: BTreeMap<MemberId, (SessionId, Time)>,
 }
 
 impl Recorder {
     pub fn new(now: Time) -> Self {
-        Self { recorded_at: now, was_complete: false, doubters: BTreeMap::new() }
+        Self { recorded_at: now, was_complete: false, doubters: BTreeMap::new(), told: BTreeMap::new() }
     }
 
     pub fn note_doubter(&mut self, now: Time, member: MemberId) {
@@ -39,31 +41,36 @@ impl Recorder {
 
     /// Due with each sweep.
     pub fn review(&mut self, view: View, proposer: &mut Proposer, actions: &mut Vec<Action>) {
-        if proposer.waiting_since().is_some_and(|since| view.now >= since + COMMITS_LAG_AFTER) {
-            return self.warn_everyone(view, actions);
-        }
+        self.report_slow_commit(view, proposer, actions);
         if view.now < self.recorded_at + RECORD_EVERY || !proposer.has_room() {
             return;
         }
         let earlier = std::mem::replace(&mut self.recorded_at, view.now);
         let is_complete = self.may_lag() && hears_every_primary(view);
-        if std::mem::replace(&mut self.was_complete, is_complete) && is_complete {
-            if proposer.waiting_since().is_none_or(|since| since > earlier) {
-                let released = self.doubters.extract_if(.., |_, since| *since < earlier);
-                actions.extend(released.filter_map(|(member, _)| tell(view, member, false)));
-            }
-        } else if self.may_lag() && !is_complete && has_unheard_shard(view) {
-            // It may be serving, and only those who grant its lease can tell.
-            self.warn_everyone(view, actions);
+        if std::mem::replace(&mut self.was_complete, is_complete)
+            && is_complete
+            && proposer.waiting_since().is_none_or(|since| since > earlier)
+        {
+            let released = self.doubters.extract_if(.., |_, since| *since < earlier);
+            let sessions = released.filter_map(|(member, _)| view.roster.session(member));
+            actions.extend(sessions.map(|it| Action::Send { session: it.id, order: Order::CommitsRecorded }));
         }
         proposer.record_commits();
     }
 
-    fn warn_everyone(&mut self, view: View, actions: &mut Vec<Action>) {
+    /// A leader that has lost its quorum, or whose disks hang, goes on sending pulses.
+    fn report_slow_commit(&mut self, view: View, proposer: &Proposer, actions: &mut Vec<Action>) {
+        let Some(since) = proposer.waiting_since().filter(|since| view.now >= *since + SLOW_COMMIT) else {
+            let told = std::mem::take(&mut self.told).into_keys();
+            let sessions = told.filter_map(|member| view.roster.session(member));
+            return actions
+                .extend(sessions.map(|it| Action::Send { session: it.id, order: Order::SlowCommit(None) }));
+        };
         for member in view.roster.up_from(0) {
-            if !self.doubters.contains_key(&member) {
-                self.note_doubter(view.now, member);
-                actions.extend(tell(view, member, true));
+            if let Some(session) = view.roster.session(member).map(|session| session.id)
+                && self.told.insert(member, (session, since)) != Some((session, since))
+            {
+                actions.push(Action::Send { session, order: Order::SlowCommit(Some(view.now - since)) });
             }
         }
     }
@@ -72,13 +79,4 @@ impl Recorder {
 fn hears_every_primary(view: View) -> bool {
     let mut epochs = view.map.records().flat_map(|record| &record.active).map(|active| &active.epoch);
     epochs.all(|epoch| epoch.replica(epoch.primary).is_some_and(|primary| view.roster.has_stayed(primary)))
-}
-
-fn has_unheard_shard(view: View) -> bool {
-    let mut epochs = view.map.records().flat_map(|record| &record.active).map(|active| &active.epoch);
-    epochs.any(|epoch| !epoch.replicas.iter().any(|replica| view.roster.is_up(replica.member)))
-}
-
-fn tell(view: View, member: MemberId, lag: bool) -> Option<Action> {
-    Some(Action::Send { session: view.roster.session(member)?.id, order: Order::CommitsLag(lag) })
 }

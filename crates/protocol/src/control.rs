@@ -27,8 +27,10 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub const STALL: Duration = Duration::from_millis(1000);
 /// A member that answers, but syncs nothing for this long, is replaced. Busy disks get the benefit of the doubt.
 pub const HUNG_DISK: Duration = Duration::from_secs(5);
-/// After this long with no leader, or none that commits, members note that the map's record of commits is behind.
-pub const COMMITS_LAG_AFTER: Duration = Duration::from_secs(3);
+/// After this long with no leader, or with a slow commit, members note that the map's record of commits is behind.
+pub const COMMITS_LAG_AFTER: Duration = Duration::from_millis(2500);
+/// A commit of the coordinators is slow once it has waited this long.
+pub const SLOW_COMMIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
@@ -76,7 +78,7 @@ pub struct Registration {
     pub map_version: u64,
     /// Each shard's latest entry that it knows to be committed, whether or not its disk still has it.
     pub commits: Vec<(ShardId, Position)>,
-    /// Shards may have served while no leader recorded their commits, and no [`Order::CommitsLag`] has ended that.
+    /// Shards may have served while no leader recorded their commits, and no [`Order::CommitsRecorded`] has ended that.
     pub commits_lag: bool,
 }
 
@@ -233,8 +235,10 @@ pub enum Order {
         decision: Decision,
         lost: Ranks,
     },
-    /// Whether the map's record of commits may be behind. To be kept through a reboot, and given back.
-    CommitsLag(bool),
+    /// The map's record of commits is no longer behind.
+    CommitsRecorded,
+    /// How long the leader's oldest commit has waited, if it is slow. It stands until the next such order or session.
+    SlowCommit(Option<Duration>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

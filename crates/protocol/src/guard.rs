@@ -54,6 +54,7 @@ pub enum Guard {
     WitnessesReachKnownCommit,
     LearnerAwaitsReplicas,
     LaggingRecordNeedsThree,
+    UnrecordedCommitsAreKnown,
     MostMembersAreHeard,
     ChecksumsAgree,
     SettledDirectory,
@@ -101,7 +102,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 95] = [
+    pub const ALL: [Guard; 96] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -153,6 +154,7 @@ impl Guard {
         Guard::WitnessesReachKnownCommit,
         Guard::LearnerAwaitsReplicas,
         Guard::LaggingRecordNeedsThree,
+        Guard::UnrecordedCommitsAreKnown,
         Guard::MostMembersAreHeard,
         Guard::ChecksumsAgree,
         Guard::SettledDirectory,

@@ -6,7 +6,7 @@
 //!
 //! The lease only adds refusals. No other answer rests on it, or on a clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,16 @@ impl Weights {
         let shares = BTreeMap::from_iter(shares);
         let ids = Vec::from_iter(shares.keys().flat_map(|id| id.0.to_le_bytes()));
         Self { half: zones.len() as u64 * ZONE_WEIGHT / 2, digest: xxhash_rust::xxh3::xxh3_64(&ids), shares }
+    }
+
+    /// Of members with their zones, and whether they are leaving. A leaver counts only in a zone where nobody stays, since
+    /// that zone may be what keeps most of the cluster up.
+    pub fn with_leavers<Zone: Ord + Copy>(members: impl IntoIterator<Item = (MemberId, Zone, bool)>) -> Self {
+        let members = Vec::from_iter(members);
+        let kept =
+            BTreeSet::from_iter(members.iter().filter(|(.., leaves)| !leaves).map(|(_, zone, _)| *zone));
+        let weighed = members.into_iter().filter(|(_, zone, leaves)| !leaves || !kept.contains(zone));
+        Self::new(weighed.map(|(member, zone, _)| (member, zone)))
     }
 
     pub fn members(&self) -> impl Iterator<Item = MemberId> {

@@ -140,7 +140,7 @@ pub struct Peer {
     pub leaving: bool,
     /// It is down, and a person has said that it is gone for good, so no shard waits for its word.
     pub given_up: bool,
-    /// The leader's number for its zone, if it has [weight](crate::lease::Weights).
+    /// The leader's number for its zone, if it may have [weight](crate::lease::Weights).
     pub weighs_in: Option<u32>,
 }
 

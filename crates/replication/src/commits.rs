@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use ebb_protocol::log::Position;
-use ebb_protocol::{EpochNumber, ShardId};
+use ebb_protocol::{EpochNumber, ShardId, Time};
 
 #[derive(Default)]
 pub struct Commits {
@@ -16,6 +16,8 @@ pub struct Commits {
     pub suspects_lag: bool,
     /// The leader says that it may be.
     pub(crate) may_lag: bool,
+    /// Since when a commit of this session's leader has been slow.
+    pub slow_since: Option<Time>,
 }
 
 impl Commits {

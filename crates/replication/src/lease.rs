@@ -6,6 +6,10 @@
 //!
 //! If that brings nothing, a few members poll, spread over the order of ids, and the rest ask those and a few others. A
 //! member that hears from nobody before it in that order polls too. Each then stays with the way that worked.
+//!
+//! A member whose commits go unrecorded renews at once, with a *warning*, which each receiver notes on its disk. It stops
+//! serving until a poll has carried that to most of the cluster. Otherwise three replicas that are cut off could serve for
+//! the rest of their leases, with nobody else to know that their record is old.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,6 +27,12 @@ const RESEND: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The same if the source answers, but has no lease yet. After a restart of every pod, more polls would only slow it.
 const PATIENCE_WITH_A_POLL: Duration = Duration::from_secs(8);
+/// How long a member serves before its warning has reached most. With the age of the last record, a slow commit and
+/// [`ebb_protocol::control::COMMITS_LAG_AFTER`], this makes 5 s.
+const WARN_WITHIN: Duration = Duration::from_millis(400);
+const PATIENCE_WITH_A_WARNING: Duration = Duration::from_millis(200);
+/// Members lose a leader within about this long of each other, and one poll warns for them all.
+const SHARE_WARNING_UP_TO_AGE: Duration = Duration::from_millis(500);
 /// These many at the head of the order poll when the usual way fails, and so does each whose place is a power of two.
 const FIRST_POLLERS: usize = 8;
 
@@ -33,14 +43,16 @@ pub(crate) enum LeaseMessage {
         at: Time,
         /// It wants the receiver's own lease, and waits for a fresh one. Otherwise any answer will do.
         wants_fresh: bool,
-        /// The asker has no leader to record its commits.
-        is_leaderless: bool,
+        /// Commits go unrecorded, the asker's or those of a member that has asked it.
+        warns: bool,
     },
     Grant {
         boot: BootId,
         at: Time,
         /// Of the grantor's own lease.
         left: Duration,
+        /// Of the last warning that it knows to have reached most.
+        warning_age: Option<Duration>,
         revoked: Revoked,
     },
 }
@@ -53,6 +65,7 @@ struct Renewal {
     resend_at: Time,
     grantors: BTreeSet<MemberId>,
     weight: u64,
+    warns: bool,
 }
 
 pub(crate) struct Lease {
@@ -61,7 +74,12 @@ pub(crate) struct Lease {
     weights: Weights,
     until: Time,
     pub revoked: Revoked,
-    pub is_leaderless: bool,
+    /// Since when its commits have gone unrecorded.
+    unrecorded_since: Option<Time>,
+    /// When the last poll began that is known to have warned most.
+    warned_at: Option<Time>,
+    /// Another member wants a warning that is no older than this.
+    warning_wanted: Option<Time>,
     /// Whom the map names.
     gatherer: Option<MemberId>,
     /// Whom it asks first. If that is itself, it polls.
@@ -74,14 +92,16 @@ pub(crate) struct Lease {
 
 impl Lease {
     pub fn new(me: MemberId, boot: BootId) -> Self {
-        let (weights, until, revoked, is_leaderless, gatherer, renewal, waiting, outbox) = Default::default();
+        let (weights, until, revoked, gatherer, renewal, waiting, outbox) = Default::default();
         Self {
             me,
             boot,
             weights,
             until,
             revoked,
-            is_leaderless,
+            unrecorded_since: None,
+            warned_at: None,
+            warning_wanted: None,
             gatherer,
             source: me,
             renewal,
@@ -92,7 +112,19 @@ impl Lease {
 
     /// Where nobody has weight, no recovery can count on a lease either.
     pub fn holds(&self, now: Time) -> bool {
-        now < self.until || self.weights.is_empty()
+        let is_overdue = self.unwarned_since().is_some_and(|since| now >= since + WARN_WITHIN);
+        now < self.until && !(is_overdue && Guard::UnrecordedCommitsAreKnown.holds())
+            || self.weights.is_empty()
+    }
+
+    fn unwarned_since(&self) -> Option<Time> {
+        // An age that another member reports is overstated by the round trip.
+        let is_covered = |since| self.warned_at.is_some_and(|at| at + 2 * SHARE_WARNING_UP_TO_AGE >= since);
+        self.unrecorded_since.filter(|since| !is_covered(*since))
+    }
+
+    fn must_warn(&self) -> bool {
+        self.unwarned_since().is_some() || self.warning_wanted > self.warned_at
     }
 
     pub fn weights(&self) -> &Weights {
@@ -115,12 +147,13 @@ impl Lease {
             (self.gatherer, self.source) = (Some(gatherer), gatherer);
             self.renewal.iter_mut().for_each(|renewal| renewal.resend_at = now);
         }
-        self.renew(now);
+        self.renew(now, self.unrecorded_since.is_some());
     }
 
     /// Due with each heartbeat.
-    pub fn renew(&mut self, now: Time) {
-        if self.renewal.is_some() || self.is_older_than(RENEW_AT_AGE, now) {
+    pub fn renew(&mut self, now: Time, is_unrecorded: bool) {
+        self.unrecorded_since = is_unrecorded.then(|| self.unrecorded_since.unwrap_or(now));
+        if self.renewal.is_some() || self.is_older_than(RENEW_AT_AGE, now) || self.must_warn() {
             self.ask_around(now);
         }
     }
@@ -129,15 +162,22 @@ impl Lease {
         if self.weights.is_empty() {
             return;
         }
-        let (me, weight) = (self.me, self.weights.of(self.me));
-        let start =
-            |widens_at| Renewal { since: now, widens_at, resend_at: now, grantors: [me].into(), weight };
-        let renewal = self.renewal.get_or_insert_with(|| start(now + PATIENCE));
-        if now >= renewal.since + LEASE / 2 {
-            *renewal = start(renewal.widens_at);
+        let (me, weight, warns) = (self.me, self.weights.of(self.me), self.must_warn());
+        let start = |widens_at| Renewal {
+            since: now,
+            widens_at,
+            resend_at: now,
+            grantors: [me].into(),
+            weight,
+            warns,
+        };
+        let patience = if warns { PATIENCE_WITH_A_WARNING } else { PATIENCE };
+        let renewal = self.renewal.get_or_insert_with(|| start(now + patience));
+        if now >= renewal.since + LEASE / 2 || warns != renewal.warns {
+            *renewal = start(renewal.widens_at.min(now + patience));
         }
         if now >= renewal.resend_at {
-            renewal.resend_at = now + RESEND;
+            renewal.resend_at = now + if now < renewal.widens_at { RESEND.min(patience) } else { RESEND };
             self.whom_to_ask(now).into_iter().for_each(|member| self.ask(now, member));
         }
         self.count_poll(now);
@@ -162,9 +202,12 @@ impl Lease {
     }
 
     fn ask(&mut self, now: Time, member: MemberId) {
-        let (wants_fresh, is_leaderless) =
-            (member == self.source && self.is_patient(now), self.is_leaderless);
-        self.outbox.push((member, LeaseMessage::Ask { at: now, wants_fresh, is_leaderless }));
+        let warning = self.renewal.as_ref().filter(|renewal| renewal.warns);
+        // Those that still have a leader poll with a warning only if they are asked to.
+        let is_to_warn = warning.is_some_and(|renewal| renewal.grantors.first() == Some(&member));
+        let (wants_fresh, warns) =
+            (is_to_warn || member == self.source && self.is_patient(now), warning.is_some());
+        self.outbox.push((member, LeaseMessage::Ask { at: now, wants_fresh, warns }));
     }
 
     fn is_patient(&self, now: Time) -> bool {
@@ -173,13 +216,18 @@ impl Lease {
 
     fn grant(&mut self, now: Time, member: MemberId, (boot, at): (BootId, Time)) {
         let (left, revoked) = (self.until.saturating_sub(now), self.revoked.clone());
-        self.outbox.push((member, LeaseMessage::Grant { boot, at, left, revoked }));
+        let warning_age = self.warned_at.map(|at| now.saturating_sub(at));
+        self.outbox.push((member, LeaseMessage::Grant { boot, at, left, warning_age, revoked }));
     }
 
     /// `boot` is the sender's.
     pub fn receive(&mut self, now: Time, from: MemberId, boot: BootId, message: LeaseMessage) {
+        if let LeaseMessage::Ask { wants_fresh: true, warns: true, .. } = message {
+            self.warning_wanted = Some(now.saturating_sub(SHARE_WARNING_UP_TO_AGE));
+        }
+        let is_stale = self.is_older_than(SHARE_UP_TO_AGE, now) || self.must_warn();
         match message {
-            LeaseMessage::Ask { at, wants_fresh: true, .. } if self.is_older_than(SHARE_UP_TO_AGE, now) => {
+            LeaseMessage::Ask { at, wants_fresh: true, .. } if is_stale => {
                 self.waiting.insert(from, (boot, at));
                 // It may have started after this poll did.
                 let is_missed = self.renewal.as_ref().is_some_and(|it| !it.grantors.contains(&from));
@@ -192,7 +240,8 @@ impl Lease {
                 self.ask_around(now);
             }
             LeaseMessage::Ask { at, .. } => self.grant(now, from, (boot, at)),
-            LeaseMessage::Grant { boot, at, left, revoked } if boot == self.boot => {
+            LeaseMessage::Grant { boot, at, left, warning_age, revoked } if boot == self.boot => {
+                self.warned_at = self.warned_at.max(warning_age.and_then(|age| at.checked_sub(age)));
                 if Guard::GrantsCarryRevocations.holds() {
                     self.revoked.add(&revoked);
                 }
@@ -214,6 +263,7 @@ impl Lease {
 
     fn count_poll(&mut self, now: Time) {
         if let Some(poll) = self.renewal.take_if(|renewal| self.weights.is_over_half(renewal.weight)) {
+            self.warned_at = self.warned_at.max(poll.warns.then_some(poll.since));
             // Where one other member makes it most, that one has been the source all along.
             self.extend(now, poll.since + LEASE, if now < poll.widens_at { self.source } else { self.me });
         }

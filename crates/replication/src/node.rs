@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Pong, Report};
+use ebb_protocol::control::{
+    COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Holding, Order, Pong, Report, SLOW_COMMIT,
+};
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::lease::{Revoked, Weights};
@@ -182,8 +184,7 @@ impl<S: Store, O: Operation> Node<S, O> {
     /// `boot` is the sender's.
     pub fn receive(&mut self, from: MemberId, boot: BootId, message: Message) {
         if let Body::Lease(message) = message.body {
-            self.local.commits.suspects_lag |=
-                matches!(message, LeaseMessage::Ask { is_leaderless: true, .. });
+            self.local.commits.suspects_lag |= matches!(message, LeaseMessage::Ask { warns: true, .. });
             return self.with_lease(|lease, now| lease.receive(now, from, boot, message));
         }
         if message.epoch < self.local.routing.lineage() {
@@ -201,12 +202,14 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
     }
 
-    /// Due with each heartbeat. `has_leader` is whether one has spoken within [`ebb_protocol::control::COMMITS_LAG_AFTER`].
+    /// Due with each heartbeat. `has_leader` is whether one has spoken within [`COMMITS_LAG_AFTER`].
     pub fn renew_lease(&mut self, has_leader: bool) {
+        let is_stuck =
+            self.local.commits.slow_since.is_some_and(|it| self.local.since(it) >= COMMITS_LAG_AFTER);
         // A process that has had no map has served nothing.
-        self.local.lease.is_leaderless = !has_leader && self.local.routing.sharding().count() > 0;
-        self.local.commits.suspects_lag |= self.local.lease.is_leaderless;
-        self.with_lease(Lease::renew);
+        let is_unrecorded = (is_stuck || !has_leader) && self.local.routing.sharding().count() > 0;
+        self.local.commits.suspects_lag |= is_unrecorded;
+        self.with_lease(|lease, now| lease.renew(now, is_unrecorded));
     }
 
     /// It serves none of these epochs from now on, and tells whomever it grants a lease.
@@ -294,7 +297,11 @@ impl<S: Store, O: Operation> Node<S, O> {
             Order::Sidelined(sidelined) => {
                 (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
             }
-            Order::CommitsLag(lag) => self.local.commits.suspects_lag = lag,
+            Order::CommitsRecorded => self.local.commits.suspects_lag = false,
+            Order::SlowCommit(waited) => {
+                self.local.commits.slow_since =
+                    waited.map(|it| (self.local.now + SLOW_COMMIT).saturating_sub(it))
+            }
             _ => {}
         }
     }
@@ -318,8 +325,8 @@ impl<S: Store, O: Operation> Node<S, O> {
         let was_leaving = is_leaving(local);
         // The leader takes in a member's splits before it sends it a map, so one that lacks any is out of date.
         let (sharding, own) = (update.sharding, local.store.sharding());
-        let is_reweighed =
-            |peer: &Peer| local.routing.peer(peer.id).and_then(|it| it.weighs_in) != peer.weighs_in;
+        let weighing = |peer: &Peer| Some((peer.id, peer.weighs_in?, peer.leaving));
+        let is_reweighed = |peer: &Peer| local.routing.peer(peer.id).and_then(weighing) != weighing(peer);
         let has_new_weights =
             update.complete || !update.forgotten.is_empty() || update.peers.iter().any(is_reweighed);
         if sharding.count() < own.count() || !local.routing.apply(&update) {
@@ -359,8 +366,8 @@ impl<S: Store, O: Operation> Node<S, O> {
             }
         }
         self.shards.touch_active(Shard::watches_routing, |shard| shard.routing_changed(local));
-        let zones = local.routing.peers().filter_map(|peer| Some((peer.id, peer.weighs_in?)));
-        let weights = has_new_weights.then(|| Weights::new(zones));
+        let weights =
+            has_new_weights.then(|| Weights::with_leavers(local.routing.peers().filter_map(weighing)));
         self.with_lease(|lease, now| lease.follow_map(now, weights, update.gatherer));
         std::mem::take(&mut self.unrouted).into_iter().for_each(|request| self.route(request));
         if has_split {

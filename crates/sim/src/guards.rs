@@ -11,7 +11,7 @@ use crate::{Broken, Summary, fleet, salvage};
 
 /// These take faults that random runs would hardly ever line up. The tests of `replication` and `director` do, with each
 /// guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 10] = [
+pub const STAGED_ELSEWHERE: [Guard; 11] = [
     Guard::PassesFollowTheExclusion,
     Guard::OnlyReplicasOnDiskVouch,
     Guard::EveryReplicaVouches,
@@ -20,6 +20,7 @@ pub const STAGED_ELSEWHERE: [Guard; 10] = [
     Guard::WitnessesReachKnownCommit,
     Guard::LearnerAwaitsReplicas,
     Guard::LaggingRecordNeedsThree,
+    Guard::UnrecordedCommitsAreKnown,
     Guard::MostMembersAreHeard,
     Guard::ChecksumsAgree,
 ];
@@ -188,6 +189,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::EveryReplicaVouches
         | Guard::VouchersHaveStayed
         | Guard::LaggingRecordNeedsThree
+        | Guard::UnrecordedCommitsAreKnown
         | Guard::MostMembersAreHeard
         | Guard::ChecksumsAgree => unreachable!("they are staged elsewhere"),
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],

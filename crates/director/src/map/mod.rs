@@ -184,15 +184,14 @@ impl ClusterMap {
             && !self.switched_off.contains(&id)
     }
 
-    /// A leaver loses its weight at once, long before it is stopped.
-    pub(crate) fn has_weight(&self, id: MemberId) -> bool {
-        self.may_be_serving(id) && self.standing(id) == Some(Standing::Active)
+    /// A leaver loses any weight once it is retired or lost, and so before it is stopped.
+    pub(crate) fn may_have_weight(&self, id: MemberId) -> bool {
+        self.may_be_serving(id) && self.member(id).is_ok_and(|it| it.standing == Standing::Active || !it.lost)
     }
 
     pub(crate) fn weights(&self) -> Weights {
-        Weights::new(
-            self.members.iter().filter(|(id, _)| self.has_weight(**id)).map(|(id, it)| (*id, &it.spec.zone)),
-        )
+        let members = self.members.iter().filter(|(id, _)| self.may_have_weight(**id));
+        Weights::with_leavers(members.map(|(id, it)| (*id, &it.spec.zone, it.standing != Standing::Active)))
     }
 
     pub fn version(&self) -> u64 {

@@ -84,3 +84,15 @@ fn new_weights_are_not_known_to_all_while_a_member_is_away() {
     let seen = cluster.observe();
     assert!(seen.all_know_weights && seen.weighed.len() == 9);
 }
+
+#[test]
+fn a_zone_that_is_being_emptied_keeps_its_weight_unless_it_is_lost() {
+    let mut cluster = Cluster::new(&[2; 5], 16, MIB);
+    let (dead, leavers) = (cluster.pick(&[0, 0, 0, 2, 2]), cluster.pick(&[0, 0, 2, 0, 0]));
+    dead.iter().for_each(|member| cluster.kill(*member));
+    cluster.exclude(&leavers);
+    assert_leases_last(&mut cluster, 5 * LEASE);
+    assert!(cluster.is_writable());
+    cluster.exclude(&dead);
+    assert_eq!(cluster.observe().weighed.len(), 6);
+}

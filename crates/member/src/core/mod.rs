@@ -168,6 +168,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
 
     /// The first report of a new session with the coordinators' leader.
     pub fn register(&mut self) -> Report {
+        self.node.commits().slow_since = None;
         self.reported_sizes.clear();
         self.reported_commits.clear();
         self.note_room(BTreeMap::new());

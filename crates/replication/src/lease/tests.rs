@@ -7,6 +7,7 @@ struct Cluster {
     leases: Vec<Lease>,
     now: Time,
     messages: usize,
+    unrecorded: BTreeSet<u32>,
     links: BTreeSet<(u32, u32)>,
 }
 
@@ -15,7 +16,8 @@ impl Cluster {
         let weights = Weights::new((0..size).map(|id| (MemberId(id), id % 5)));
         let mut leases = Vec::from_iter((0..size).map(|id| Lease::new(MemberId(id), BootId(1))));
         leases.iter_mut().for_each(|it| it.follow_map(Time::ZERO, Some(weights.clone()), Some(MemberId(0))));
-        let mut cluster = Self { leases, now: Time::ZERO, messages: 0, links: BTreeSet::new() };
+        let mut cluster =
+            Self { leases, now: Time::ZERO, messages: 0, unrecorded: [].into(), links: BTreeSet::new() };
         cluster.deliver(&|_, _| true);
         assert!(cluster.leases.iter().all(|lease| lease.holds(Time::ZERO)), "a start waits for no timer");
         cluster
@@ -41,7 +43,7 @@ impl Cluster {
         while self.now < end {
             self.now += HEARTBEAT_INTERVAL;
             lapsed.extend(self.leases.iter().filter(|lease| !lease.holds(self.now)).map(|lease| lease.me.0));
-            self.leases.iter_mut().for_each(|lease| lease.renew(self.now));
+            self.leases.iter_mut().for_each(|it| it.renew(self.now, self.unrecorded.contains(&it.me.0)));
             self.deliver(&connects);
         }
         lapsed
@@ -91,4 +93,46 @@ fn whoever_still_has_a_lease_has_heard_what_most_have_revoked() {
     cluster.leases[4..].iter_mut().for_each(|lease| lease.revoked.below = 7);
     assert_eq!(cluster.run(LEASE, |one, other| one > 0 || other == 1), [].into());
     assert!(cluster.leases.iter().all(|lease| lease.revoked.below == 7));
+}
+
+#[test]
+fn members_whose_commits_go_unrecorded_serve_on_only_if_their_warning_reaches_most() {
+    let lapsed = |side: u32| {
+        let (mut cluster, is_inside) = (Cluster::new(10), |id: u32| side >> id & 1 == 1);
+        cluster.unrecorded = (0..10).filter(|id| is_inside(*id)).collect();
+        let connects = |one, other| is_inside(one) == is_inside(other);
+        let at_first = cluster.run(WARN_WITHIN + 2 * HEARTBEAT_INTERVAL, connects);
+        cluster.run(2 * PATIENCE, connects);
+        let has_most = cluster.leases[0].weights.most(|member| is_inside(member.0));
+        let later = cluster.run(LEASE, connects);
+        (has_most, at_first == cluster.unrecorded, later.is_disjoint(&cluster.unrecorded))
+    };
+    for side in 1..1 << 10 {
+        let (has_most, stops_at_once, goes_on) = lapsed(side);
+        assert!(if has_most { goes_on } else { stops_at_once }, "{side:b}");
+    }
+    Guard::switch_off(Some(Guard::UnrecordedCommitsAreKnown));
+    assert!(!lapsed(0b111).1);
+}
+
+#[test]
+fn one_poll_warns_for_all_or_for_a_few_and_stops_nobody() {
+    for unrecorded in [0..90, 70..73] {
+        let mut cluster = Cluster::new(90);
+        (cluster.messages, cluster.unrecorded) = (0, unrecorded.collect());
+        assert_eq!(cluster.run(RENEW_AT_AGE / 2, |_, _| true), [].into());
+        assert!((2 * 89..=4 * 89).contains(&cluster.messages), "{}", cluster.messages);
+        assert_eq!(cluster.run(3 * LEASE, |_, _| true), [].into());
+        assert_eq!(cluster.links.len(), 89);
+    }
+}
+
+#[test]
+fn a_warning_goes_round_a_dead_gatherer() {
+    for (unrecorded, millis) in [(1..90, 750), (70..73, 1500)] {
+        let mut cluster = Cluster::new(90);
+        cluster.unrecorded = unrecorded.collect();
+        cluster.run(Duration::from_millis(millis), |one, _| one > 0);
+        assert_eq!(cluster.run(2 * LEASE, |one, _| one > 0), [0].into());
+    }
 }
