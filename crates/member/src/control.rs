@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_coordinator::LinkEvent;
+use ebb_net::leader::SUSPICION;
 use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Order, Report};
 use ebb_protocol::store::Store;
 use serde::Serialize;
@@ -49,6 +50,9 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 // A timer that is only put off still wakes the thread at its old time.
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
                 member.control.report(heartbeat(&member, &mut load));
+                if member.control.has_heard_within(SUSPICION) {
+                    member.peers.notice_all(member.node.borrow().routing());
+                }
                 let until = member.now() + TURN;
                 let has_swept = member.node.borrow_mut().sweep_receipts(|| member.now() < until);
                 if has_swept || member.node.borrow().wants_flush() {

@@ -11,7 +11,7 @@ use ebb_net::leader::SUSPICION;
 use ebb_net::{Channel, FrameReader, Handshake, LinkSocket, NetError, frame};
 use ebb_protocol::map::Peer;
 use ebb_protocol::{BootId, MemberId};
-use ebb_replication::Message;
+use ebb_replication::{Message, Routing};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::debug;
@@ -96,6 +96,12 @@ impl Peers {
         }
     }
 
+    /// A process whose place was taken over goes on dialling for a lease, and must not get its successor's messages.
+    pub fn notice_all(&self, routing: &Routing) {
+        let linked = Vec::from_iter(self.0.borrow().keys().filter_map(|id| routing.peer(*id)));
+        linked.into_iter().for_each(|peer| self.notice(peer));
+    }
+
     fn remove(&self, peer: MemberId, link: &Rc<Link>) {
         let mut links = self.0.borrow_mut();
         if links.get(&peer).is_some_and(|current| Rc::ptr_eq(current, link)) {
@@ -129,7 +135,11 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, socket: OwnedFd) {
     {
         // When both dial at once, both settle on the lower id's, so that TCP's acknowledgements ride on replies.
         let mut links = member.peers.0.borrow_mut();
-        let keeps_own = |own: &Rc<Link>| own.boot.get() == Some(peer.boot) && member.launch.member < id;
+        let named = member.node.borrow().routing().peer(id).filter(|it| it.up).and_then(|it| it.boot);
+        let keeps_own = |own: &Rc<Link>| match own.boot.get() {
+            Some(boot) if boot == peer.boot => member.launch.member < id,
+            boot => boot.is_some() && boot == named,
+        };
         if !links.get(&id).is_some_and(keeps_own) {
             links.insert(id, link.clone());
         }
