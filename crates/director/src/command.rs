@@ -81,6 +81,8 @@ pub(crate) enum Step {
     GoBack(ForcedEpoch, Decision),
     /// With that decision, a person has given up the keys among these ranks that no holder can read.
     GiveUpRanks(ShardId, Decision, Ranks),
+    /// These epochs have ended, and commits were being recorded until then.
+    Recorded(Vec<(ShardId, EpochNumber)>),
 }
 
 /// A shard that goes on without witnesses.

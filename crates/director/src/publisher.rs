@@ -201,6 +201,9 @@ impl Publisher {
             update.shards.push(record.clone());
             let committed = record.proposed.as_ref().and_then(|_| view.map.committed(shard));
             update.commits.extend(committed.map(|committed| (shard, committed)));
+            let may_lag =
+                view.roster.commits_lag && record.proposed.is_some() && !view.map.is_recorded(shard);
+            update.commits_lag.extend(may_lag.then_some(shard));
             if record.is_settled() && !mentioned(record).any(|other| other == member) {
                 released.push((member, shard));
             }
@@ -228,7 +231,6 @@ fn with_routes(View { map, roster, .. }: View, shards: impl Iterator<Item = Shar
         version: map.version(),
         sharding: map.sharding(),
         gatherer: roster.gatherer(),
-        commits_lag: roster.commits_lag,
         routes: shards.filter_map(|shard| route(&map.shard(shard).record)).collect(),
         ..MapUpdate::default()
     }

@@ -7,9 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_protocol::control::{Order, SLOW_COMMIT};
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::control::{Obstacle, Order, SLOW_COMMIT};
+use ebb_protocol::map::{Replica, ShardRecord};
+use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
+use crate::command::Step;
 use crate::facts::View;
 use crate::proposer::Proposer;
 use crate::{Action, SessionId};
@@ -56,6 +58,12 @@ impl Recorder {
             actions.extend(sessions.map(|it| Action::Send { session: it.id, order: Order::CommitsRecorded }));
         }
         proposer.record_commits();
+        if view.roster.has_met_most && !self.may_lag() {
+            let ended = Vec::from_iter(view.map.records().filter_map(|record| stuck_epoch(view, record)));
+            if !ended.is_empty() {
+                proposer.push(Step::Recorded(ended));
+            }
+        }
     }
 
     /// A leader that has lost its quorum, or whose disks hang, goes on sending pulses.
@@ -76,7 +84,18 @@ impl Recorder {
     }
 }
 
+/// An epoch that a restart has ended, and whose shard awaits a witness. It may wait for long, and through other outages.
+fn stuck_epoch(view: View, record: &ShardRecord) -> Option<(ShardId, EpochNumber)> {
+    let epoch = &record.proposed.as_ref().and(record.active.as_ref())?.epoch;
+    let has_restarted = |it: &Replica| view.roster.is_up(it.member) && !view.roster.has_stayed(it);
+    let is_stuck =
+        matches!(view.situation(record.id).known.attempt.obstacle, Some(Obstacle::NoWitness { .. }));
+    (is_stuck && epoch.replicas.iter().any(has_restarted) && !view.map.is_recorded(record.id))
+        .then_some((record.id, epoch.number))
+}
+
 fn hears_every_primary(view: View) -> bool {
-    let mut epochs = view.map.records().flat_map(|record| &record.active).map(|active| &active.epoch);
+    let open = view.map.records().filter(|record| !view.map.is_recorded(record.id));
+    let mut epochs = open.flat_map(|record| &record.active).map(|active| &active.epoch);
     epochs.all(|epoch| epoch.replica(epoch.primary).is_some_and(|primary| view.roster.has_stayed(primary)))
 }

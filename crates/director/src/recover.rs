@@ -146,7 +146,7 @@ impl Situation<'_> {
                     );
                 }
                 let lacks = "too few replicas can vouch for the latest writes";
-                if self.roster.commits_lag {
+                if self.roster.commits_lag && !self.map.is_recorded(self.record.id) {
                     return Some(format!(
                         "{lacks}, which the coordinators may not have recorded; {}",
                         needs(silent)

@@ -170,6 +170,6 @@ pub struct MapUpdate {
     pub shards: Vec<ShardRecord>,
     /// For those of them that have a proposal, the latest entry that the coordinators know to be committed.
     pub commits: Vec<(ShardId, Position)>,
-    /// Those entries may be of any age, since shards may have served while nothing was recorded.
-    pub commits_lag: bool,
+    /// Those whose entries may be of any age, since they may have served while nothing was recorded.
+    pub commits_lag: Vec<ShardId>,
 }

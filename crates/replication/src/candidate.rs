@@ -235,7 +235,7 @@ impl Candidate {
         let context = Context {
             best_log: self.testimonies.values().map(|theirs| theirs.log.last()).max().unwrap_or_default(),
             committed: commits.filter(|committed| committed.epoch == old.epoch.number).max(),
-            commits_lag: local.commits.may_lag,
+            commits_lag: local.commits.may_lag.contains(&self.term.shard),
         };
         witnesses::required_position(old, word_of, context)
     }

@@ -3,7 +3,7 @@
 //! It learns that from its own replicas, from the map, and from the mark that its last process left. All of these trail
 //! the acknowledgements, so they can show that a log is old, but never that it is current.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::log::Position;
 use ebb_protocol::{EpochNumber, ShardId, Time};
@@ -14,8 +14,8 @@ pub struct Commits {
     has_risen: bool,
     /// This member has reason to think that the coordinators' record is behind. It outlives a reboot.
     pub suspects_lag: bool,
-    /// The leader says that it may be.
-    pub(crate) may_lag: bool,
+    /// The shards for which the leader says that it may be.
+    pub(crate) may_lag: BTreeSet<ShardId>,
     /// Since when a commit of this session's leader has been slow.
     pub slow_since: Option<Time>,
 }

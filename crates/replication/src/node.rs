@@ -348,9 +348,8 @@ impl<S: Store, O: Operation> Node<S, O> {
             }
         }
         update.commits.into_iter().for_each(|(shard, committed)| local.commits.note(shard, committed));
-        if !update.shards.is_empty() {
-            local.commits.may_lag = update.commits_lag;
-        }
+        update.shards.iter().for_each(|record| _ = local.commits.may_lag.remove(&record.id));
+        local.commits.may_lag.extend(update.commits_lag);
         for record in update.shards {
             record.active.iter().for_each(|it| local.commits.forget_before(record.id, it.epoch.number));
             self.shards.touch(record.id).learn(local, record);

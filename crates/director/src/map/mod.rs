@@ -66,6 +66,8 @@ pub struct ClusterMap {
     exclusions: BTreeMap<MemberId, Exclusion>,
     /// For those in `unwritten`: where the keys that no holder can read may be deleted.
     pub(crate) given_up_ranks: BTreeMap<ShardId, Ranks>,
+    /// Epochs that ended while their commits were being recorded.
+    recorded_epochs: BTreeMap<ShardId, EpochNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,9 +121,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last thirteen fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last fourteen fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 13]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 14]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -289,6 +291,10 @@ impl ClusterMap {
             }
             Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::Committed(commits) => self.note_commits(commits),
+            Step::Recorded(epochs) => {
+                outcome.records.extend(epochs.iter().map(|(shard, _)| shard));
+                self.recorded_epochs.extend(epochs);
+            }
             Step::SwitchedOff(members) => {
                 let known = Vec::from_iter(members.into_iter().filter(|it| self.members.contains_key(it)));
                 outcome.members.extend(&known);
@@ -369,7 +375,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=13).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=14).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

@@ -74,6 +74,18 @@ fn two_disks_go_on_once_a_person_gives_up_the_third() {
 }
 
 #[test]
+fn an_outage_of_the_coordinators_during_the_wait_for_a_third_casts_no_doubt() {
+    let (mut cluster, [first, second, third], written) = power_cut(1);
+    [first, second].into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(30));
+    cluster.lose_leader(seconds(10));
+    cluster.run_for(seconds(11));
+    cluster.change(Change::GiveUp([third].into()));
+    assert!(cluster.run_until(Cluster::is_writable) < seconds(15));
+    assert!(primary_has(&cluster, written));
+}
+
+#[test]
 fn a_third_that_returns_after_it_was_given_up_sets_its_copy_aside() {
     for is_given_up_first in [false, true] {
         let (mut cluster, [first, second, third], _) = power_cut(2);
