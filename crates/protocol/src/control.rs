@@ -28,7 +28,7 @@ pub const STALL: Duration = Duration::from_millis(1000);
 /// A member that answers, but syncs nothing for this long, is replaced. Busy disks get the benefit of the doubt.
 pub const HUNG_DISK: Duration = Duration::from_secs(5);
 /// After this long with no leader, or with a slow commit, members note that the map's record of commits is behind.
-pub const COMMITS_LAG_AFTER: Duration = Duration::from_millis(2500);
+pub const COMMITS_LAG_AFTER: Duration = Duration::from_millis(2250);
 /// A commit of the coordinators is slow once it has waited this long.
 pub const SLOW_COMMIT: Duration = Duration::from_millis(500);
 

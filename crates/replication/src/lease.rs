@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const PATIENCE_WITH_A_POLL: Duration = Duration::from_secs(8);
 /// How long a member serves before its warning has reached most. With the age of the last record, a slow commit and
 /// [`ebb_protocol::control::COMMITS_LAG_AFTER`], this makes 5 s.
-const WARN_WITHIN: Duration = Duration::from_millis(400);
+const WARN_WITHIN: Duration = Duration::from_millis(650);
 const PATIENCE_WITH_A_WARNING: Duration = Duration::from_millis(200);
 /// Members lose a leader within about this long of each other, and one poll warns for them all.
 const SHARE_WARNING_UP_TO_AGE: Duration = Duration::from_millis(500);
@@ -178,16 +178,17 @@ impl Lease {
         }
         if now >= renewal.resend_at {
             renewal.resend_at = now + if now < renewal.widens_at { RESEND.min(patience) } else { RESEND };
-            self.whom_to_ask(now).into_iter().for_each(|member| self.ask(now, member));
+            self.whom_to_ask(now).into_iter().for_each(|asked| self.ask(now, asked));
         }
         self.count_poll(now);
     }
 
-    fn whom_to_ask(&self, now: Time) -> BTreeSet<MemberId> {
-        let Some(Renewal { widens_at, grantors, .. }) = &self.renewal else { return BTreeSet::new() };
+    /// Each with whether it is to answer with a fresh lease of its own.
+    fn whom_to_ask(&self, now: Time) -> BTreeMap<MemberId, bool> {
+        let Some(Renewal { widens_at, grantors, warns, .. }) = &self.renewal else { return BTreeMap::new() };
         let source = Some(self.source).filter(|source| *source != self.me);
-        if source.is_some() && now < *widens_at {
-            return source.into_iter().collect();
+        if let Some(source) = source.filter(|_| now < *widens_at) {
+            return [(source, true)].into();
         }
         let is_poller = |place: usize| place < FIRST_POLLERS || place.is_power_of_two();
         let own_place = self.weights.members().take_while(|member| *member < self.me).count();
@@ -197,16 +198,21 @@ impl Lease {
             true => !grantors.contains(member) || is_poller(*place),
             false => is_poller(*place) || own_place.saturating_sub(*place).is_power_of_two(),
         };
-        let wanted = self.weights.members().enumerate().filter(is_wanted).map(|(_, member)| member);
-        wanted.chain(source).filter(|member| *member != self.me).collect()
+        // Those that still have a leader carry a warning on only if they are asked to.
+        let is_to_warn =
+            |place, member| *warns && !polls && (is_poller(place) || grantors.first() == Some(&member));
+        let wanted = self.weights.members().enumerate().filter(is_wanted);
+        let wanted = wanted.map(|(place, member)| (member, is_to_warn(place, member)));
+        source
+            .map(|it| (it, false))
+            .into_iter()
+            .chain(wanted)
+            .filter(|(member, _)| *member != self.me)
+            .collect()
     }
 
-    fn ask(&mut self, now: Time, member: MemberId) {
-        let warning = self.renewal.as_ref().filter(|renewal| renewal.warns);
-        // Those that still have a leader poll with a warning only if they are asked to.
-        let is_to_warn = warning.is_some_and(|renewal| renewal.grantors.first() == Some(&member));
-        let (wants_fresh, warns) =
-            (is_to_warn || member == self.source && self.is_patient(now), warning.is_some());
+    fn ask(&mut self, now: Time, (member, wants_fresh): (MemberId, bool)) {
+        let warns = self.renewal.as_ref().is_some_and(|renewal| renewal.warns);
         self.outbox.push((member, LeaseMessage::Ask { at: now, wants_fresh, warns }));
     }
 
@@ -234,7 +240,7 @@ impl Lease {
                 if !self.holds(now) {
                     self.grant(now, from, (boot, at));
                     if is_missed && self.source == self.me {
-                        self.ask(now, from);
+                        self.ask(now, (from, false));
                     }
                 }
                 self.ask_around(now);

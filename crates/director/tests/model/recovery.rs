@@ -427,6 +427,8 @@ fn a_shard_waits_for_the_source_that_was_decided_on_and_never_starts_empty() {
     cluster.disturb(MemberId(1), |member| member.frozen = false);
     cluster.start(MemberId(1));
     cluster.run_until(Cluster::is_whole);
+    // A primary applies what it has inherited only once it hears of the activation.
+    cluster.run_for(millis(5));
     assert_eq!(keys_on_primaries(&cluster), u64::from(SHARDS));
 }
 
