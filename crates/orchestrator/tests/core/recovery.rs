@@ -130,12 +130,15 @@ fn unknown_members_need_not_be_off_if_the_store_has_every_member_that_a_leader_n
 
 #[test]
 fn members_that_may_still_serve_are_left_out_only_once_they_are_said_to_be_off() {
-    let (snapshot, mut answers) = after_a_move();
+    let (mut snapshot, mut answers) = after_a_move();
+    snapshot.pods.values_mut().for_each(|pod| pod.status.pid = Some(1));
     let away = [1, 2, 3, 4, 5, 6];
     answers.retain(|member, _| !away.contains(&member.0));
     let plan = Plan::new(&snapshot, &answers, None);
     assert_fails(plan.check(&giving_up(&away, false)), ErrorKind::Refused, "db-6 --switched-off`");
-    plan.check(&giving_up(&away, true)).unwrap();
+    assert_fails(plan.check(&giving_up(&away, true)), ErrorKind::Refused, "as running");
+    snapshot.hosts.values_mut().for_each(|host| host.ready = false);
+    Plan::new(&snapshot, &answers, None).check(&giving_up(&away, true)).unwrap();
 }
 
 #[test]

@@ -17,9 +17,14 @@ use super::{GivenUp, Plan, ShardPlan};
 impl Plan<'_> {
     /// Those that gave no answer, and that nobody has said are off.
     fn maybe_running(&self, given_up: &GivenUp) -> BTreeSet<MemberId> {
-        let is_off =
-            |id| self.is_forgotten(id) || given_up.are_switched_off && given_up.members.contains(&id);
+        let is_said_off = |id| given_up.are_switched_off && given_up.members.contains(&id);
+        let is_off = |id| self.is_forgotten(id) || is_said_off(id) && !self.is_seen_running(id);
         self.roster.keys().copied().filter(|id| !self.answers.contains_key(id) && !is_off(*id)).collect()
+    }
+
+    fn is_seen_running(&self, member: MemberId) -> bool {
+        self.snapshot.pods.get(&member).is_some_and(|pod| pod.status.pid.is_some())
+            && self.snapshot.hosts.get(&self.roster[&member].host).is_some_and(|host| host.ready)
     }
 
     /// An epoch serves only while every process that it names runs. With no record, any member may be in one.
@@ -84,6 +89,14 @@ impl Plan<'_> {
 
     pub fn cannot_fence(&self, given_up: &GivenUp) -> Error {
         let running = self.maybe_running(given_up);
+        let seen = Vec::from_iter(running.iter().filter(|id| self.is_seen_running(**id)));
+        if given_up.are_switched_off && !seen.is_empty() {
+            return Error::refused(format!(
+                "the agents still report {} as running, and too little of the cluster answers to stop them. Switch \
+                 their machines off, and run this again once `ebb get hosts` shows that",
+                self.list(seen)
+            ));
+        }
         let why = match self.has_strangers && !given_up.are_switched_off {
             true => {
                 "members that the store can't name may still be serving, and nothing is sure to stop them"
