@@ -48,6 +48,10 @@ Heartbeats carry a digest of each member's weights, and the operator stores the 
 against itself. Three scripts that cut the power just after creation were then refused with three zones of five up, since the digest had yet to arrive. Members now report new
 weights at once.
 
+An independent test, by a model, found two accepted requests that stopped a cluster which had two zones of five down and served everything. A maintenance of one more host was
+called safe, and 128 of 128 writes were then refused. It is now judged by the weights too. And emptying a live zone took its weight away at once, which left two of four. A leaver now keeps its weight
+where nobody stays in its zone, until it is retired or lost. Letting all leavers keep theirs would have made a shrink depend on machines that hold nothing any more.
+
 ## What is revoked
 
 Raising the lineage isn't enough. The coordinators may have kept their quorum, and one member that hears both sides keeps the far side's leases alive. So a grant
@@ -83,6 +87,9 @@ in grants, or without the need for most, one of the first 30 seeds reads a stale
 
 In 1 the two zones must be recoverable, so they are in 2. The three see in 2 just what they would if the two had burned down, when they must serve. So both sides serve, and only
 someone who can look at the machines can prevent it.
+
+The test beat this for a cut that spares the agents. They go on reporting the members as running, which is no silence, and yet the flag was believed. It now counts for no such member.
+With the agents cut off too, nothing was found that differs.
 
 ## Cost
 

@@ -22,10 +22,24 @@ restarted gets no epoch until the leader has met most of the weight. Repairs of 
 | A replica notes the gap on its own disk | A snapshot from before the outage has no note |
 | Send commits to a few other members | A restart may not hear those few |
 | Send them to all | Up to 160 KB a second to each of 1,000 members |
-| **Every member notes that it has had no leader for 3 s** | A shard with two sound disks and an empty third then waits for a person |
+| **Every member notes that it has had no leader for 2.25 s** | A shard with two sound disks and an empty third then waits for a person |
 
 Only the last was built. It costs two syncs a member for each outage. Since a leader meets most members first, it hears of the gap. It releases them once it has heard every primary and
-committed their word. A leader whose own commits hang warns everyone. If only a shard's replicas have lost the leader, their next request for a lease says so, which takes up to 5 s more.
+committed their word.
+
+At first the leader warned everyone once a request for a lease had told of replicas that lacked it, and the bound was given as 10 s. An independent test, by a model, cut the three off from everyone. Nobody
+heard, they served out their leases, and 12.0 of 12 s of writes were lost (`old_disks_after_a_cut`).
+
+| Way | Against |
+|---|---|
+| The leader warns whenever a shard is silent | It can't tell that from a power cut of three machines, after which `ebb forget` would never be enough |
+| **A member with no leader serves only once a poll has warned most** | Requests wait if that poll is slow |
+
+That script now loses 2.9 s. The worst case adds up to 5 s: a record of 1.25 s, 0.5 s until a leader that is cut off says that its commit is slow, 2.25 s and a heartbeat until the member acts, and
+0.65 s for the poll, which is enough to go round a dead poller. One poll of 4 messages a member warns for all.
+
+The same test paused one member for 6 s while shards waited for a dead machine. Its note put every shard in doubt, and nothing could release it, since those shards had no primary. `ebb forget` then did nothing
+(`pause_keeps_forget_from_working`). The map now lists the epochs that ended with no doubt on them. It takes one commit, and only where a shard lacks witnesses.
 
 Commits are now recorded each second, where it was every 5 s. Under load that is 0.8 more syncs a second on each coordinator.
 
@@ -36,7 +50,7 @@ Commits are now recorded each second, where it was every 5 s. Under load that is
 | 1 | Lose power at t |
 | 2 | Acknowledge one more write, lose power before anyone else has heard of it, and are put back to t |
 
-`old_disks_while_coordinators_were_down --brief` is history 2, and still fails. Recording at once after a quiet moment might make it pass, but would do nothing for a busy shard.
+`old_disks_while_coordinators_were_down --brief` is history 2, and still fails. Its writes end within 0.1 s of the power cut. With 1.5 s between, or with the disks put back as files, the shard waits. Recording at once after a quiet moment might make it pass, but would do nothing for a busy shard.
 
 ## The witness rule
 

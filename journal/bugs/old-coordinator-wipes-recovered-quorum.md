@@ -23,5 +23,14 @@ coin's toss even where the clock is right. To the members the two orders look th
 was off. Only the store that is running knows which came last. Letting it decide needs a working quorum to refuse a higher lineage
 and then move above it, which wasn't built.
 
+`set_back_clock_orders_two_recoveries` shows it: 100 of 100 writes are undone, and `status` says converged. Every statement in it is true, so the fault model doesn't
+cover it. An independent test, by a model, worked out three more ways, and built none.
+
+| Way | Against |
+|---|---|
+| A leader that meets data of a lineage that it never knew stops every shard | It also stops where the clock is right, and is too late if its own side has served first |
+| No write until most keepers have saved the lineage | Recoveries that write are then ordered without a clock. But one on a few hosts needs `ebb forget` to write, and while unwritten it can still outrank a later one |
+| The same, and only a saved lineage keeps up with the clock | That closes it, unless forgotten hosts return. Then writes are lost with a right clock, where today none are |
+
 **Test.** The simulator's `old_quorum` restarts twice, the second time on a member that missed the first. It fails without
 `LineageOnlyRises`.
