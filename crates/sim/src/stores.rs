@@ -46,6 +46,8 @@ struct Host {
     saved: Serial,
     labels: BTreeMap<Uid, VolumeLabel>,
     destroyed: BTreeSet<ClusterId>,
+    /// For the check, which forgets none.
+    ever_destroyed: BTreeSet<ClusterId>,
 }
 
 /// A cluster's, a host's or a rollout's name, and one thing that people can ask of it.
@@ -109,10 +111,19 @@ impl Installation {
         let name = format!("{zone}-{}", self.allowed.len());
         let (agent, _) =
             ebb_agent::Core::resume(name.clone(), Join::new(&name, zone).place(), Vec::new(), [].into());
-        let (is_joined, records, saved, labels, destroyed) = Default::default();
+        let (is_joined, records, saved, labels, destroyed, ever_destroyed) = Default::default();
         self.allowed.insert((name.clone(), "listed"), [None, Some(String::new())].into());
-        let host =
-            Host { zone: zone.into(), agent, side: Some(0), is_joined, records, saved, labels, destroyed };
+        let host = Host {
+            zone: zone.into(),
+            agent,
+            side: Some(0),
+            is_joined,
+            records,
+            saved,
+            labels,
+            destroyed,
+            ever_destroyed,
+        };
         self.hosts.insert(name, host);
     }
 
@@ -190,6 +201,10 @@ impl Installation {
             let touched = Touched { everything: true, ..Touched::default() };
             let actions = host.agent.sync(self.stores[side].core.objects(), &touched);
             actions.into_iter().for_each(|action| self.carry_out(&mut host, action));
+            // As the real agent does, once a store that has seen the note runs the cluster all the same.
+            let running =
+                self.stores[side].core.objects().clusters.values().filter(|it| !it.requests.deleted);
+            running.for_each(|cluster| _ = host.destroyed.remove(&cluster.id));
             let report = Report { host: name.into(), saved: host.saved, ..Report::default() };
             host.is_joined = self.handle(side, Request::Report(report)).is_ok();
             self.stores[side].saved.extend(host.is_joined.then(|| (name.into(), host.saved)));
@@ -205,7 +220,7 @@ impl Installation {
                 let first =
                     self.numbers.entry((volume.cluster_id, volume.member)).or_insert(volume.metadata.uid);
                 require!(Requests, *first == volume.metadata.uid, "two volumes are named {name}");
-                let is_revived = host.destroyed.contains(&volume.cluster_id)
+                let is_revived = host.ever_destroyed.contains(&volume.cluster_id)
                     && !host.labels.contains_key(&volume.metadata.uid);
                 // Unless that request was not saved.
                 let mut ids = self.allowed[&(volume.cluster.clone(), "id")].iter().flatten();
@@ -220,6 +235,7 @@ impl Installation {
             Action::Delete(volume) => {
                 host.labels.retain(|_, label| label.volume.cluster_id != volume.cluster_id);
                 host.destroyed.extend(volume.cluster_destroyed.then_some(volume.cluster_id));
+                host.ever_destroyed.extend(&host.destroyed);
             }
             _ => {}
         }
@@ -382,7 +398,8 @@ impl Installation {
             } else {
                 info!("FAULT {name} loses its disk");
                 let host = self.hosts.get_mut(&name).expect("it was listed");
-                (host.records, host.labels, host.destroyed, host.is_joined) = Default::default();
+                (host.records, host.labels, host.destroyed, host.ever_destroyed, host.is_joined) =
+                    Default::default();
             }
         }
     }
