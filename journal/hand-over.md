@@ -57,8 +57,14 @@ The long run had 75 hand-overs of 18 processes, which is 225 moves for each clie
 | redis-rs 1.8.6 | 68, all streams | 0 |
 | valkey-glide 2.7 | 0 | About 16, nearly all timeouts |
 
+With the last rule, 54 more moves of each client doubled nothing. redis-rs reordered a stream in 2, and scans failed in 8 of ioredis's and 4 of node-redis's. Pacing moves ioredis later, so those seals took 3.6 to 3.8 s, and
+its failed scans were probably cut by the switch-off. An error was judged better than a wrong order.
+
 node-redis ties a scan to its node, and fails it when that leaves. So the notice waits up to 650 ms for a last page, which took failures from 8 of 16 moves to 2 of 45 when scans were short. It gained nothing until unused connections were told last,
 since the library's second connection got the notice at once. A longer scan still fails, and so does one that begins while the client connects to the successor.
+
+An idle redis-py client may begin a scan at the sealed gateway, and load a map without it before the second page. `retire_breaks_scans_and_transactions` failed with that `KeyError` in one run of three.
+So a scan that begins there, on a new connection that takes notices, gets the connection closed. The client then begins again at the successor.
 
 After a seal and a power cut, an idle client's next call took 0.1 s or less with ioredis, node-redis and redis-rs. It took 5.1 s with redis-py, which first tries to connect, and valkey-glide timed out.
 

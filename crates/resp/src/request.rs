@@ -66,6 +66,10 @@ impl Request {
         self.bytes
     }
 
+    pub fn begins_a_scan(&self) -> bool {
+        matches!(&self.work, Work::Scan(page) if page.is_first())
+    }
+
     /// Clients don't follow a redirected `SCAN`.
     pub fn is_scan(&self) -> bool {
         matches!(self.work, Work::Scan(_))

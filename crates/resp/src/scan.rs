@@ -47,6 +47,10 @@ impl Page {
         Ok(Self { slot, cursor, shard_end, cursor_after_shard, ..page })
     }
 
+    pub fn is_first(&self) -> bool {
+        self.cursor == 0
+    }
+
     fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
         let cursor = parse_cursor(&arguments[0])?;
         let (mut count, mut pattern, mut wants_strings) = (10, None, true);

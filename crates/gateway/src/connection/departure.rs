@@ -124,7 +124,7 @@ pub(super) struct Departure {
     pub is_redirected: bool,
     pub asks: Asks,
     burst: Burst,
-    ordered_at: Time,
+    pub ordered_at: Time,
     keeps_all_replies: bool,
     notified_at: Option<Time>,
     /// When the socket took the last reply to a request that ran.

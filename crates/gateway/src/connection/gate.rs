@@ -31,6 +31,7 @@ pub enum Gate {
     Open,
     Wait,
     Refuse,
+    Close,
     SendAway(Bytes),
 }
 
@@ -54,7 +55,15 @@ impl<S> Connection<S> {
     ) -> Gate {
         // It changes nothing, and clients don't follow its redirect.
         if request.is_scan() {
-            return Gate::Open;
+            // One that comes back after the hand-over may just have read its notice, and so have a map without this
+            // gateway. It couldn't ask for the second page, but it asks its successor for the first if that fails.
+            let is_latecomer = self
+                .departure
+                .as_ref()
+                .is_some_and(|it| it.state == State::Sealed && it.ordered_at <= self.opened);
+            let closes =
+                is_latecomer && request.begins_a_scan() && self.takes_notices() && !self.has_run_requests();
+            return if closes { Gate::Close } else { Gate::Open };
         }
         let patience_ends = since + self.library.patience.usual;
         let Some(mut departure) = self.departure.take() else {

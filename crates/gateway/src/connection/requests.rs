@@ -58,7 +58,7 @@ impl<S: Socket> Connection<S> {
                 }
                 Some(Step::Close(reply)) => {
                     self.replies.push(reply);
-                    (self.is_ending, self.needs_bytes, self.input) = (true, true, Input::default());
+                    self.end();
                 }
                 Some(_) if self.is_refusing() => self.push_refusal(backend),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
@@ -66,6 +66,7 @@ impl<S: Socket> Connection<S> {
                 Some(Step::Run(request)) => match self.gate(&request, begins_a_send, backend, came, now) {
                     Gate::Open => burst.push(self.submission(request, since, now)),
                     Gate::Wait => self.defer(request, came, now),
+                    Gate::Close => self.end(),
                     Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
                     Gate::SendAway(reply) => self.replies.push(reply),
                 },
@@ -96,6 +97,10 @@ impl<S: Socket> Connection<S> {
             backend.set_patience(patience);
         }
         backend.submit(burst, now);
+    }
+
+    fn end(&mut self) {
+        (self.is_ending, self.needs_bytes, self.input) = (true, true, Input::default());
     }
 
     fn submission(&mut self, operation: Request, since: Time, now: Time) -> Submission<Request> {
