@@ -1,16 +1,17 @@
 //! A cluster that has reached its `volumeSize`.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use ebb_check::{CallError, Client, Connection, Value};
 
-use crate::support::{Ebb, PATIENCE, eventually, log_in_at, number, text};
+use crate::support::{Ebb, PATIENCE, eventually, log_in_at, noise, number, text};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 1";
-static VALUE: [u8; 32 << 10] = [b'v'; 32 << 10];
+static VALUE: LazyLock<Vec<u8>> = LazyLock::new(|| noise(0, 32 << 10).into());
 
 fn set(key: usize) -> [Vec<u8>; 3] {
-    ["SET".into(), key.to_string().into(), VALUE.into()]
+    ["SET".into(), key.to_string().into(), VALUE.clone()]
 }
 
 fn is_refusal(reply: &Value) -> bool {
@@ -42,7 +43,7 @@ fn a_full_member_refuses_more_data_until_keys_are_deleted_or_it_is_given_room() 
     assert!(refused * VALUE.len() >= 2_000_000, "only {refused} values fitted");
     assert!(ebb.ok("status db").contains("volumeSize is reached"));
     assert_eq!(client.call(&["GET", &refused.to_string()]), Ok(Value::Null));
-    assert_eq!(client.call(&["GET", "0"]), Ok(Value::Bulk(VALUE.into())));
+    assert_eq!(client.call(&["GET", "0"]), Ok(Value::Bulk(VALUE.clone())));
 
     for key in 0..refused / 2 {
         assert_eq!(client.call(&["DEL", &key.to_string()]), Ok(Value::Integer(1)));
