@@ -14,7 +14,17 @@ With hosts judged without regard to their clusters, forced maintenance breaks th
 **`kubectl drain`** could have meant a maintenance or a retirement. A drained node is expected to stay safe for as long as one likes, and to have no pods, which only a retirement gives. An eviction is answered with 429 until the host is safe, as a disruption budget would. Accepting it at once
 would have let `kubectl` return when the pods went, before the volumes and the clients had.
 
-**Rolling maintenance** runs in the `ebb` command, since the user's program has to run where the user's keys are. It finds its batches by halving a zone until a dry run is accepted, so it has no rule of its own. `ssh HOST reboot` returns while the host is still up, so the first version would have unsealed a gateway that was about to die. It now goes on only once each host shows a new boot, or has run on for 8 s. A reboot that is scheduled for later still looks like none.
+**Rolling maintenance** runs in the `ebb` command, since the user's program has to run where the user's keys are. It finds its batches by halving a zone until a dry run is accepted, so it has no rule of its own. `ssh HOST reboot` returns while the host is still up, so the first version would have unsealed a gateway that was about to die. It now goes on only once each host shows a new boot, or has run on for 8 s.
+
+Those 8 s are a guess, and no fact can replace it: a command that does nothing and one that sets a reboot for a minute later leave the same history until that minute is up. Only its author knows, and says so with `--reboots`, which waits for each new boot.
+As the default it would hang every command that reboots only when needed. Without it, the run stops once a host that was done shows a new boot, so a late reboot meets few batches and not all of them.
+
+**What an independent test found.**
+
+- A retired host that was also put in maintenance was called safe with six volumes on it, to someone who was about to hand it back. Retirement now decides.
+- When `--for` ran out, the gateway stayed sealed, but the host got its primaries back, and a third zone could be called safe beside two that might still go down. Such a host now stays in the judgement, and its members rest while they are up.
+  Prolonging the whole maintenance would have held a dead member's repair back for ever. Counting it at admission too would refuse people who let maintenances run out, as they always could.
+- `kubectl drain` asks for nothing after its list of pods, so a node with only a gateway was merely cordoned. Retiring at every cordon would make a cordon move data. Such a node now lists its gateway as a pod, to those who select by node.
 
 **`ebb rebalance`** is a replacement whose successors' hosts are claimed in advance. A move needs a difference of two members between two hosts of a zone, so a second run moves nothing. Clients are spread when it ends, because a new host has no gateway until it has a member.
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use ebb_api::{Client, Command, ErrorKind, HostRow, Period, Safety, Status};
+use ebb_api::{Client, Command, ErrorKind, HostRow, Period, Safety, Status, Uid};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -19,7 +19,7 @@ use crate::read::Outage;
 use crate::wait;
 
 const USUAL_PERIOD: Duration = Duration::from_secs(30 * 60);
-/// `reboot` returns before its machine goes down. By this time, an agent that was stopped at once has been missed.
+/// `reboot` returns before its machine goes down. Without `--reboots`, a host gets this long to show that it does.
 const SHUTDOWN: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(250);
 
@@ -27,7 +27,7 @@ const POLL: Duration = Duration::from_millis(250);
 pub struct Options {
     #[arg(value_name = "HOST", required_unless_present = "all")]
     pub hosts: Vec<String>,
-    /// Every host, but for those that have retired
+    /// Every host, but for those that are retired
     #[arg(long, requires = "rolling", conflicts_with = "hosts")]
     all: bool,
     /// For how long, such as 30m; 0s ends it [default with --rolling: 30m for each batch]
@@ -39,9 +39,11 @@ pub struct Options {
     /// Take the hosts in safe batches, and run COMMAND here for each, with $EBB_HOST set
     #[arg(long, requires = "command")]
     pub rolling: bool,
+    /// COMMAND has each host restart, now or later, so none is done until it has
+    #[arg(long, requires = "rolling")]
+    reboots: bool,
     #[command(flatten)]
     pub mode: DryRun,
-    /// A reboot that it asks for must begin at once
     #[arg(last = true, requires = "rolling")]
     command: Vec<String>,
 }
@@ -53,19 +55,23 @@ struct Rolled {
     batches: Vec<Vec<String>>,
 }
 
+/// Each host's present boot, if it has told of one.
+type Boots = BTreeMap<String, Option<Uid>>;
+
 pub async fn roll(client: &Client, options: Options, format: Format) -> Result<()> {
     let period = options.period.map_or(USUAL_PERIOD, |period| period.0);
     ensure!(!period.is_zero(), ebb_api::Error::invalid("with --rolling, --for must be more than 0s"));
     let mut hosts = client.hosts().await?;
     match options.all {
-        true => hosts.retain(|host| !host.retiring || host.members > 0),
+        true => hosts.retain(|host| !host.retiring),
         false => hosts = wait::named_hosts(hosts, &options.hosts)?,
     }
     let rolled = Rolled { dry_run: options.mode.dry_run, batches: batches(client, &hosts, period).await? };
+    let mut done = Boots::new();
     for (index, batch) in rolled.batches.iter().enumerate().filter(|_| !rolled.dry_run) {
         note(&format!("Batch {} of {}: {}", index + 1, rolled.batches.len(), batch.join(" ")));
         // Earlier batches are done, so whatever the cause, this is neither a refusal nor a wait that ran out.
-        take(client, batch, &options.command, period).await.map_err(|error| {
+        take(client, batch, &options, period, &mut done).await.map_err(|error| {
             let (batch, left) = (batch.join(" "), rolled.batches[index + 1..].concat().join(" "));
             let left = if left.is_empty() { left } else { format!(" These have not had their turn: {left}") };
             anyhow!("{error:#}. `ebb maintenance {batch} --for 0s` ends this batch's maintenance.{left}")
@@ -96,10 +102,26 @@ async fn batches(client: &Client, hosts: &[HostRow], duration: Duration) -> Resu
             Ok(_) => batches.push(batch),
         }
     }
-    Ok(batches)
+    let (known, now) = (client.objects().await?.hosts, jiff::Timestamp::now());
+    let is_first = |name: &String| batches.first().is_none_or(|batch| batch.contains(name));
+    let overdue =
+        known.iter().filter(|(name, it)| it.ready && !it.retiring && it.is_overdue(now) && !is_first(name));
+    match Vec::from_iter(overdue.map(|(name, _)| name.as_str())).join(" ").as_str() {
+        "" => Ok(batches),
+        names => bail!(ebb_api::Error::refused(format!(
+            "a maintenance has run out, and its hosts may yet be stopped; `ebb maintenance {names} --for 0s` ends it"
+        ))),
+    }
 }
 
-async fn take(client: &Client, hosts: &[String], command: &[String], period: Duration) -> Result<()> {
+async fn take(
+    client: &Client,
+    hosts: &[String],
+    options: &Options,
+    period: Duration,
+    done: &mut Boots,
+) -> Result<()> {
+    let command = &options.command;
     let maintain = |duration| client.command(Command::Maintenance { hosts: hosts.to_vec(), duration }, false);
     let whole = || until(period, async || missing(client, hosts).await);
     whole().await?;
@@ -110,11 +132,7 @@ async fn take(client: &Client, hosts: &[String], command: &[String], period: Dur
     })
     .await?;
     wait::safe_to_stop(client, hosts, Some(period)).await?;
-    let boots = async || {
-        let known = client.objects().await.map(|objects| objects.hosts).unwrap_or_default();
-        Vec::from_iter(hosts.iter().map(|host| Some(known.get(host)?.gateway.status.as_ref()?.boot)))
-    };
-    let before = boots().await;
+    let before = boots(client, done, period).await?;
     let start = |host: &String| {
         let mut process = std::process::Command::new(&command[0]);
         process
@@ -133,18 +151,45 @@ async fn take(client: &Client, hosts: &[String], command: &[String], period: Dur
         }
     }
     ensure!(failures.is_empty(), failures.join("; "));
-    let (ended, is_new) =
-        (Instant::now(), |(now, then): (&Option<_>, &Option<_>)| now.zip(*then).is_some_and(|(a, b)| a != b));
-    while ended.elapsed() < SHUTDOWN && !boots().await.iter().zip(&before).all(is_new) {
-        sleep(POLL).await;
-    }
+    let ended = Instant::now();
+    let awaited = async || {
+        let known = client.objects().await?.hosts;
+        let is_same =
+            |name: &&String| known.get(*name).map(|it| it.gateway.boot()).as_ref() == before.get(*name);
+        let host = hosts.iter().find(is_same).filter(|_| options.reboots || ended.elapsed() < SHUTDOWN);
+        Ok(host
+            .map(|host| format!("{host} {} restart", if options.reboots { "has yet to" } else { "may yet" })))
+    };
+    until(if options.reboots { period } else { period + SHUTDOWN }, awaited).await?;
     whole().await?;
+    let after = boots(client, done, period).await?;
+    done.extend(after.into_iter().filter(|(name, _)| hosts.contains(name)));
     maintain(Duration::ZERO).await?;
     whole().await
 }
 
+/// Fails if a host that was taken for `done` has restarted since.
+async fn boots(client: &Client, done: &Boots, limit: Duration) -> Result<Boots> {
+    let mut boots = Boots::new();
+    until(limit, async || {
+        boots
+            .extend(client.objects().await?.hosts.iter().map(|(name, it)| (name.clone(), it.gateway.boot())));
+        Ok(None)
+    })
+    .await?;
+    match done.iter().find(|(name, boot)| boots.get(*name).is_some_and(|now| now != *boot)) {
+        Some((name, _)) => {
+            bail!("{name} restarted after its turn; if your command does that, add `--reboots`")
+        }
+        None => Ok(boots),
+    }
+}
+
 /// Until `obstacle` finds none.
-async fn until(limit: Duration, obstacle: impl AsyncFn() -> ebb_api::Result<Option<String>>) -> Result<()> {
+async fn until(
+    limit: Duration,
+    mut obstacle: impl AsyncFnMut() -> ebb_api::Result<Option<String>>,
+) -> Result<()> {
     let (started, mut outage, mut progress) = (Instant::now(), Outage::default(), Progress::new());
     loop {
         let answer = outage.ride_out(obstacle().await)?;

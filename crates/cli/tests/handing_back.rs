@@ -59,6 +59,45 @@ fn a_host_in_maintenance_is_safe_to_stop_only_while_all_such_hosts_can_be_spared
 }
 
 #[test]
+fn maintenance_does_not_make_a_retired_host_safe_to_stop_while_it_has_volumes() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 8");
+    ebb.ok("maintenance a-2 --for 10m");
+    ebb.ok("wait --hosts a-2");
+    ebb.ok("pause db");
+    ebb.ok("retire a-2");
+    assert!(ebb.fails(4, "wait --hosts a-2 --timeout 2s").contains("volumes of db-"));
+    ebb.ok("resume db");
+    assert_eq!(ebb.list("wait --hosts a-2")[0]["members"], 0);
+}
+
+#[test]
+fn a_host_stays_safe_to_stop_after_its_maintenance_runs_out_until_it_restarts() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
+    ebb.create("db", "members: 5, shards: 16");
+    ebb.ok("maintenance a-1 b-1 --for 2s");
+    eventually("its end", || ebb.ok("status db").contains("has run out").then_some(()));
+    ebb.ok("wait --hosts a-1 b-1 --timeout 20s");
+
+    // Those two may go down at any time, so a third can't be spared.
+    assert!(ebb.fails(3, "maintenance c-1 --rolling -- true").contains("a-1 b-1 --for 0s"));
+    ebb.ok("maintenance c-1 --for 10m");
+    assert!(ebb.fails(4, "wait --hosts c-1 --timeout 8s").contains("zones a, b, c"));
+    ebb.ok("maintenance c-1 --for 0s");
+    ebb.ok("wait --hosts a-1 b-1 --timeout 20s");
+
+    ebb.ok("chaos down a-1");
+    ebb.ok("chaos revive a-1");
+    eventually("its primaries", || {
+        (ebb.status("db")["members"][0]["primaries"].as_u64() > Some(0)).then_some(())
+    });
+    eventually("one safe host", || (safe_hosts(&ebb) == "b-1").then_some(()));
+    // The time that was asked for still limits how long repairs are held back.
+    ebb.ok("chaos down db-2");
+    eventually("the repair", || (!ebb.ok("shards db").contains("db-2")).then_some(()));
+}
+
+#[test]
 fn a_rolling_maintenance_restarts_every_host_copies_nothing_and_stops_at_a_failure() {
     let ebb = Ebb::up_with("a=2,b=2,c=2");
     ebb.create("db", "members: 6, coordinators: 3, shards: 8");
@@ -90,6 +129,37 @@ fn a_rolling_maintenance_does_not_take_a_host_for_done_that_is_about_to_go_down(
     std::fs::write(&script, format!("(sleep 1; {down}) > /dev/null 2>&1 &")).unwrap();
     let said = ebb.fails(1, &format!("maintenance a-1 a-2 --for 10s --rolling -- sh {}", script.display()));
     assert!(said.contains("a-1 isn't ready") && said.contains("their turn: a-2"), "{said}");
+}
+
+#[test]
+fn a_rolling_reboot_waits_for_each_host_to_have_restarted() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 8");
+    let said = ebb.fails(1, "maintenance a-1 a-2 --for 12s --rolling --reboots -- true");
+    assert!(said.contains("a-1 has yet to restart") && said.contains("their turn: a-2"), "{said}");
+    ebb.ok("wait --hosts a-1 --timeout 20s");
+    ebb.ok(&format!("maintenance a-1 a-2 --rolling --reboots -- {}", rebooting(&ebb, "true", "$EBB_HOST")));
+}
+
+#[test]
+fn a_rolling_maintenance_stops_if_a_host_restarts_after_its_turn() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
+    ebb.create("db", "members: 5, shards: 8");
+    let late = rebooting(&ebb, "[ $EBB_HOST = b-1 ]", "a-1 b-1");
+    let said = ebb.fails(1, &format!("maintenance a-1 b-1 c-1 --rolling -- {late}"));
+    assert!(said.contains("a-1 restarted after its turn") && said.contains("their turn: c-1"), "{said}");
+}
+
+/// A command that restarts the hosts if the shell's condition holds.
+fn rebooting(ebb: &Ebb, condition: &str, hosts: &str) -> String {
+    let chaos = format!("'{}' --home '{}' chaos", env!("CARGO_BIN_EXE_ebb"), ebb.home().display());
+    let script = ebb.home().join("reboot");
+    std::fs::write(
+        &script,
+        format!("if {condition}; then {chaos} down {hosts} && {chaos} revive {hosts}; fi"),
+    )
+    .unwrap();
+    format!("sh {}", script.display())
 }
 
 #[test]

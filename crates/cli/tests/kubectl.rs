@@ -232,3 +232,16 @@ fn a_cordoned_node_gets_no_new_member_and_a_drained_one_is_safe_to_stop() {
     kubectl.ok("uncordon a-2");
     assert!(host(1)["safeToStop"] == false && host(1)["retiring"] == false);
 }
+
+#[test]
+fn a_drained_node_is_safe_to_stop_though_it_had_only_a_gateway() {
+    let ebb = Ebb::up_with("a=1,b=1,c=2");
+    let kubectl = Kubectl::new(&ebb);
+    ebb.create("db", "members: 4, zones: {a: 1, b: 1, c: 2}, coordinators: 3, shards: 4");
+    let freed = ebb.json("scale db --zones a=1,b=1,c=1")["freedHosts"][0].as_str().unwrap().to_owned();
+    ebb.wait("db");
+    kubectl.ok(&format!("drain {freed} --dry-run=server"));
+    assert!(ebb.list("get hosts").iter().all(|host| host["retiring"] == false));
+    kubectl.ok(&format!("drain {freed} --timeout 2m"));
+    ebb.ok(&format!("wait --hosts {freed} --timeout 0s"));
+}

@@ -25,9 +25,7 @@ pub fn warnings(world: &World) -> impl Iterator<Item = String> {
     let emptied =
         hosts_where(world, |it| it.ready && it.gateway.seal.is_none() && has_clients(it) && !is_used(it));
     let silent = hosts_where(world, |host| is_unsealed(host) && !may_yet_seal(world, host));
-    let overdue = hosts_where(world, |host| {
-        host.ready && host.gateway.seal.is_some() && !host.is_leaving() && !host.in_maintenance(world.now)
-    });
+    let overdue = hosts_where(world, |host| host.ready && !host.is_leaving() && host.is_overdue(world.now));
     let warnings = [
         emptied.map(|hosts| {
             format!(
@@ -41,7 +39,7 @@ pub fn warnings(world: &World) -> impl Iterator<Item = String> {
         }),
         overdue.map(|hosts| {
             format!(
-                "a maintenance has run out, and its hosts take no clients until they restart or you run \
+                "a maintenance has run out, and its hosts take no clients and lead nothing until they restart or you run \
                  `ebb maintenance {} --for 0s`",
                 hosts.join(" ")
             )

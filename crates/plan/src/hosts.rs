@@ -2,6 +2,7 @@
 //!
 //! Its gateway must be sealed, and its clusters must have no need of it: it is retired and has no volume, or it is in
 //! maintenance, leads nothing, and can be spared together with every other such host. What isn't known counts against it.
+//! A maintenance that is [overdue](Host::is_overdue) still counts, so that no timer takes the verdict back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,9 +26,13 @@ pub struct HostNeeds<'a> {
 
 /// The clusters of which [`HostNeeds`] takes a round of pings.
 pub fn clusters_in_maintenance(objects: &Objects, now: Timestamp) -> BTreeSet<String> {
-    let rests = |volume: &&Volume| objects.hosts.get(&volume.host).is_some_and(|it| it.in_maintenance(now));
+    let rests = |volume: &&Volume| objects.hosts.get(&volume.host).is_some_and(|it| may_stop(it, now));
     let runs = |name: &&String| objects.clusters.get(*name).is_some_and(|it| !it.requests.deleted);
     objects.volumes.values().filter(rests).map(|volume| &volume.cluster).filter(runs).cloned().collect()
+}
+
+fn may_stop(host: &Host, now: Timestamp) -> bool {
+    host.in_maintenance(now) || host.is_overdue(now) && !host.is_gone()
 }
 
 impl<'a> HostNeeds<'a> {
@@ -37,7 +42,11 @@ impl<'a> HostNeeds<'a> {
         for snapshot in clusters_in_maintenance(objects, now).iter().filter_map(|name| objects.snapshot(name))
         {
             let name = snapshot.cluster.name();
-            let world = World::new(&snapshot, pinged.get(name), now);
+            let mut world = World::new(&snapshot, pinged.get(name), now);
+            for member in world.members.values_mut() {
+                let is_replaced = member.view.is_some_and(|view| !view.up && view.replicas == 0);
+                member.in_maintenance |= member.host.is_some_and(|host| may_stop(host, now)) && !is_replaced;
+            }
             let problem = maintenance::problem(&world).filter(|_| Guard::HostsAreSparedTogether.holds());
             for member in world.members().filter(|member| member.in_maintenance) {
                 let why = problem.as_ref().map(|it| format!("{name}: {it}")).or_else(|| lead(&world, member));
@@ -53,7 +62,7 @@ impl<'a> HostNeeds<'a> {
         if let Some(folder) = host.set_aside.iter().find(|folder| folder.namesake.is_some()) {
             return Some(format!("it runs a member of another cluster named {}", folder.cluster));
         }
-        if host.in_maintenance(self.now) {
+        if may_stop(host, self.now) && !host.retiring {
             return self.unspared.get(name).cloned();
         }
         if !host.retiring {

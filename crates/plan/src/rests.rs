@@ -6,19 +6,27 @@ use std::time::Duration;
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Change, Observation};
 
-use crate::world::World;
+use crate::world::{Member, World};
 
-/// A restart has no set end, so it gets this long, again and again.
+/// A restart has no set end, nor has an overdue maintenance, so they get this long, again and again.
 const RESTART: Duration = Duration::from_secs(30);
 /// The coordinators' count is coarse. It is given this much extra, so that an operator that runs is the one to end a rest.
 const MARGIN: Duration = Duration::from_secs(6);
+
+/// Whether it goes on resting after its maintenance has run out, since its host may yet be stopped. Only a sound member
+/// does, so that no repair is held back for longer than was asked.
+pub fn is_prolonged(world: &World, member: &Member) -> bool {
+    member.host.is_some_and(|host| host.is_overdue(world.now) && host.fault().is_none()) && member.is_up()
+}
 
 /// `None` while the coordinators' count is near enough.
 pub fn renewal(world: &World, seen: &Observation, resting: &BTreeSet<MemberId>) -> Option<Change> {
     let limit = |id: &MemberId| {
         let member = world.members.get(id).filter(|member| member.in_maintenance);
         let maintenance = member.and_then(|it| it.host?.maintenance_until).map(|until| world.since(until));
-        let restart = world.state.restart.iter().any(|batch| batch.members.contains(id)).then_some(RESTART);
+        let has_no_end = world.state.restart.iter().any(|batch| batch.members.contains(id))
+            || world.members.get(id).is_some_and(|member| is_prolonged(world, member));
+        let restart = has_no_end.then_some(RESTART);
         (*id, maintenance.max(restart).unwrap_or_default() + MARGIN)
     };
     let limits: BTreeMap<MemberId, Duration> = resting.iter().map(limit).collect();

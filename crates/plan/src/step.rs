@@ -447,7 +447,7 @@ fn can_hold_data(world: &World, seen: &Observation) -> bool {
 }
 
 fn policy(world: &World) -> Policy {
-    let mut resting = ids(world.members().filter(|member| member.in_maintenance));
+    let mut resting = ids(world.members().filter(|it| it.in_maintenance || rests::is_prolonged(world, it)));
     resting.extend(world.state.restart.iter().flat_map(|batch| &batch.members));
     let starting = |member: &&Member| {
         let young = world.since(member.volume.metadata.creation_timestamp) < START_LIMIT;

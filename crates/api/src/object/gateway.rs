@@ -72,6 +72,10 @@ impl HostGateway {
         self.seal.or(own.filter(|_| self.obeyed() != own))
     }
 
+    pub fn boot(&self) -> Option<Uid> {
+        self.status.as_ref().map(|status| status.boot)
+    }
+
     pub fn obeyed(&self) -> Option<Seal> {
         self.status.as_ref()?.seal
     }

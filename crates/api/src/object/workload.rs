@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, MemberId, capacity::DiskReport};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, HostGateway, Metadata, Uid};
+use super::{Cluster, HostGateway, Metadata, Seal, Uid};
 use crate::{Config, member_name};
 
 /// A machine, or a share of one, looked after by one agent.
@@ -146,6 +146,16 @@ impl Host {
 
     pub fn in_maintenance(&self, now: Timestamp) -> bool {
         self.maintenance_until.is_some_and(|until| now < until)
+    }
+
+    /// Its maintenance has run out, but it hasn't restarted, and nobody has ended that. Whoever was told that it is safe
+    /// to stop may yet act on it.
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        let boot = self.gateway.boot();
+        let awaits_restart =
+            |seal: Seal| (seal.maintenance_until, seal.boot.or(boot)) == (self.maintenance_until, boot);
+        self.maintenance_until.is_some_and(|until| now >= until)
+            && self.gateway.seal.is_some_and(awaits_restart)
     }
 }
 

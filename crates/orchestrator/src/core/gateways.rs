@@ -37,12 +37,8 @@ impl Transaction<'_> {
         let concerned = self.objects().hosts.values().filter(|it| is_asked(it) || it.gateway.seal.is_some());
         let mut changes = Vec::new();
         for host in concerned {
-            let boot = host.gateway.status.as_ref().map(|status| status.boot);
+            let boot = host.gateway.boot();
             let maintenance_until = host.maintenance_until.filter(|_| host.in_maintenance(now));
-            let awaits_restart = |seal: Seal| {
-                seal.maintenance_until.is_some()
-                    && (seal.maintenance_until, seal.boot.or(boot)) == (host.maintenance_until, boot)
-            };
             let wanted = match host.gateway.seal {
                 None => Some(Seal { id: Default::default(), since: now, maintenance_until, boot }),
                 Some(seal) if maintenance_until.is_some() && maintenance_until != seal.maintenance_until => {
@@ -50,7 +46,7 @@ impl Transaction<'_> {
                 }
                 Some(seal) => {
                     let stays =
-                        is_asked(host) || awaits_restart(seal) || self.check_ready_for_requests().is_err();
+                        is_asked(host) || host.is_overdue(now) || self.check_ready_for_requests().is_err();
                     stays.then_some(Seal { boot: seal.boot.or(boot), ..seal })
                 }
             };

@@ -206,7 +206,7 @@ impl World {
             return BTreeSet::new();
         };
         let is_asked =
-            |host: &&ebb_api::Host| if host.in_maintenance(now) { seen.is_some() } else { host.retiring };
+            |host: &&ebb_api::Host| host.retiring || seen.is_some() && host.maintenance_until.is_some();
         let mut asked = core.objects().hosts.values().filter(is_asked).peekable();
         if asked.peek().is_none() {
             return BTreeSet::new();

@@ -2,6 +2,8 @@
 //!
 //! A member can't start elsewhere without its data, so an eviction retires the pod's host. It is then answered as if a
 //! disruption budget held it, which makes `kubectl drain` ask again, until that host is safe to stop.
+//!
+//! A drain that finds no pod asks for nothing more, so a node without pods lists its gateway as one.
 
 use axum::{
     Extension, Json,
@@ -13,8 +15,25 @@ use ebb_api::Command;
 use serde_json::{Value, json};
 
 use super::write::{WriteOptions, current, read_only, updated};
-use super::{Answer, not_found, render::Kind, status};
+use super::{
+    Answer, not_found,
+    render::{self, Kind, Rendered},
+    status,
+};
 use crate::server::App;
+
+/// The start of such a pod's name, which no member's can have.
+const GATEWAY: &str = "gateway.";
+
+/// `None` if a drain has nothing to wait for there.
+pub async fn gateway_pod(app: &App, node: &str) -> Option<Rendered> {
+    app.service
+        .hosts()
+        .await
+        .iter()
+        .find(|row| row.name == node && row.ready && !(row.retiring && row.safe_to_stop))?;
+    Some(render::gateway(app.service.feed.read().objects.hosts.get(node)?, format!("{GATEWAY}{node}")))
+}
 
 pub async fn update(
     Extension(app): Extension<App>,
@@ -48,6 +67,7 @@ pub async fn evict(
     let host = {
         let objects = &app.service.feed.read().objects;
         let name = objects.pods.get(&pod).map(|it| &it.host).or(objects.volumes.get(&pod).map(|it| &it.host));
+        let name = name.map(String::as_str).or(pod.strip_prefix(GATEWAY));
         name.and_then(|name| objects.hosts.get(name)).map(|host| (host.metadata.name.clone(), host.retiring))
     };
     if let Some((host, false)) = &host {
@@ -61,7 +81,7 @@ pub async fn evict(
     }
     // Nothing says where a pod was once it is gone, so then every emptied host of a drain is waited for.
     let awaited = app.service.hosts().await.into_iter().find(|row| match &host {
-        Some((host, _)) => row.name == *host,
+        Some((host, _)) => row.name == *host && !(row.safe_to_stop && pod.starts_with(GATEWAY)),
         None => row.retiring && row.ready && row.members == 0 && !row.safe_to_stop,
     });
     let row = awaited.ok_or_else(|| not_found(Kind::Pod, &pod))?;

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{
-    Answer, conditions, not_found,
+    Answer, conditions, nodes, not_found,
     render::{Kind, Rendered},
 };
 use crate::{feed::View, server::App};
@@ -24,6 +24,7 @@ use crate::{feed::View, server::App};
 /// How often a watch of clusters or nodes has them judged again.
 const JUDGEMENT_POLL: Duration = Duration::from_millis(500);
 const PHASE: &str = "/status/phase";
+const NODE: &str = "/spec/nodeName";
 const LOG_POLL: Duration = Duration::from_millis(200);
 
 #[derive(Deserialize, Default)]
@@ -70,6 +71,10 @@ impl Selector {
         conditions::add(app, items.iter_mut().map(|(_, item)| item).collect()).await;
         items.retain(|(_, item)| self.matches(item, |_| true));
         items
+    }
+
+    fn node(&self) -> Option<&str> {
+        self.0.iter().find(|(pointer, equal, _)| pointer == NODE && *equal).map(|(.., node)| node.as_str())
     }
 
     fn matches(&self, item: &Rendered, counts: fn(&str) -> bool) -> bool {
@@ -120,7 +125,12 @@ pub async fn list(
         let watcher = Watcher { app, kind, selector, table, version: 0, statuses: BTreeMap::new() };
         return Ok(watch(watcher, &options).await);
     }
-    let (items, version) = every(kind, &app, "ADDED");
+    let (mut items, version) = every(kind, &app, "ADDED");
+    if let Some(node) = selector.node().filter(|_| kind == Kind::Pod)
+        && !items.iter().any(|(_, pod)| selector.matches(pod, |pointer| pointer == NODE))
+    {
+        items.extend(nodes::gateway_pod(&app, node).await.map(|pod| ("ADDED", pod)));
+    }
     let items = selector.select(&app, items).await.into_iter().map(|(_, item)| item).collect();
     let shape = if table { Kind::as_table } else { Kind::as_list };
     Ok(Json(shape(kind, items, version)).into_response())

@@ -224,6 +224,22 @@ fn pod(objects: &Objects, pod: &Pod) -> Rendered {
     rendered
 }
 
+/// A host's gateway, as a pod of this name.
+pub fn gateway(host: &Host, name: String) -> Rendered {
+    let (Host { metadata: node, zone, ip, .. }, metadata) =
+        (host, Metadata { name, ..host.metadata.clone() });
+    let mut rendered = Kind::Pod.render(
+        &metadata,
+        &[("ebb/role", "gateway"), (ZONE_LABEL, zone)],
+        json!({"nodeName": node.name, "containers": [{"name": "gateway", "image": "ebb"}]}),
+        json!({"phase": "Running", "podIP": ip, "conditions": condition("Ready", true)}),
+        json!([metadata.name, "1/1", "Running", 0, zone, age(node), ip, node.name, null]),
+    );
+    rendered.object["metadata"]["ownerReferences"] =
+        json!([{"apiVersion": "v1", "kind": "Node", "name": node.name, "uid": node.uid, "controller": true}]);
+    rendered
+}
+
 /// Without what only a judgement of the host says.
 fn node(host: &Host) -> Rendered {
     let Host { metadata, zone, ip, pid, ready, retiring, .. } = host;
