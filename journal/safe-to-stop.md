@@ -21,10 +21,12 @@ As the default it would hang every command that reboots only when needed. Withou
 
 **What an independent test found.**
 
+- A host that never had a member had no gateway to confirm a seal, so it was never safe, and one spare machine stopped a rolling maintenance. A seal now starts the gateway. Taking a missing report for a seal would have trusted an old store.
 - A retired host that was also put in maintenance was called safe with six volumes on it, to someone who was about to hand it back. Retirement now decides.
 - When `--for` ran out, the gateway stayed sealed, but the host got its primaries back, and a third zone could be called safe beside two that might still go down. Such a host now stays in the judgement, and its members rest while they are up.
   Prolonging the whole maintenance would have held a dead member's repair back for ever. Counting it at admission too would refuse people who let maintenances run out, as they always could.
 - `kubectl drain` asks for nothing after its list of pods, so a node with only a gateway was merely cordoned. Retiring at every cordon would make a cordon move data. Such a node now lists its gateway as a pod, to those who select by node.
+- `kubectl drain` repeats an eviction by the pod's name. The operator's pod keeps its name when it moves, so each repeat retired the host to which it had just gone. Its eviction now only deletes it.
 
 **`ebb rebalance`** is a replacement whose successors' hosts are claimed in advance. A move needs a difference of two members between two hosts of a zone, so a second run moves nothing. Clients are spread when it ends, because a new host has no gateway until it has a member.
 

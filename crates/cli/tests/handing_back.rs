@@ -59,6 +59,16 @@ fn a_host_in_maintenance_is_safe_to_stop_only_while_all_such_hosts_can_be_spared
 }
 
 #[test]
+fn a_host_that_never_had_a_member_can_be_retired_and_rebooted() {
+    let ebb = Ebb::up_with("a=2,b=2,c=1");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 8");
+    assert_eq!(hosts_where(&ebb, |host| host["members"] == 0), "a-2 b-2");
+    ebb.ok("retire a-2");
+    ebb.ok("wait --hosts a-2 --timeout 1m");
+    ebb.ok(&format!("maintenance b-2 --for 1m --rolling --reboots -- {}", rebooting(&ebb, "true", "b-2")));
+}
+
+#[test]
 fn maintenance_does_not_make_a_retired_host_safe_to_stop_while_it_has_volumes() {
     let ebb = Ebb::up_with("a=2,b=1,c=1");
     ebb.create("db", "members: 4, coordinators: 3, shards: 8");

@@ -245,3 +245,17 @@ fn a_drained_node_is_safe_to_stop_though_it_had_only_a_gateway() {
     kubectl.ok(&format!("drain {freed} --timeout 2m"));
     ebb.ok(&format!("wait --hosts {freed} --timeout 0s"));
 }
+
+#[test]
+fn a_drain_of_the_operators_node_retires_no_other() {
+    let ebb = Ebb::up_with("a=3,b=2,c=2");
+    let kubectl = Kubectl::new(&ebb);
+    ebb.create("db", "members: 3, coordinators: 3, shards: 4");
+    let pods = ebb.list("get pods");
+    let node = pods.iter().find(|pod| pod["name"] == "ebb-operator").unwrap()["host"].as_str().unwrap();
+    kubectl.ok(&format!("drain {node} --timeout 1m"));
+    for host in ebb.list("get hosts") {
+        let is_drained = host["name"] == node;
+        assert!(host["retiring"] == is_drained && host["safeToStop"] == is_drained, "{host}");
+    }
+}

@@ -61,8 +61,8 @@ struct Agent {
     saving_pods: Semaphore,
     reporter: Reporter,
     trash: Trash,
-    /// Told whenever a member runs here.
-    has_member: Notify,
+    /// Told whenever a member runs here, or a seal is asked for, which only a gateway can confirm.
+    needs_gateway: Notify,
 }
 
 pub(crate) async fn run(settings_file: &Path) -> Result<()> {
@@ -97,7 +97,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         saving_pods: Semaphore::new(PODS_SAVED_AT_ONCE),
         reporter: Reporter::default(),
         trash: Trash::start(&dir)?,
-        has_member: Notify::new(),
+        needs_gateway: Notify::new(),
         home: home.clone(),
         settings,
         dir,
@@ -220,6 +220,9 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
                 Ok(touched) => {
                     agent.reporter.follow(watch.objects());
                     host.borrow_mut().sync(watch.objects(), &touched, watch.cursor());
+                    if watch.objects().hosts.get(name).is_some_and(|it| it.gateway.seal.is_some()) {
+                        agent.needs_gateway.notify_one();
+                    }
                     // The orchestrator has seen the notes, so a cluster that runs all the same was restored.
                     let running = watch.objects().clusters.values().filter(|it| !it.requests.deleted);
                     for restored in running.filter(|cluster| destroyed.remove(&cluster.id)) {
@@ -248,11 +251,11 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     }
 }
 
-/// A host has a gateway from its first member on, and for good, since clients keep its addresses.
+/// A host has a gateway from its first member or seal on, and for good, since clients keep its addresses.
 async fn keep_gateway(agent: Arc<Agent>) {
     let folder = gateway::folder_beside(&agent.dir.settings());
     if !folder.exists() {
-        agent.has_member.notified().await;
+        agent.needs_gateway.notified().await;
     }
     gateway::keep_running(agent.executable.clone(), Role::Gateway, agent.dir.settings(), folder).await;
 }

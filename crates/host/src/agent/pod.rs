@@ -156,7 +156,7 @@ impl Runner {
             },
         };
         if self.plan.member.is_some() {
-            self.agent.has_member.notify_one();
+            self.agent.needs_gateway.notify_one();
         }
         tokio::select! {
             exit = process.ended() => {

@@ -3,7 +3,7 @@
 //! A member can't start elsewhere without its data, so an eviction retires the pod's host. It is then answered as if a
 //! disruption budget held it, which makes `kubectl drain` ask again, until that host is safe to stop.
 //!
-//! A drain that finds no pod asks for nothing more, so a node without pods lists its gateway as one.
+//! A drain that finds no pod asks for nothing more, so a node that runs no member lists its gateway as one.
 
 use axum::{
     Extension, Json,
@@ -11,7 +11,7 @@ use axum::{
     extract::{Path, Query},
     http::{HeaderMap, StatusCode},
 };
-use ebb_api::Command;
+use ebb_api::{Command, OPERATOR_POD, PodSelection};
 use serde_json::{Value, json};
 
 use super::write::{WriteOptions, current, read_only, updated};
@@ -64,6 +64,13 @@ pub async fn evict(
 ) -> Answer<(StatusCode, Json<Value>)> {
     let eviction: Value = serde_json::from_slice(&body).unwrap_or_default();
     options.dry_run = options.dry_run.or(eviction["deleteOptions"]["dryRun"][0].as_str().map(Into::into));
+    let evicted =
+        || (StatusCode::CREATED, Json(json!({"kind": "Status", "apiVersion": "v1", "status": "Success"})));
+    // It keeps its name when it moves, so its host may no longer be the one that is being drained.
+    if pod == OPERATOR_POD {
+        let command = Command::DeletePods { pods: PodSelection::Named(vec![pod]), new_addresses: false };
+        return options.run(&app, command).await.map(|_| evicted());
+    }
     let host = {
         let objects = &app.service.feed.read().objects;
         let name = objects.pods.get(&pod).map(|it| &it.host).or(objects.volumes.get(&pod).map(|it| &it.host));
@@ -74,10 +81,7 @@ pub async fn evict(
         options.run(&app, Command::Retire { hosts: vec![host.clone()], undo: false }).await?;
     }
     if options.dry_run.is_some() && host.is_some() {
-        return Ok((
-            StatusCode::CREATED,
-            Json(json!({"kind": "Status", "apiVersion": "v1", "status": "Success"})),
-        ));
+        return Ok(evicted());
     }
     // Nothing says where a pod was once it is gone, so then every emptied host of a drain is waited for.
     let awaited = app.service.hosts().await.into_iter().find(|row| match &host {

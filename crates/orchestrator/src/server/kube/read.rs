@@ -9,7 +9,7 @@ use axum::{
     http::{HeaderMap, header},
     response::{IntoResponse, Response},
 };
-use ebb_api::{Error, LogPosition};
+use ebb_api::{Error, LogPosition, OPERATOR_POD};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -127,7 +127,9 @@ pub async fn list(
     }
     let (mut items, version) = every(kind, &app, "ADDED");
     if let Some(node) = selector.node().filter(|_| kind == Kind::Pod)
-        && !items.iter().any(|(_, pod)| selector.matches(pod, |pointer| pointer == NODE))
+        && !items
+            .iter()
+            .any(|(_, pod)| pod.name() != OPERATOR_POD && selector.matches(pod, |pointer| pointer == NODE))
     {
         items.extend(nodes::gateway_pod(&app, node).await.map(|pod| ("ADDED", pod)));
     }
