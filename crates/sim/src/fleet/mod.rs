@@ -39,7 +39,13 @@ const STORM: Duration = Duration::from_secs(200);
 const PATIENCE: Duration = Duration::from_secs(600);
 
 pub fn run(seed: u64) -> Result<Summary, Broken> {
-    verdict::catch(|| Fleet::new(seed).run())
+    verdict::catch(|| {
+        let fleet = Fleet::new(seed);
+        if fleet.job == Job::Scale(3) {
+            Fleet { job: Job::ShrinkAndRetire, ..Fleet::new(seed) }.run();
+        }
+        fleet.run()
+    })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,7 +89,7 @@ impl Fleet {
         let mut random = Random::seed_from_u64(seed);
         let names = (1..=random.random_range(3..=6)).map(|number| format!("c{number}"));
         let soak = Period(Duration::from_secs(*[0, 1, 8].choose(&mut random).expect("there are soaks")));
-        let jobs = [Job::Scale(3), Job::Scale(12), Job::Reconfigure, Job::Retire, Job::ShrinkAndRetire];
+        let jobs = [Job::Scale(3), Job::Scale(12), Job::Reconfigure, Job::Retire];
         Fleet {
             model: Model::with_zones("abc"),
             job: *jobs.choose(&mut random).expect("there are jobs"),
