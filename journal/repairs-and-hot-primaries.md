@@ -30,8 +30,19 @@ The busiest member over the greater of the mean and the hottest shard, at worst 
 | 54, 512 | 1.30 | 1.00 | 1.00 |
 | 90, 1024 | 1.39 | 1.00 | 1.00 |
 
-The aim was 1.2, which the worst seed misses. The guess was a local minimum, so a second step was built that moved a heavy shard and passed light ones on. It gained nothing, and was deleted. The likelier cause, which wasn't checked, is that a member shares its shards with only
-a few others, so a busy neighbourhood can be relieved only by moving data. Over six further counts with fresh noise, no primary moved straight back.
+The aim was 1.2, which the worst seed misses. The guess was a local minimum, so a second step was built that moved a heavy shard and passed light ones on. It gained nothing, and was deleted. The cause is that a member shares its shards with only
+a few others, so a busy neighbourhood can be relieved only by moving data. In that seed, the shards that three members have among themselves come to 1.197 for each, whoever leads them. Over six further counts with fresh noise, no primary moved straight back.
+
+That table flatters large clusters, where the hottest key alone outweighs a member's share and so sets the yardstick. With keys capped at a part of a share, the median and the worst of 20 seeds are:
+
+| Members, shards | A fifth | A half | Four fifths |
+|---|---|---|---|
+| 9, 128 | 1.09, 1.10 | 1.10, 1.13 | 1.10, 1.13 |
+| 15, 256 | 1.10, 1.22 | 1.14, 1.31 | 1.15, 1.42 |
+| 54, 512 | 1.12, 1.18 | 1.14, 1.30 | 1.17, 1.24 |
+| 90, 1024 | 1.14, 1.18 | 1.16, 1.25 | 1.15, 1.51 |
+
+From 15 members up, 22 of 180 runs miss 1.2. This is open (`the_busiest_member_is_near_the_mean_if_no_key_forbids_that`). Moving a replica of a hot shard to a cold neighbourhood hasn't been tried.
 
 **Splits.** Nothing says which half of a shard is the busy one, so a split voids all counts. But a growth splits first and plans at once, and so planned nearly blind: one member was left with 3 of 10 hot tags. The primaries are now weighed again a second or two after the
 last split, and a growth under load waits for that.
