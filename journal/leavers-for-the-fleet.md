@@ -14,6 +14,9 @@ many hosts, they stand, so hosts with one member each still go fullest first. `f
 
 A scale is now always a list of steps, one for each cluster, which are taken at once or by a rollout. `--retire` marks the hosts at once and keeps each cluster on them until its step, which both resizes it and lets it leave.
 
+A person's own shrink during such a rollout first took members from hosts that were to stay, and so moved data onto retiring ones. Those now go first in any shrink.
+Disks were first compared in whole GiB, which freed four hosts where five would do (`fleet_frees_its_small_disks`). They are now compared by ratio.
+
 One cluster that shrinks by itself, without `--retire auto`, still spreads over its hosts. Packing costs room and processors, and is of use only to someone who hands the machines back.
 
 Odd members go to the zones whose hosts have the fewest members of other clusters. Ten clusters of 3 used to fill zones a to c with 10 members each and leave two zones empty. They now put 2 on each of 15 hosts.

@@ -63,7 +63,9 @@ fn candidates<'w, 'a>(objects: &Objects, worlds: &'w [World<'a>]) -> Vec<(&'a st
     let (voters, mut hosts) = (Vec::from_iter(worlds.iter().map(World::voters)), Vec::from_iter(hosts));
     hosts.sort_by_cached_key(|(_, tenants)| {
         let seats = tenants.iter().filter(|(cluster, member)| voters[*cluster].contains(&member.id)).count();
-        let disk = tenants[0].1.host.and_then(|host| host.disk.as_ref()).map(|disk| disk.space.size >> 30);
+        let disk = tenants[0].1.host.and_then(|host| host.disk.as_ref());
+        // In steps of about 9%, so that disks of one model count as alike.
+        let disk = disk.map(|disk| (8.0 * (disk.space.size as f64).log2()) as u32);
         // Clients are sent to the hosts of the oldest members.
         (tenants.len(), disk, seats, Reverse(tenants.iter().map(|(_, member)| member.id).min()))
     });

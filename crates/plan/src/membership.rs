@@ -316,7 +316,7 @@ impl<'w, 'a> Tenancy<'w, 'a> {
     }
 }
 
-/// Of members that are equally fit, those on hosts that are to be freed leave first, then those on the fullest disks,
+/// Of members that are equally fit, those on hosts to be retired or freed leave first, then those on the fullest disks,
 /// and then those on the busiest hosts.
 fn take_surplus<'m, 'a>(
     world: &World<'a>,
@@ -326,7 +326,8 @@ fn take_surplus<'m, 'a>(
 ) -> Vec<&'m Member<'a>> {
     let (voters, mut tenancy) = (world.voters(), Tenancy::new(world, disks, kept));
     let place = |member: &Member| {
-        world.snapshot.hosts_to_free.iter().position(|host| *host == member.volume.host).unwrap_or(usize::MAX)
+        let place = world.snapshot.hosts_to_free.iter().position(|host| *host == member.volume.host);
+        (!member.awaits_its_turn, place.unwrap_or(usize::MAX))
     };
     let mut left =
         Vec::from_iter(kept.drain(..).map(|member| (member, (fitness(world, member), place(member)))));
@@ -351,7 +352,11 @@ fn take_surplus<'m, 'a>(
 /// The members that cost nothing to keep.
 pub fn stayers<'w, 'a>(world: &'w World<'a>) -> impl Iterator<Item = &'w Member<'a>> {
     let stayers = world.staying().filter(|member| displacement(world, member).is_none() && !is_out(member));
-    stayers.filter(|it| !world.is_newcomer(it) && !world.snapshot.hosts_to_free.contains(&it.volume.host))
+    stayers.filter(|it| {
+        !world.is_newcomer(it)
+            && !it.awaits_its_turn
+            && !world.snapshot.hosts_to_free.contains(&it.volume.host)
+    })
 }
 
 /// A zone with fewer of them is the one to round down.

@@ -154,3 +154,18 @@ fn a_rebalance_fills_an_empty_host_once_and_status_says_when_it_would() {
         }
     }
 }
+
+#[test]
+fn a_persons_own_shrink_during_a_rollout_leaves_the_hosts_that_are_retiring() {
+    for members in [13, 10, 9] {
+        let mut model = fleet();
+        let freed =
+            model.ask(paced(shrink(Selection::All, 9, named("a-1 a-2 b-2 c-1 d-2 e-1")), 1)).freed_hosts;
+        let own = model.ask(shrink(only("two"), members, None)).clusters.remove(0);
+        assert!(
+            own.joining.is_empty() && own.leaving.iter().all(|it| freed.contains(&it.host)),
+            "{:?}",
+            own.leaving
+        );
+    }
+}
