@@ -21,8 +21,19 @@ The script is now rolled back. In the operator's stories, with kills every 10 s,
 
 **A wrong guess.** The canary was first used during a config's trial too. It took the victim away from the trial's own rule, which needs five exits and decides in seconds, and two stories failed. Now it judges only a settled config.
 
-**What is left.** Until the third kill the cluster is called converged: two kills by a config and two by a person are the same history so far. Random kills of the same few members can pass the test by chance: a canary outlives twice the longest of three
-exponential lives one time in ten. That goes back to a config that worked, and says so.
+**What an independent test found.** A member that had run for two minutes, and was then killed three times in three seconds, kept its cluster unconverged while the canary outlived twice those two minutes. After an hour's life that would take hours.
+A life that is under an eighth of the longest now begins a new count. That made chance rollbacks no rarer, so a cure also takes longer by the spread of the lives. In the operator's model, with one to three victims killed at random every 10 s on average
+(`experiments/health/random-kills.patch`):
+
+| Rule | Sound configs rolled back in 10 minutes, of 100 | Median time to roll back a config that kills at random, of 21 |
+|---|---|---|
+| As first built | 5 | 59 s |
+| A new count at a quarter | 8 | 128 s |
+| At an eighth | 7 | 94 s |
+| **And the cure longer by the spread** | 3 | 100 s |
+| By four times the spread | 1 | 149 s, and 12 rounds where regular kills may take 10 |
+
+**What is left.** Until the third kill the cluster is called converged: two kills by a config and two by a person are the same history so far. Random kills of the same few members can pass the test by chance. That goes back to a config that worked, and says so.
 
 ## Clocks
 

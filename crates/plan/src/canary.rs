@@ -34,9 +34,11 @@ pub fn next(world: &World) -> Option<Next> {
     };
     let Some(canary) = suspicion.canary else {
         let member = candidate(world).filter(|_| !world.cluster.requests.paused)?;
+        let longest_life = victims.iter().map(|(_, kills)| kills.longest_life).max()?;
         let kills = Kills {
             count: victims.iter().map(|(_, kills)| kills.count).max()?,
-            longest_life: victims.iter().map(|(_, kills)| kills.longest_life).max()?,
+            shortest_life: longest_life - victims.iter().map(|(_, kills)| kills.spread()).max()?,
+            longest_life,
         };
         suspicion.canary = Some(Canary { member, kills, is_cured: false });
         return Some(Next::Try(suspicion, member, earlier));
@@ -56,14 +58,16 @@ pub fn next(world: &World) -> Option<Next> {
     }
     let status = &member.pod?.status;
     let age = status.started_at.filter(|_| member.is_running()).map(|start| world.since(start));
-    let has_lasted = age.is_some_and(|age| age >= canary.kills.reprieve());
+    let has_lasted = |time| age >= Some(time);
     suspicion.canary = match member.assigned == earlier {
         true if status.restarts > 0 => {
             suspicion.uncured.insert(member.id);
             None
         }
-        true if has_lasted && !canary.is_cured => Some(Canary { is_cured: true, ..canary }),
-        false if has_lasted || !canary.is_cured => None,
+        true if has_lasted(canary.kills.cure()) && !canary.is_cured => {
+            Some(Canary { is_cured: true, ..canary })
+        }
+        false if has_lasted(canary.kills.reprieve()) || !canary.is_cured => None,
         _ => return None,
     };
     Some(Next::Note(Some(suspicion)))

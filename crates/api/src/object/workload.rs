@@ -294,6 +294,8 @@ pub struct PodStatus {
 #[serde(rename_all = "camelCase")]
 pub struct Kills {
     pub count: u32,
+    #[serde(default)]
+    pub shortest_life: Duration,
     pub longest_life: Duration,
 }
 
@@ -307,11 +309,24 @@ impl Kills {
         (2 * self.longest_life).max(Self::SHORTEST_REPRIEVE)
     }
 
+    /// One that runs for this long has done so by more than luck. The less regular the kills, the more luck there is.
+    pub fn cure(self) -> Duration {
+        self.reprieve() + self.spread()
+    }
+
+    pub fn spread(self) -> Duration {
+        self.longest_life.saturating_sub(self.shortest_life)
+    }
+
     fn after(earlier: Option<Kills>, life: Duration) -> Option<Kills> {
-        let earlier = earlier.filter(|it| life < it.reprieve());
+        // One long life before a burst of kills would otherwise set how long the burst is watched for.
+        let own = Kills { count: 0, shortest_life: life, longest_life: life };
+        let is_alike = |it: &Kills| life < it.reprieve() && it.longest_life < 4 * own.reprieve();
+        let earlier = earlier.filter(is_alike).unwrap_or(own);
         (life < Self::LONGEST_LIFE).then(|| Kills {
-            count: earlier.map_or(1, |it| it.count + 1),
-            longest_life: earlier.map_or(life, |it| it.longest_life.max(life)),
+            count: earlier.count + 1,
+            shortest_life: earlier.shortest_life.min(life),
+            longest_life: earlier.longest_life.max(life),
         })
     }
 }

@@ -328,3 +328,20 @@ fn a_held_config_stays_held_through_lost_and_old_stores_until_it_is_accepted() {
     model.converge();
     assert_eq!(on_the_new_config(&model), model.members());
 }
+
+#[test]
+fn a_burst_of_kills_long_after_a_change_of_config_does_not_hold_up_convergence() {
+    for kills in [3, 4, 6] {
+        let mut model = Model::cluster("members: 5");
+        model.ask(apply("members: 5, config: {logLevel: debug}"));
+        model.converge();
+        model.run_for(120);
+        for _ in 0..kills {
+            model.crash_member(MemberId(3));
+            model.run_for(1);
+        }
+        model.run_for(40);
+        let status = model.status();
+        assert!(status.converged && status.rollback.is_none(), "{kills}: {:?}", status.waiting_on);
+    }
+}
