@@ -101,18 +101,22 @@ impl Writer {
         Ok(())
     }
 
-    /// Also makes sure of a block for the trailer.
+    /// The trailer's block is made first. A whole frame that then found no room for it would look to the next start like
+    /// one that was synced, and that start would need room to copy it.
     fn write(&mut self, start: u64, parts: &[&[u8]]) -> io::Result<u64> {
-        let end = self.write_blocks(start, parts)?;
-        if end + BLOCK > self.length {
-            let growth = self.length.clamp(MIN_GROWTH, MAX_GROWTH);
-            // After a large frame, more zeros would cost more than they save.
-            let zeros = vec![0; if end - start < growth / 4 { growth } else { BLOCK } as usize];
-            self.length = match self.write_blocks(end, &[&zeros]) {
-                Err(error) if is_full(&error) => self.write_blocks(end, &[&zeros[..BLOCK_BYTES]]),
-                grown => grown,
-            }?;
+        let end = start + length_of(parts).next_multiple_of(BLOCK_BYTES) as u64;
+        if end + BLOCK <= self.length {
+            return self.write_blocks(start, parts);
         }
+        let least_length = self.write_blocks(end, &[&[0; BLOCK_BYTES]])?;
+        self.write_blocks(start, parts)?;
+        let growth = self.length.clamp(MIN_GROWTH, MAX_GROWTH);
+        // After a large frame, more zeros would cost more than they save.
+        let zeros = vec![0; if end - start < growth / 4 { growth - BLOCK } else { 0 } as usize];
+        self.length = match self.write_blocks(least_length, &[&zeros]) {
+            Err(error) if is_full(&error) => least_length,
+            grown => grown?,
+        };
         Ok(end)
     }
 

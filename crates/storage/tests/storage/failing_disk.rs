@@ -153,6 +153,29 @@ fn a_start_whose_first_frame_finds_no_room_serves_reads_and_waits_with_it() {
 }
 
 #[test]
+fn a_store_whose_log_was_waiting_for_room_starts_again_while_the_disk_is_full() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    let mut running = home.open(Limits::default());
+    let log = home.files("log").remove(0);
+    device.is_full.store(true, SeqCst);
+    let last_block = log.metadata().unwrap().len() as usize - ebb_files::BLOCK_BYTES;
+    let mut last = 0;
+    while crate::support::layout(&log).1.start < last_block {
+        last += 1;
+        running.write(SHARD, last..=last);
+    }
+    let refused = device.refused_writes.load(SeqCst);
+    running.store.append(SHARD, &[numbered(last + 1)]);
+    running.eventually(|| device.refused_writes.load(SeqCst) > refused);
+    drop(running);
+
+    home.open(Limits::default()).assert_logs(SHARD, 1..=last);
+    device.is_full.store(false, SeqCst);
+    assert_later_writes_are_durable(&home, &device, last + 1);
+}
+
+#[test]
 fn writes_do_not_wait_for_the_manifest_file_but_the_removal_of_a_table_does() {
     let home = Home::in_memory();
     let device = Device::under(home.data());
