@@ -273,7 +273,10 @@ impl Jobs {
     pub fn scrub_log(&mut self, segment: u64) {
         self.start(Lane::LogScrub, "ebb-scrub", move |writer| {
             give_way();
-            Report::LogScrubbed(segment, scrub::check(&writer.table_cache.volume, segment))
+            Report::LogScrubbed(
+                segment,
+                scrub::check(&writer.table_cache.volume, segment, scrub::ReadMirror::Always),
+            )
         });
     }
 
@@ -299,7 +302,7 @@ impl Jobs {
         // Taken here, since it may no longer be the last once the thread runs.
         let began = read_back::now();
         self.start(Lane::LogReadBack, "ebb-read-back", move |writer| {
-            let checked = scrub::check(&writer.table_cache.volume, number);
+            let checked = scrub::check(&writer.table_cache.volume, number, scrub::ReadMirror::IfLonger);
             let pass = Pass { began, took: read_back::now() - began };
             Report::ReadBack(Findings::Segment { number, was_last, pass, checked })
         });

@@ -285,6 +285,50 @@ fn the_scrub_finds_damage_in_the_log_and_has_its_entries_written_again() {
 }
 
 #[test]
+fn the_scrub_finds_damage_in_a_mirror_before_the_segment_needs_it() {
+    let home = Home::new();
+    let mut running = home.open(Limits { tick: Duration::from_millis(5), ..Limits::default() });
+    (1..=10).for_each(|index| running.write(SHARD, index..=index));
+    let (disk, log) = (running.store.disk_id(), home.files("log").remove(0));
+    let rot = |path: &std::path::Path| {
+        let offset = memchr::memmem::find(&fs::read(path).ok()?, numbered(3).encoded())?;
+        fs::File::options().write(true).open(path).ok()?.write_all_at(b"rot", offset as u64).ok()
+    };
+    rot(&log.with_extension("mirror")).unwrap();
+    running.eventually(|| !home.files("table").is_empty());
+    assert!(running.vouches(SHARD));
+    drop(running);
+    rot(&log);
+    let mut running = home.open(Limits::default());
+    assert_eq!(running.store.disk_id(), disk);
+    running.assert_holds(SHARD, 1..=10);
+}
+
+#[test]
+fn a_proof_waits_until_a_bad_manifest_file_or_a_log_that_lost_its_end_is_made_good() {
+    for kind in ["manifest", "log"] {
+        let home = Home::new();
+        let mut running = home.open(Limits::default());
+        (1..=60).for_each(|index| running.write(SHARD, index..=index));
+        let disk = running.store.disk_id();
+        // A start waits for the manifest file.
+        drop(running);
+        let (mut running, path) = (home.open(Limits::default()), home.files(kind).remove(0));
+        running.store.commit(SHARD, 60);
+        let bytes = if kind == "log" { 4096..32 << 10 } else { layout(&path).0.remove(0) };
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&vec![0; bytes.len()], bytes.start as u64).unwrap();
+        assert!(running.vouches(SHARD));
+        drop(running);
+        assert!(!home.files("table").is_empty(), "it vouched for a bad {kind}");
+        home.lose_mirrors();
+        let mut running = home.open(Limits::default());
+        assert_eq!(running.store.disk_id(), disk);
+        running.assert_holds(SHARD, 1..=60);
+    }
+}
+
+#[test]
 fn a_segment_that_has_failed_is_never_used_again() {
     use std::os::unix::fs::MetadataExt;
     let limits = Limits { window_bytes: 1 << 20, ..TINY };

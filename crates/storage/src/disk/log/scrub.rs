@@ -8,6 +8,7 @@ use ebb_files::log::Scan;
 
 use super::frame::salt;
 use super::reading::Frames;
+use super::record;
 use crate::disk::jobs::Lane;
 use crate::disk::volume::{Kind, Volume};
 use crate::disk::{DiskStore, direct};
@@ -30,22 +31,74 @@ impl LogScrub {
     }
 }
 
-/// The frame before which one is missing, as the device has the segment.
-fn find_gap(volume: &Volume, number: u64) -> io::Result<Option<u64>> {
-    let file = direct::open_past_cache(&volume.path(Kind::Segment, number))?;
-    let mut bytes = Vec::new();
-    direct::read(file, |piece| bytes.extend_from_slice(piece))?;
-    let frames = Frames::of(volume, number, &Scan::of(salt(volume.first_disk_id, number), &bytes), &bytes);
-    Ok(frames.first_gap().or(frames.sound.is_empty().then_some(0)))
+/// A mirror that is read is also written out, which most never are. So a proof reads it only where a start would.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ReadMirror {
+    Always,
+    IfLonger,
 }
 
-/// Returns the bytes that it has.
-pub fn check(volume: &Volume, number: u64) -> io::Result<u64> {
+fn read_from_device(volume: &Volume, kind: Kind, number: u64) -> io::Result<Vec<u8>> {
+    let (path, mut bytes) = (volume.path(kind, number), Vec::new());
+    let file = match kind {
+        // A direct read would hold up the log's thread until the dirty pages were written.
+        Kind::Mirror => direct::open_for_small_reads(&path)
+            .inspect(|file| _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)),
+        _ => direct::open_past_cache(&path),
+    };
+    match file {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && kind != Kind::Segment => {}
+        file => direct::read(file?, |piece| bytes.extend_from_slice(piece))?,
+    }
+    Ok(bytes)
+}
+
+/// A file that lacks a frame, as the device has it, and about where.
+fn find_gap(volume: &Volume, number: u64, read_mirror: ReadMirror) -> io::Result<Option<(Kind, u64)>> {
+    let salt = salt(volume.first_disk_id, number);
+    // Taken first, so that the segment is sure to have had all of it.
+    let mirrored = volume.path(Kind::Mirror, number).metadata().map_or(0, |file| file.len() as usize);
+    let bytes = read_from_device(volume, Kind::Segment, number)?;
+    let scan = Scan::of(salt, &bytes);
+    let frames = Frames::of(volume, number, &scan, &bytes);
+    if let Some(gap) = frames.first_gap().or(frames.sound.is_empty().then_some(0)) {
+        return Ok(Some((Kind::Segment, gap)));
+    }
+    let lacks = |copy: &Scan, frame: u64| copy.frames.binary_search_by_key(&frame, |it| it.number).is_err();
+
+    let manifest = Scan::of(salt, &read_from_device(volume, Kind::Manifest, number)?);
+    let mut unsaved =
+        frames.sound.iter().filter(|it| it.number <= manifest.synced && lacks(&manifest, it.number));
+    if let Some(frame) =
+        unsaved.find(|it| record::decode(&bytes[it.records.clone()]).flatten().any(|it| it.is_local()))
+    {
+        return Ok(Some((Kind::Manifest, frame.number)));
+    }
+    drop(bytes);
+
+    if read_mirror == ReadMirror::IfLonger && mirrored <= scan.frames.iter().map(|it| it.bytes.len()).sum() {
+        return Ok(None);
+    }
+    let mut bytes = read_from_device(volume, Kind::Mirror, number)?;
+    bytes.truncate(mirrored);
+    let (mirror, mut end) = (Scan::of(salt, &bytes), 0);
+    let mut due = scan.frames.iter().take_while(|frame| {
+        end += frame.bytes.len();
+        end <= bytes.len()
+    });
+    let in_segment = mirror.frames.last().filter(|last| lacks(&scan, last.number));
+    let in_mirror = due.find(|frame| lacks(&mirror, frame.number)).map(|frame| (Kind::Mirror, frame.number));
+    Ok(in_segment.map(|frame| (Kind::Segment, frame.number)).or(in_mirror))
+}
+
+/// Returns the bytes that the segment has.
+pub fn check(volume: &Volume, number: u64, read_mirror: ReadMirror) -> io::Result<u64> {
     let mut earlier = None;
     // A read that a write overtakes shows a gap too, but not twice in one place.
-    while let Some(gap) = find_gap(volume, number)? {
-        if earlier.replace(gap) == Some(gap) {
-            return Err(io::Error::other(format!("the frame before number {gap} fails its checksum")));
+    while let Some((kind, gap)) = find_gap(volume, number, read_mirror)? {
+        if earlier.replace((kind, gap)) == Some((kind, gap)) {
+            let path = volume.path(kind, number);
+            return Err(io::Error::other(format!("{} fails a checksum near frame {gap}", path.display())));
         }
     }
     Ok(volume.path(Kind::Segment, number).metadata()?.len())
