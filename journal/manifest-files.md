@@ -38,8 +38,8 @@ With this, 6,000 seeds pass. They now also restart stores, and take away every m
 We took those for cases of nine damaged spots. But they are also the case of a log that is already damaged when it is upgraded. With an earlier release writing the logs, `split_past_the_damage_loses_the_tables` lost 640 of 940
 keys, and `idle_shard_loses_its_fragments` 922 of 1,300. Both rules are back, inside the one replay.
 
-What stays dropped needs a split whose frame no file has, on every replica. That split is no longer made again if a half has logged no manifest since. And if it was in an older segment, the new half
-no longer takes its parent's entries. The tables and logs are then set aside.
+Two more rules were dropped, for a split whose frame no file has: making it again if a half has logged no manifest since, and giving the new half its parent's entries if it was in an
+older segment. A review put them back for the same reason, and because a full disk keeps records out of a manifest file. They take about 40 lines, and run only when something is missing.
 
 Fragments stay in the protocol. A replica whose log is cut still has to offer what follows the cut.
 

@@ -130,7 +130,7 @@ impl DiskStore {
 
     pub fn open_with(options: Options, limits: Limits) -> io::Result<Self> {
         let start = std::time::Instant::now();
-        let mut store = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
+        let (mut store, hidden_split) = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables().map_err(in_context(&options.dir))?;
         store.summarize();
         store.start_cold_if_deep();
@@ -139,12 +139,16 @@ impl DiskStore {
             store.catch_up(shard, budget as usize);
             budget = budget.saturating_sub(store.replicas[&shard].unflushed_cost);
         }
+        if let Some(sharding) = hidden_split {
+            store.split(sharding);
+        }
         tracing::info!("opened {} shards in {:.0?}", store.replicas.len(), start.elapsed());
         store.look_again_soon();
         Ok(store)
     }
 
-    fn recover(options: &Options, limits: Limits) -> io::Result<Self> {
+    /// Also returns a split that has to be made again.
+    fn recover(options: &Options, limits: Limits) -> io::Result<(Self, Option<Sharding>)> {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
         let mut found = recovery::recover(&table_cache)?;
@@ -172,7 +176,7 @@ impl DiskStore {
         let mut housekeeping = Housekeeping::default();
         housekeeping.log_scrub.note_unfit(found.newest_unfit.min(log.segment - 1));
         housekeeping.last_scrubbed = rand::random();
-        Ok(Self {
+        let store = Self {
             sync_cycle: Default::default(),
             last_roll: log.pending(),
             log,
@@ -201,7 +205,8 @@ impl DiskStore {
             suspects: Suspects::default(),
             damage_news: Vec::new(),
             housekeeping,
-        })
+        };
+        Ok((store, found.hidden_split))
     }
 
     /// Suspects tables that are missing, and removes those that a crash left unfinished or replaced.

@@ -27,6 +27,7 @@ use crate::mark::Reach;
 pub struct Recovered {
     pub replicas: BTreeMap<ShardId, Replica>,
     pub sharding: Sharding,
+    pub hidden_split: Option<Sharding>,
     pub disk: DiskId,
     pub reach: Reach,
     /// The segment in which the log ends, if there is a log, and how to go on in it, if it is fit for that.
@@ -69,6 +70,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     for &number in segments.iter().filter(|&number| end.as_ref().is_none_or(|(first, _)| number >= first)) {
         replay.add(number, reader.read(number)?)?;
     }
+    let hidden_split = replay.hidden_split();
     let Replay { disk, sharding, manifests, mut fragments, forks, reach, has_gaps, abridged, .. } = replay;
     damaged |= has_gaps || synced > reach.syncs || (end.is_none() && !volume.list(Kind::Table)?.is_empty());
     let mut tables = BTreeMap::new();
@@ -81,8 +83,13 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
             contents.search(number, reader.read(number)?)?;
         }
     }
+    for &number in &segments {
+        if contents.missing > 0 && sharding.has_split() {
+            contents.note_epochs(reader.read(number)?)?;
+        }
+    }
     for &number in segments.iter().rev() {
-        if contents.missing > 0 && !contents.forks.is_empty() {
+        if contents.missing > 0 && sharding.has_split() {
             contents.inherit(number, reader.read(number)?, sharding)?;
         }
     }
@@ -101,6 +108,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     Ok(Recovered {
         replicas,
         sharding,
+        hidden_split,
         disk: disk.unwrap_or(volume.first_disk_id),
         reach,
         end,
@@ -145,6 +153,8 @@ struct Contents {
     /// The cost of the entries in the segments searched so far.
     clock: u64,
     forks: Forks,
+    /// The last epoch that each shard is seen to have had while there were so many shards. It stands in for a lost fork.
+    epochs: BTreeMap<(ShardId, usize), EpochNumber>,
     to_repeat: Vec<(ShardId, StoredEntry)>,
 }
 
@@ -161,7 +171,7 @@ impl Contents {
             })
             .collect();
         let missing = wanted.iter().map(Wanted::count).fold(0, u64::saturating_add);
-        Self { missing, wanted, clock: 0, forks, to_repeat: Vec::new() }
+        Self { missing, wanted, clock: 0, forks, epochs: BTreeMap::new(), to_repeat: Vec::new() }
     }
 
     fn search(&mut self, number: u64, segment: &Segment) -> io::Result<()> {
@@ -191,6 +201,29 @@ impl Contents {
         Ok(())
     }
 
+    /// A gap may hide a split, so nothing after one counts until the sharding is shown.
+    fn note_epochs(&mut self, segment: &Segment) -> io::Result<()> {
+        let (mut previous, mut shards) = (None, None);
+        for frame in &segment.frames.sound {
+            if previous.replace(frame.number) != frame.number.checked_sub(1) {
+                shards = None;
+            }
+            for record in record::decode(segment.records(frame)) {
+                match (record.map_err(unreadable)?, shards) {
+                    (Record::Split(sharding) | Record::Checkpoint(_, sharding, _), _) => {
+                        shards = Some(sharding.count())
+                    }
+                    (Record::Append(shard, entry) | Record::Repeat(shard, entry), Some(shards)) => {
+                        let last = self.epochs.entry((shard, shards)).or_default();
+                        *last = Head::of(entry).map_err(unreadable)?.position.epoch.max(*last);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Gives new halves their parts of their ancestors' entries, as the split did.
     fn inherit(&mut self, number: u64, segment: &Segment, sharding: Sharding) -> io::Result<()> {
         let mut halves = BTreeMap::<_, Vec<_>>::new();
@@ -199,6 +232,12 @@ impl Contents {
             for (ancestor, last_shared) in std::iter::successors(Some(fork), earlier) {
                 halves.entry(ancestor).or_default().push((half, last_shared.min(fork.1)));
             }
+        }
+        for (&(ancestor, shards), &epoch) in &self.epochs {
+            halves
+                .entry(ancestor)
+                .or_default()
+                .extend(sharding.descendants(ancestor, shards).map(|half| (half, epoch)));
         }
         for record in segment.frames.sound.iter().flat_map(|frame| record::decode(segment.records(frame))) {
             let (Record::Append(shard, entry) | Record::Repeat(shard, entry)) = record.map_err(unreadable)?

@@ -97,6 +97,12 @@ impl Replay {
         Ok(())
     }
 
+    /// A split that was in a gap, and that the manifests don't have. If no member made it again, a restarted quorum would
+    /// leave out the new halves.
+    pub fn hidden_split(&self) -> Option<Sharding> {
+        Some(self.later.0).filter(|later| later.has_split() && later.count() > self.sharding.count())
+    }
+
     fn knows_sharding(&self) -> bool {
         self.doubt.as_ref().is_none_or(|doubt| doubt.knows_sharding)
     }

@@ -278,11 +278,33 @@ fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
     let home = Home::new();
     hide_a_split_before_a_removal(&home);
     home.lose_manifest_files();
-    let mut running = home.open(Limits::default());
+    assert_halves_hold(&home, [20, 20]);
+}
+
+#[test]
+fn a_new_half_takes_its_parents_entries_though_no_file_has_an_older_segments_split() {
+    let (home, whole, half) = (Home::new(), ShardId(0), ShardId(1));
+    let mut running = home.open(Limits { window_bytes: 1 << 20, ..TINY });
+    running.write(whole, 1..=20);
+    running.store.append(whole, &[numbered(21)]);
     running.store.split(Sharding::even(1).with_count(2));
     running.sync();
+    // The same position, in epochs that the halves don't share.
+    let [parents, own] = ["parent's", "own"].map(|key| put(at(2, 21), key, None));
+    for (shard, entry) in [(whole, &parents), (half, &own)] {
+        running.store.append(shard, std::slice::from_ref(entry));
+        running.sync();
+    }
+    for index in 22..=24 {
+        running.store.append(whole, &[put(at(2, index), "large", Some(vec![1; 5000].into()))]);
+        running.sync();
+    }
     drop(running);
-    assert_halves_hold(&home, [20, 20]);
+    [numbered(21), own].iter().for_each(|entry| spoil_everywhere(&home, entry));
+    home.lose_manifest_files();
+    for _ in 0..2 {
+        assert_eq!(home.open(Limits::default()).store.state(half).log.last(), at(1, 20));
+    }
 }
 
 fn hide_a_split_before_a_removal(home: &Home) {
