@@ -47,7 +47,8 @@ window, which counts memory and so is usually well ahead of them.
 - **A flipped bit in a last frame** looked like a tear if the trailer hadn't reached the disk. Trying every flip against XXH3 is quadratic in the frame's size. So each frame also has a
   CRC-32, which locates the bit in one pass, and XXH3 confirms it.
 - **A start reads no mirror** unless the segment shows damage or the mirror is longer than its frames. That saves up to half of what it reads. It no longer notices rot in a mirror
-  whose segment is sound.
+  whose segment is sound, which any power cut can leave. So the scrub reads mirrors and manifest files, and retires a segment if either is bad. A proof reads the manifest files. It reads a mirror only
+  where a start would, since that has the kernel write it out. That case shows a segment whose last frames and trailer are all gone, for which a replica used to vouch.
 - **A start on a full disk** used to fit its first frame in the rest of the last block. It may now need a block, so that frame waits for room like any other.
 - **One bad sector** failed up to 256 blocks, because the kernel caches a file in large pieces. After the first error, the file's pages are dropped and reading ahead is
   turned off. A bad block casts doubt on the log's end only where a next frame could be. The file is never reused.
@@ -57,9 +58,25 @@ window, which counts memory and so is usually well ahead of them.
 - Counting all of the files' growth toward the next flush made a loop. A flush logs uncommitted entries again, and one large entry then brought on the next flush. Only padding counts now.
 - Doubt was first cast only by the blocks at which a next frame could begin. A test that made each block unreadable in turn showed that a long frame's later blocks count too.
 - A flipped last frame was looked for only after sound copies of the frame before. In 8 of 6,000 seeds, that frame had a flip too and was sound only in the open block's other place.
+- A frame was written before the block for its trailer. On a full disk that left a whole frame with no trailer, which the next start had to copy, and couldn't. In `restart_while_the_log_waits_for_room`
+  no member of three started, where all of `735e710f`'s do. The trailer's block now comes first, for one more write to the cache each time that a file gets zeros ahead.
 
 ## What no log can tell apart
 
 The power fails before the trailer or the mirror reaches the disk. In one history the last sync was under way, and its block is left scrambled. In the other it had finished, and the
-block was scrambled later. The disks are the same, byte for byte. A second sync before each answer would only move the question to that sync's block, at twice the wait. So that damage counts as an old disk
-in the fault model, and the other replicas expose it.
+block was scrambled later. The disks are the same, byte for byte. So that damage counts as an old disk in the fault model, and the other replicas expose it.
+
+### An attempt to beat that
+
+For one log the argument is too strong. We had said that a second sync before each answer would only move the question to that sync's block. It wouldn't: a bad trailer leaves the frame, and a bad frame leaves
+the trailer. Writing each frame twice in one sync would do too. Either way it would take two bad blocks, at twice the wait or twice the bytes. So one block is a trade-off, and only damage to all that was written is beyond any log.
+
+For a shard it holds. `last_block_rots_before_its_trailer` takes away the trailers, mirrors and marks, puts the stamps back, and zeroes the block of an acknowledged write:
+
+| Replicas hit | Power fails after | Outcome |
+| --- | --- | --- |
+| Two, and the sound one returns last | No wait | The two wait for it, and the write reads back |
+| All three | 3 s | The coordinators' record exposes them, and the shard waits |
+
+So a silent loss needs every copy damaged or lost, within about a second of the write. Two earlier versions of the script never got that far. The block also held earlier frames, whose loss the manifest file exposed. They also left
+the stamps alone, which are synced each second and so shorten a member's window from the kernel's 30 s.

@@ -4,6 +4,8 @@ earlier release (EBB_OLD) is started again. It opens every volume without a word
 
 Either the old program must refuse those volumes, as the changelog says it does, or its writes must be kept. With `--control` the first
 attempt is left out. With `--whole` the first attempt covers every host, so the old program serves nothing; the new one must then come up.
+
+The old program refuses the upgraded store first, so all but the volumes is put back from before the upgrade. `--new-store` leaves it as it is.
 """
 
 import harness
@@ -13,8 +15,14 @@ control, whole, new, old = "--control" in sys.argv, "--whole" in sys.argv, harne
 harness.EBB = old
 with Lab() as lab:
 
-    def switch(program):
+    def copy_all_but_volumes(source, target):
+        if "--new-store" not in sys.argv:
+            flags = ["-a", "--checksum", "--delete", "--exclude=/hosts/*/volumes/*/"]
+            subprocess.run(["rsync", *flags, f"{source}/", target], check=True)
+
+    def switch(program, meanwhile=lambda: None):
         lab.ebb("down")
+        meanwhile()
         harness.EBB = program
         lab.ebb("up", check=False)
 
@@ -23,13 +31,14 @@ with Lab() as lab:
     if not control:
         if later:
             lab.ebb("chaos", "down", *later)
-        switch(new)
+        switch(new, lambda: copy_all_but_volumes(lab.home, lab.root / "backup"))
         time.sleep(4)
-        switch(old)
-        # The old program may refuse the store too.
-        lab.ebb("chaos", "heal", check=False)
+        switch(old, lambda: copy_all_but_volumes(lab.root / "backup", lab.home))
+        lab.ebb("chaos", "heal", check="--new-store" not in sys.argv)
     serves = lab.ebb("wait", "db", "--timeout", "10s", check=False).returncode == 0
     lab.say(f"the old program {'converges' if serves else 'does not converge'}")
+    refusals = sum("cannot open the volume's data" in log.read_text() for log in lab.home.glob("hosts/*/pods/db-*/log"))
+    lab.expect(serves or refusals or "--new-store" in sys.argv, f"it reaches the volumes, and refuses {refusals}")
     if serves:
         lab.fill(2, "after", size=1024)
     switch(new)
