@@ -12,4 +12,8 @@ seed, and 4 to 5 s in the other. Three other zones had the data, and their holde
 **Fix.** The product is as it was, and the check now states the guarantee. It times each proof itself, from the ticket until the operator has the answer, and allows the
 coordinators' claim only that far. A proof of under half a second is still held to 3 s, and a request that is held up afterwards earns nothing. A folder's deletion must now also follow a nonce from after the exclusion.
 
+**Review.** That check cut a false claim down in silence, so it failed only on a seed that also held the deletion up. Now the claim itself fails the run. The manual said that extra
+time begins when a proof takes "about 3 s", but since the fourth release it has begun at a round of half a second, if some member also takes a third of a second to sync.
+Starting later isn't open to us: a deletion takes up to four rounds, so rounds of 1 s could never end one. The manual now gives the formula.
+
 **Tests.** `only_a_slow_proof_lasts_over_3_s_and_only_for_its_own_leavers`, and the guards `Ticket` and `LateDeletionNeedsProof`, whose absence the check still notices.

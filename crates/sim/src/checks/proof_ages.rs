@@ -1,4 +1,4 @@
-//! How old a proof may be when a volume goes. It has the extra time that the coordinators claim for it only as far
+//! How old a proof may be when a volume goes. The coordinators may claim extra time for it only as far
 //! as it was seen to be slow.
 
 use std::collections::BTreeMap;
@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ebb_protocol::{MemberId, Time};
+
+use crate::verdict::require;
 
 const LIFETIME: Duration = Duration::from_secs(3);
 const MOST_EXTRA: Duration = Duration::from_secs(28);
@@ -28,7 +30,12 @@ impl ProofAges {
     /// When the operator has the proof. Whatever holds its request up from then on earns it no time.
     pub fn note_proof(&mut self, ticket: u64, leaver: MemberId, claimed: Duration, now: Time) {
         let Some(&began) = self.tickets.get(&ticket) else { return };
-        let lifetime = ((now - began) * ROUNDS + SLACK).clamp(LIFETIME, LIFETIME + claimed.min(MOST_EXTRA));
+        let (took, lifetime) = (now - began, LIFETIME + claimed);
+        require!(
+            DestroyedOnlyOnProof,
+            lifetime <= longest_lifetime(took),
+            "a proof that took {took:?} is to last {lifetime:?}"
+        );
         self.spans.entry(leaver).or_default().push(began..began + lifetime);
     }
 
@@ -37,6 +44,10 @@ impl ProofAges {
         let lasting = self.spans.get(&leaver).into_iter().flatten().filter(|span| span.contains(&time));
         lasting.map(|span| span.start).fold(time.saturating_sub(LIFETIME), Time::min)
     }
+}
+
+fn longest_lifetime(took: Duration) -> Duration {
+    (took * ROUNDS + SLACK).clamp(LIFETIME, LIFETIME + MOST_EXTRA)
 }
 
 #[cfg(test)]
@@ -49,7 +60,7 @@ mod tests {
         let lifetime = |(took, leaver)| {
             let mut ages = ProofAges::default();
             ages.note_ticket(1, Time::ZERO);
-            ages.note_proof(1, MemberId(1), millis(60_000), millis(took));
+            ages.note_proof(1, MemberId(1), longest_lifetime(millis(took)) - LIFETIME, millis(took));
             (0..).find(|age| !ages.oldest_allowed(MemberId(leaver), millis(1000 * age + 1)).is_zero())
         };
         assert_eq!([(500, 1), (1000, 1), (1000, 2), (20_000, 1)].map(lifetime), [3, 5, 3, 31].map(Some));
