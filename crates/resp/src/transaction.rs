@@ -47,7 +47,9 @@ impl Transaction {
     }
 
     /// Has all of it run once. Returns what to queue in the place of `ONCE`.
-    pub fn guard(&mut self, once: Once) -> Call {
+    pub fn guard(&mut self, mut once: Once) -> Call {
+        // Its reply is an array, so it is no repeat of a lone command.
+        once.cover("multi", &[]);
         self.once = Some(Box::new(once));
         Command::Answered(OK.to_bytes(Protocol::Resp2)).into()
     }

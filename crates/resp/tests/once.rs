@@ -58,6 +58,15 @@ fn a_transaction_runs_once_and_its_repeat_may_speak_the_other_version() {
 }
 
 #[test]
+fn a_lone_command_and_a_transaction_of_it_are_not_repeats_of_each_other() {
+    let mut client = Connection::logged_in();
+    assert_eq!(client.say("ONCE k lone INCR k"), ":1");
+    assert!(client.say("MULTI;ONCE k lone;INCR k;EXEC").ends_with(OTHER_COMMAND));
+    assert!(client.say("MULTI;ONCE k together;INCR k;EXEC").ends_with("*2 +OK :2"));
+    assert!(client.say("ONCE k together INCR k").ends_with(OTHER_COMMAND));
+}
+
+#[test]
 fn commands_in_a_transaction_may_each_have_a_token() {
     let mut client = Connection::logged_in();
     assert_eq!(client.say("ONCE k a INCR k"), ":1");
