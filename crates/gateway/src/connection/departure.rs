@@ -54,6 +54,8 @@ pub struct Order {
     pub from: SocketAddr,
     /// `None` while no successor is known.
     pub to: Option<SocketAddr>,
+    /// The gateway is being sealed, and so its machine may go off.
+    pub is_seal: bool,
 }
 
 /// What a hand-over may still have to wait for, of one connection or of any among several.
@@ -331,7 +333,9 @@ impl<S> Connection<S> {
                 if self.follows_redirects() || !departure.is_redirected { KEPT_IDLE } else { Duration::ZERO };
             let is_unused = self.is_idle() && !self.is_readable && now >= self.last_heard() + kept;
             let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
-            departure.state == State::Sealed && is_due && is_unused
+            // A client that has moved may keep it for its standby, and would find it closed only in its next hand-over.
+            let is_spare = departure.is_redirected && !departure.order.is_seal;
+            departure.state == State::Sealed && is_due && is_unused && !is_spare
         })
     }
 }

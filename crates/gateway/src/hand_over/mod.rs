@@ -160,11 +160,12 @@ impl HandOver {
     }
 
     pub fn plan(&self) -> Plan {
-        let order = |stage, to| Order { number: self.number, stage, from: self.from, to };
+        let is_seal = self.purpose == Purpose::Seal;
+        let order = |stage, to| Order { number: self.number, stage, from: self.from, to, is_seal };
         let of_client = |progress: &Progress| order(progress.stage, progress.next_map.first().copied());
         Plan {
             orders: self.clients.iter().map(|(client, progress)| (*client, of_client(progress))).collect(),
-            others: (self.purpose == Purpose::Seal && self.has_begun).then(|| order(Stage::Drain, None)),
+            others: (is_seal && self.has_begun).then(|| order(Stage::Drain, None)),
         }
     }
 
