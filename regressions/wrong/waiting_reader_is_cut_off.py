@@ -3,7 +3,7 @@
 
 The three members of one shard are down for 45 s. Eight default redis-py clients each send one pipeline: 5,000 SETs on that shard,
 and on a healthy one an INCR of a counter of their own and 8 GETs of an 8 MiB value. No gateway is disturbed. Each counter must end as 1,
-or as 0 if its INCR was answered with `UNCERTAIN not run`.
+or as 0 if its INCR was answered with `UNCERTAIN not run`. An INCR at the pipeline's start always runs, and must count once.
 
 --control has the members down for 20 s.
 """
@@ -31,13 +31,13 @@ with Lab() as lab:
     clients[0].set(healthy + "large", b"x" * (8 * MIB))
 
     def work(n):
-        pipeline = clients[n].pipeline()
+        pipeline = clients[n].pipeline().incr(f"{healthy}first{n}")
         for m in range(5000):
             pipeline.set(f"{stalled}{n}:{m}", 1)
         pipeline.incr(f"{healthy}counter{n}")
         for _ in range(8):
             pipeline.get(healthy + "large")
-        replies[n] = pipeline.execute(raise_on_error=False)[5000]
+        replies[n] = pipeline.execute(raise_on_error=False)[5001]
 
     lab.ebb("chaos", "down", *holders(lost))
     threads = [threading.Thread(target=work, args=[n]) for n in range(len(clients))]
@@ -49,3 +49,5 @@ with Lab() as lab:
     lab.figure = f"one INCR each gave {[replies.get(n) for n in range(len(clients))]}, and the counters are {counters}"
     told = [0 if "UNCERTAIN not run" in str(replies.get(n)) else replies.get(n) for n in range(len(clients))]
     lab.expect(counters == told and max(counters) <= 1, "each INCR took effect once, or was said not to have run")
+    firsts = [clients[0].get(f"{healthy}first{n}") for n in range(len(clients))]
+    lab.expect(set(firsts) == {b"1"}, "no pipeline was sent again")
