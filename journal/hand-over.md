@@ -45,6 +45,33 @@ The late requests came in reverse order, a few at a time, which points to Tokio 
 **It is still open.** A client that stands still reads several lots at once. And a request that is on its way when the first `MOVED` leaves can be overtaken by the next, which a longer round trip makes likelier. No slow link was tried.
 One idea is left: let a single `MOVED` serve as a notice, run the rest at the old gateway, and have the successor wait, as it does after `SMIGRATED`.
 
+### What a trace of redis-rs showed
+
+Six redis-rs streams ran under `strace` through 8 hand-overs. All six lost their order in two of those, and none in the other six, so this cause was no race. In both, the client's connection to its standby had been closed earlier,
+which it doesn't notice in RESP2. Its `ASKING` fails there, so by its source it puts the request to sleep for over a second. It loads a map meanwhile, and about 250 later writes go first.
+
+| Before the hand-over | Clients that lost their order |
+| --- | --- |
+| Nothing | 0 of 4 |
+| `ebb rebalance` took them from their standby, and closed their idle connections there | 4 of 4 |
+| The same, now that a rebalance leaves a redirected connection open | 0 of 4 |
+| The standby restarted (`restarted_standby_reorders_a_stream`) | 4 of 4 |
+| The same with `protocol=resp3` | 0 of 4 |
+
+The restart is open: the old gateway can't see the client's other connections. It isn't the only cause either. At a load of 100, one stream with sound connections had 6 replies out of place. Its trace has a write that went to the old gateway
+11 ms after the first `MOVED` had been read, but which write was overtaken wasn't established.
+
+### With a second fault
+
+One run of each, with five default clients sending lone writes, pipelines and transactions.
+
+| During the maintenance | Result |
+| --- | --- |
+| It is ended after 0.3 to 1.2 s, seven times; every pod is deleted; four members of five freeze for 2.5 s; it rolls over every host | No client noticed |
+| The store is lost, or put back from before it, and then the gateway and its host restart | The seal held |
+| The successor's host dies after 0.3 or 0.9 s | As at any gateway's death: node-redis gave errors, and one lone write doubled. All went on within 7 s |
+| The gateway reaches only clients and the orchestrator | Its clients had failed until then, and now moved. The seal took 9 s, as it waited for writes that were under way |
+
 ## Counts
 
 The long run had 75 hand-overs of 18 processes, which is 225 moves for each client. It was made before the last rule for streams. No write counted twice.

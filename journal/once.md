@@ -38,12 +38,15 @@ A shard with no tokens logs nothing.
 - **A full shard must look the token up before it refuses.** `OOM` says that the write never happened, which is false for a repeat.
 - **An error of a command that ran is remembered.** Otherwise a late copy could succeed after its client was told that it failed.
 - **The name is 128 bits of SHA-256**, not of XXH3, because idempotency keys often come from an application's users.
+- **A transaction's digest begins with `MULTI`.** At first it didn't, so a lone command passed for a repeat of a transaction of it, and `EXEC` could answer with a number.
 - **Replies are kept in RESP2**, and their nulls are rewritten for a repeat in RESP3.
 - **A member that hasn't been told the window forgets nothing.** A default of 30 minutes would cut a longer window short after `ebb recover` had made a new map.
 
 ## Results
 
 The same script with tokens, through 200 deaths and freezes, with a shrink or a growth after every second round and every pod deleted after every fourth: 127,814 increments counted 127,814 times.
+
+With a window of 15 s, 400 tokens outlasted each of three outages of 18 s, one of them in a split, and were gone 17 s after the last (`once_through_outages`).
 
 `redis-benchmark`, 16 connections 32 deep on one slot, three members, a debug build on a busy machine, three runs of 200,000. The time is that of all three members' processors.
 
