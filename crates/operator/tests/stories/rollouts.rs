@@ -366,3 +366,34 @@ fn a_cancel_leaves_a_change_that_has_ended_though_the_rollout_has_yet_to_see_tha
     model.ask(on(ROLLOUT, Action::Cancel));
     assert_eq!(cluster(&model, NAME).spec.members, 15);
 }
+
+#[test]
+fn a_cancel_leaves_what_a_person_changed_and_then_set_back_to_the_rollouts_value() {
+    let mut model = Model::cluster("members: 10, shards: 256");
+    roll_out(&mut model, on_all(Action::Scale(Resize { members: Some(15), ..cap("5MiB") })), 0);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    let made = cluster(&model, NAME).spec.clone();
+    for resize in [cap("9MiB"), cap("5MiB"), size(12), size(15)] {
+        model.ask(on(NAME, Action::Scale(resize)));
+    }
+    model.ask(on(ROLLOUT, Action::Cancel));
+    assert_eq!(cluster(&model, NAME).spec, made);
+}
+
+#[test]
+fn a_waiting_file_leaves_a_label_that_a_person_changed_and_then_set_back() {
+    let file = |name: &str, members: u32, tier: &str| {
+        let mut manifest = Manifest::new(name, spec(&format!("members: {members}, shards: 256")));
+        manifest.metadata.labels.insert("tier".into(), tier.into());
+        manifest
+    };
+    let apply = |manifests| Command::Apply { manifests, if_generation: None };
+    let mut model = fleet();
+    model.ask(apply(vec![file(NAME, 10, "gold")]));
+    roll_out(&mut model, apply(vec![file(FIRST, 12, "tin"), file(NAME, 12, "tin")]), 0);
+    for tier in ["silver", "gold"] {
+        model.ask(apply(vec![file(NAME, 10, tier)]));
+    }
+    settle(&mut model);
+    assert_eq!((model.members().len(), cluster(&model, NAME).metadata.labels["tier"].as_str()), (12, "gold"));
+}

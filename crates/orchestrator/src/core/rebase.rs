@@ -1,7 +1,7 @@
 //! A rollout's step, or its undoing, is made for one generation of its cluster. If it finds another, it is rebased:
 //! whatever differs between the two is somebody else's doing, and stays.
 
-use ebb_api::{Cluster, Revision, RolloutStep, StepChange};
+use ebb_api::{Cluster, Revision, RolloutStep, StepChange, StepStage};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
@@ -34,6 +34,19 @@ pub(super) fn undoing_for(step: &RolloutStep, cluster: &Cluster) -> Option<Revis
     let mut spec = rebase(&origin.spec, &made.spec, &found.spec);
     (spec.members, spec.zones) = (size.spec.members, size.spec.zones.clone());
     Some(Revision { generation: origin.generation, spec, layout: size.layout.clone() })
+}
+
+/// Due before each further request, which could otherwise hide an earlier one by setting its keys back.
+pub(super) fn rebase_step(step: &mut RolloutStep, cluster: &Cluster) {
+    if step.stage == StepStage::Waiting {
+        step.change = change_for(step, Some(cluster));
+        if let Some(before) = &mut step.before {
+            before.labels.clone_from(&cluster.metadata.labels);
+            before.annotations.clone_from(&cluster.metadata.annotations);
+        }
+    } else if let Some(origin) = undoing_for(step, cluster) {
+        (step.origin, step.made) = (Some(origin), Some(cluster.revision()));
+    }
 }
 
 /// `wanted`, but as `found` in every key in which that is not as `expected`.

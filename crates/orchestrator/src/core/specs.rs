@@ -165,6 +165,9 @@ impl Transaction<'_> {
 
     fn accept(&mut self, mut cluster: Cluster, admission: Admission, what: String, asker: Asker) -> Preview {
         let Admission { spec, layout, replace, claims, mut preview } = admission;
+        if !asker.is_rollout {
+            self.rebase_step_of(cluster.name());
+        }
         let revised = spec != cluster.spec || layout != cluster.layout;
         let known = self.objects().clusters.get(cluster.name());
         let relabelled =

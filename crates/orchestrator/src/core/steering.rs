@@ -7,7 +7,11 @@ use ebb_api::{
     Cluster, Error, Outcome, Preview, Resize, Result, Rollout, RolloutStep, StepChange, StepStage,
 };
 
-use super::{Transaction, rebase::undoing_for, specs::Asker};
+use super::{
+    Transaction,
+    rebase::{rebase_step, undoing_for},
+    specs::Asker,
+};
 use crate::lookup;
 
 impl Transaction<'_> {
@@ -207,6 +211,14 @@ impl Transaction<'_> {
         let edited = (rollout != *stored).then(|| rollout.name().to_owned())?;
         self.put_rollout(rollout);
         Some(edited)
+    }
+
+    /// Onto the cluster's stored generation, which a person's request is about to replace.
+    pub(super) fn rebase_step_of(&mut self, name: &str) {
+        let Some(stored) = self.objects().clusters.get(name).cloned() else { return };
+        for stage in [StepStage::Waiting, StepStage::Changing] {
+            self.edit_step(name, stage, |step| rebase_step(step, &stored));
+        }
     }
 
     /// A person has asked for these keys of a spec, or for all of it, whether or not that changed anything. Returns a
