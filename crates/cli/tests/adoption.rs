@@ -277,3 +277,18 @@ fn a_pause_holds_without_the_operator_and_says_how_far_it_was_saved() {
     assert_eq!(field(ebb.list("get pods"), "pid"), pods, "it took a new operator");
     ebb.ok("chaos heal");
 }
+
+#[test]
+fn an_installation_that_has_lost_its_store_and_every_host_starts_afresh_only_without_its_token() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.ok("down");
+    fs::remove_file(ebb.home().join("orchestrator/store.redb")).unwrap();
+    fs::remove_dir_all(ebb.home().join("hosts")).unwrap();
+    ebb.ok("up --hosts a=2,b=1,c=1");
+    assert!(ebb.fails(1, "retire a-2").contains("not saved"));
+
+    ebb.ok("down");
+    fs::remove_file(ebb.home().join("token")).unwrap();
+    ebb.ok("up");
+    ebb.create("db", THREE);
+}

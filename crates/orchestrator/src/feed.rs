@@ -150,7 +150,7 @@ impl View {
                 self.pages.push(page.into());
             }
             Entry::Grave(grave) => drop(self.graves.insert(grave.id)),
-            Entry::Archived(..) => {}
+            Entry::Archived(..) | Entry::ReplacesLostStore(_) => {}
         }
     }
 

@@ -6,8 +6,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Home, Period};
 
 use crate::{
-    Settings,
+    Entry, Settings,
     controller::{Controller, is_replicated},
+    replica::{Rows, edits_of},
     server::Port,
     store::Store,
 };
@@ -49,7 +50,7 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
     home.create().with_context(|| format!("cannot create {}", home.root().display()))?;
     let lock = lock(home).await?;
     ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
-    let alone = (!is_replicated(home)).then(|| Store::open(&home.store_file())).transpose()?;
+    let alone = (!is_replicated(home)).then(|| open_store(home)).transpose()?;
     let port = Port::bind(home)?;
     let (controller, running) =
         Controller::start(home, port.place(home), port.credentials(), settings, alone);
@@ -60,6 +61,20 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
             outcome = running => outcome,
         }
     })
+}
+
+/// A new installation writes to its store before it creates its token. So an empty store beside a token was lost.
+fn open_store(home: &Home) -> Result<(Store, Rows)> {
+    let (store, rows) = Store::open(&home.store_file())?;
+    let has_token = home.token_file().try_exists()?;
+    if has_token && !rows.is_empty() {
+        return Ok((store, rows));
+    }
+    let version = rows.is_empty().then_some(Entry::Version(0));
+    let edits = edits_of([Entry::ReplacesLostStore(has_token)].iter().chain(&version));
+    store.write(edits).map_err(|error| Store::explain(&home.store_file(), error))?;
+    let rows = store.read()?;
+    Ok((store, rows))
 }
 
 /// Waits a little, because a process that was just killed, or one that is only checking, may still hold the lock.

@@ -372,7 +372,10 @@ impl Installation {
             _ => ("the store is left alone", None),
         };
         info!("FAULT {fault}");
-        if let Some(transactions) = transactions {
+        if let Some(mut transactions) = transactions {
+            if transactions.iter().all(Vec::is_empty) {
+                transactions = vec![vec![Entry::ReplacesLostStore(true)]];
+            }
             self.stores = vec![self.open(transactions)];
             self.hosts.values_mut().for_each(|host| host.is_joined = false);
         }

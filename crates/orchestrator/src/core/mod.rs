@@ -96,6 +96,7 @@ pub struct Core {
     objects: Objects,
     graves: BTreeMap<ClusterId, Grave>,
     last_event: u64,
+    replaces_lost_store: bool,
     settings: Settings,
     random: StdRng,
     // The rest is lost in a restart.
@@ -147,6 +148,7 @@ impl Core {
             objects: Objects::default(),
             graves: BTreeMap::new(),
             last_event: 0,
+            replaces_lost_store: false,
             settings,
             random: StdRng::seed_from_u64(seed),
             heard: BTreeMap::new(),
@@ -227,6 +229,7 @@ impl Core {
             Entry::Event(event) => self.last_event = self.last_event.max(event.sequence),
             Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave.clone())),
             Entry::Page(page) => self.objects.drop_records_before(page.cluster, page.end, &page.destroyed),
+            Entry::ReplacesLostStore(it) => self.replaces_lost_store = *it,
             Entry::Change(_) | Entry::Archived(..) => {}
         }
     }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Error, ErrorKind, Host, Result};
+use ebb_api::{Error, ErrorKind, Host, RecordKey, Result};
 use ebb_protocol::{COPIES, guard::Guard};
 
 use super::{Transaction, keepers::Term};
@@ -53,13 +53,22 @@ impl Transaction<'_> {
         let Some(keepers) = self.objects().keepers() else {
             // Earlier releases saved a request on any hosts of so many zones.
             let unheard = hosts.values().filter(|host| self.may_know_more(host));
-            return !hosts.is_empty() && BTreeSet::from_iter(unheard.map(|host| &host.zone)).len() < COPIES;
+            return !hosts.is_empty()
+                && !self.has_met_only_new_hosts()
+                && BTreeSet::from_iter(unheard.map(|host| &host.zone)).len() < COPIES;
         };
         let has_shown_its_copy = |name: &str| {
             hosts.get(name).is_some_and(|it| !it.forgotten && !it.lacks_records && !self.may_know_more(it))
         };
         keepers.is_read_quorum(has_shown_its_copy)
             || !keepers.hosts().any(|(name, _)| hosts.get(name).is_some_and(|host| self.may_know_more(host)))
+    }
+
+    /// The store was lost, and no host has shown it a record or a label.
+    fn has_met_only_new_hosts(&self) -> bool {
+        let objects = self.objects();
+        let is_blank = objects.keepers().is_none() && objects.clusters.is_empty();
+        self.core.replaces_lost_store && is_blank && objects.serial(&RecordKey::Term).term == 0
     }
 
     /// Before a person's request.
@@ -89,6 +98,12 @@ impl Transaction<'_> {
     pub(super) fn check_no_request_is_missed(&self) -> Result<()> {
         if self.core.term != Term::Reading || !Guard::HostsRejoinFirst.holds() {
             return Ok(());
+        }
+        if self.has_met_only_new_hosts() {
+            return Err(Error::conflict(
+                "the store was lost, and no host that knows what it held has rejoined; bring one back, or if all are \
+                 gone for good, start a new installation: run `ebb down`, remove the home's token file, and run `ebb up`",
+            ));
         }
         Err(Error::conflict(format!(
             "hosts have yet to rejoin after the restart, and may know of a later request{}",

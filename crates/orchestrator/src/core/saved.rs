@@ -17,6 +17,8 @@ pub enum Entry {
     Page(Page),
     /// Removes the record with this index, which a page now holds.
     Archived(ClusterId, usize),
+    /// Whether the store began empty in an installation that was already there.
+    ReplacesLostStore(bool),
     /// Ends a transaction.
     Version(u64),
 }
@@ -29,6 +31,7 @@ impl Entry {
     pub fn key(&self) -> String {
         match self {
             Entry::Version(_) => "version".into(),
+            Entry::ReplacesLostStore(_) => "replaces-lost-store".into(),
             Entry::Event(event) => format!("event/{}", event.sequence % Self::EVENTS_KEPT),
             Entry::Grave(grave) => format!("grave/{}", grave.id),
             Entry::Page(Page { cluster, end, .. }) => format!("archive/{cluster}/{end:012}"),
@@ -58,7 +61,8 @@ impl Entry {
 
     /// Nothing need be kept under its key.
     pub fn is_removal(&self) -> bool {
-        matches!(self, Entry::Change(change) if change.is_removal()) || matches!(self, Entry::Archived(..))
+        matches!(self, Entry::Change(change) if change.is_removal())
+            || matches!(self, Entry::Archived(..) | Entry::ReplacesLostStore(false))
     }
 }
 
