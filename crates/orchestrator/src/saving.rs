@@ -1,6 +1,9 @@
 //! Waiting for the keepers to save a request, and saying so when they can't.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ebb_api::{Objects, RecordKey, Serial};
 use ebb_protocol::COPIES;
@@ -11,7 +14,7 @@ use crate::{
     service::Service,
 };
 
-/// For keepers that report, but whose disks are slow.
+/// For keepers whose disks are slow, or that are about to be replaced.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For keepers that don't report.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -20,12 +23,12 @@ const LOOK_AGAIN: Duration = Duration::from_millis(50);
 impl Service {
     /// Returns once a request outlives the store, or else with what to tell the person who made it.
     pub async fn await_saving(&self, serial: Option<Serial>) -> Result<(), String> {
-        let unsaved = |why: &str| {
-            let advice = advice_on_keepers(&self.feed.read().objects);
-            format!("the request has taken effect, but is not saved: {why}{advice}")
-        };
+        let unsaved = |why: String| format!("the request has taken effect, but is not saved: {why}");
         let serial = serial.ok_or_else(|| {
-            unsaved("hosts that have yet to rejoin after the restart may know of a request that overrules it")
+            unsaved(format!(
+                "hosts that have yet to rejoin after the restart may know of a request that overrules it{}",
+                advice_on_keepers(&self.feed.read().objects)
+            ))
         })?;
         let (began, reports, mut saved) =
             (Instant::now(), self.relay.reports(), self.relay.saved.subscribe());
@@ -34,12 +37,18 @@ impl Service {
                 objects.hosts.get(name).is_some_and(|host| host.ready)
                     && (began.elapsed() < SILENCE || self.relay.has_reported_since(name, &reports))
             };
-            objects.keepers().is_some_and(|keepers| keepers.have_saved(is_up))
+            // While enough keepers are left to agree to it, another host of its zone soon replaces a silent one.
+            let up = objects.hosts.values().filter(|host| is_up(&host.metadata.name));
+            let zones = BTreeSet::from_iter(up.map(|host| &host.zone));
+            let has_stand_in =
+                |name: &str| objects.hosts.get(name).is_some_and(|it| zones.contains(&it.zone));
+            objects.keepers().is_some_and(|it| it.is_write_quorum(is_up) && it.have_saved(has_stand_in))
         };
         while !self.feed.read().objects.is_saved(serial, &saved.borrow_and_update()) {
             if began.elapsed() >= PATIENCE || !can_save(&self.feed.read().objects) {
-                return Err(unsaved(&format!(
-                    "it outlives the orchestrator's store only once hosts in {COPIES} zones have saved this"
+                return Err(unsaved(format!(
+                    "it outlives the orchestrator's store only once hosts in {COPIES} zones have saved this{}",
+                    advice_on_laggards(&self.feed.read().objects, serial, &saved.borrow())
                 )));
             }
             let _ = timeout(LOOK_AGAIN, saved.changed()).await;
@@ -63,5 +72,15 @@ impl Service {
                 advice_on_keepers(objects)
             )
         })
+    }
+}
+
+/// A keeper that has just died, or whose disk fails, still counts as ready.
+fn advice_on_laggards(objects: &Objects, serial: Serial, saved: &BTreeMap<String, Serial>) -> String {
+    let keepers = objects.keepers().into_iter().flat_map(|it| it.hosts()).map(|(name, _)| name);
+    let late = BTreeSet::from_iter(keepers.filter(|name| saved.get(*name).is_none_or(|it| *it < serial)));
+    match &late - &absent_keepers(objects) {
+        late if late.is_empty() => advice_on_keepers(objects),
+        late => format!(", which {} did not{}", ebb_api::words::list(late), advice_on_keepers(objects)),
     }
 }

@@ -9,7 +9,7 @@
 //! So no copy that turns up late can outrank a request that was acknowledged after it was written.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     ops::Range,
 };
 
@@ -119,6 +119,9 @@ impl Transaction<'_> {
         if zones.values().filter(|hosts| stays(hosts)).count() >= COPIES {
             zones.retain(|_, hosts| stays(hosts));
         }
+        // People switch off hosts that have no data, and many at once.
+        let started = self.objects().volumes.values().filter(|volume| !volume.is_pending);
+        let in_use = HashSet::<&String>::from_iter(started.map(|volume| &volume.host));
         let choose = |(zone, mut hosts): (&String, Vec<&Host>)| {
             // A retired host may be switched off at any time, so it only stands in while no other is up.
             let has_one_up = hosts.iter().any(|host| host.ready && !host.retiring);
@@ -127,7 +130,8 @@ impl Transaction<'_> {
             }
             hosts.sort_by_cached_key(|host| {
                 let is_new = !present.get(zone).is_some_and(|keepers| keepers.contains(&host.metadata.name));
-                (!host.ready, host.fault().is_some(), host.in_maintenance(self.now.wall), is_new)
+                let is_empty = !in_use.contains(&host.metadata.name);
+                (!host.ready, host.fault().is_some(), host.in_maintenance(self.now.wall), is_empty, is_new)
             });
             (zone.clone(), hosts.iter().take(Keepers::PER_ZONE).map(|it| it.metadata.name.clone()).collect())
         };
