@@ -61,7 +61,7 @@ Plain compare-and-swap, which drops a step or its undoing at any other generatio
 
 So a step records the generation that it expects, applies whole to that one, and is otherwise rebased once, by a three-way comparison that knows no key but the size. That removed three hooks and the list.
 The other three stay, for requests that leave no trace in a generation: asking for what a cluster already has, retiring hosts, and destroying a cluster that is yet to be started. One outcome differs: a key
-that a person changes and then sets back to the rollout's value is undone by a cancel. It costs nothing in speed.
+that a person changes and then sets back to the rollout's value is undone by a cancel. It costs nothing in speed. [That was later mended](record-of-requests.md#an-independent-test), with one hook.
 
 ## In the simulator
 

@@ -29,6 +29,8 @@ does. The far side sees the same as if the survivors had died, when it must go o
 
 The command is refused if anyone within reach knows of a leader, the later lineage prevails at the first contact, and the other side's logs and copies are set aside.
 
+**Since closed for controllers**, by the [keepers](../record-of-requests.md). `regressions/loss/two_groups_of_controllers_with_hosts.py` gives each group hosts, and either may have most.
+
 **Since closed for members**, by the third way: see [fencing](../fencing.md). `regressions/loss/kb19_two_groups_of_coordinators.py` tests it.
 
 ## Open: a copy of a machine's memory, at the same address
