@@ -122,7 +122,10 @@ async fn take(
     done: &mut Boots,
 ) -> Result<()> {
     let command = &options.command;
-    let maintain = |duration| client.command(Command::Maintenance { hosts: hosts.to_vec(), duration }, false);
+    let maintain = async |duration| {
+        let outcome = client.command(Command::Maintenance { hosts: hosts.to_vec(), duration }, false).await?;
+        outcome.unsaved.map_or(Ok(()), |why| Err(ebb_api::Error::failed(why)))
+    };
     let whole = || until(period, async || missing(client, hosts).await);
     whole().await?;
     // A coordinator of the last batch may still be catching up.
