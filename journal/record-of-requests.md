@@ -51,7 +51,7 @@ frozen keepers, long enough for the operator to be moved. It now waits 3 s for s
 - An unsaved request can be lost. With its hosts away and the store put back, everything in reach is the same as if nobody had asked. It can also turn up later, even a destruction, until the
   record of its subject has changed again.
 - A copy of the store from before its first host joined is still the same as a new installation, if only new hosts then join it.
-- A keeper whose folder was itself put back counts as read. That hides a request only if the store is old too, and the other keepers that saved it are away.
+- A keeper whose disk went back by a snapshot of its blocks counts as read: all that is in reach is then the same as if the request had never been made. That hides a request only if the store is old too, and the other keepers that saved it are away.
 - If over half of the keepers are down, requests exit 1 and no member is added until enough return or are forgotten, even if other hosts are up. To that side it looks like being cut off.
   They must die within 5 s of each other, except that a dead zone keeps its vote: with two zones of five down, two more keepers are enough. `most_keepers_die_together` shows it.
 - If an unsaved destruction is lost with the store after it has deleted some folders, the cluster returns without them, and waits until its spec is applied once their hosts are back.
@@ -64,6 +64,8 @@ on every keeper, old copies on two keepers of three, an unsaved destruction put 
 | Found | Fix |
 |---|---|
 | We had argued that a lost store which only new hosts have joined (seed 13307) is the same as a new installation. It isn't: its token was there before it. On real processes, applying the spec again gave the name to an empty cluster, and every client got `NOAUTH` from then on. | A new installation writes to its store before it creates its token. An empty store beside a token is marked, and takes no term until a host shows it a record or a label. It costs one more sync at the first start. |
+| A keeper whose files were put back counted as read. With an old store, and the two other keepers that had saved a `deletionProtection` away, `--destroy-data` exited 0. | The host's folder has a [stamp](stamps.md) with the serial that it last saved. Old or copied records are still adopted, but their host doesn't count. It costs a rename for each save, and no sync. |
+| `ebb maintenance --rolling` ignored that its requests weren't saved. We found that by reading. | It stops, and exits 1. |
 | Keepers were the hosts that joined first. Switching off 15 empty hosts of 18 took 8 of the 9 keepers, and a whole cluster could not grow. | Hosts with members come first. Keepers now also change when one is emptied or an empty one can be replaced. |
 | With one zone's three keepers dead, and three other hosts up there, a request exited 1 after 3.4 s, naming nobody. They were replaced 2 s later. | It waits out its 10 s while a replacement can be agreed, and names the keepers that didn't save it. |
 | A cancel undid keys that a person had changed and then set back to the rollout's values, and so shrank a cluster from the 15 members just asked for to 10. A waiting file did the same to a label. | A step is rebased before each request of a person's, and not only once. |

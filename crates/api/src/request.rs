@@ -286,6 +286,9 @@ pub struct Join {
     pub takes_over: bool,
     /// Its copy of the record of requests.
     pub records: Vec<RequestRecord>,
+    /// They were copied or put back, so they may lack requests that this host has saved.
+    #[serde(default)]
+    pub records_may_be_old: bool,
     /// Every volume on its disk. Those that the store lacks are adopted.
     pub volumes: Vec<VolumeLabel>,
     /// The clusters whose folders it has deleted because a person destroyed them.
@@ -311,6 +314,7 @@ impl Join {
             vacated: BTreeSet::new(),
             takes_over: false,
             records: Vec::new(),
+            records_may_be_old: false,
             volumes: Vec::new(),
             destroyed: BTreeSet::new(),
             removed: BTreeSet::new(),

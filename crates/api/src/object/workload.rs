@@ -37,7 +37,7 @@ pub struct Host {
     /// It has not shown its labels since the store was last in doubt, so it may know of a request that the store doesn't.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unheard: bool,
-    /// It has joined a store in doubt with no copy of the record of requests, so its word on the past counts for nothing.
+    /// It has joined a store in doubt with no current record of requests, so its word on the past counts for nothing.
     /// It takes no copy from that store either, which the next store would believe.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_records: bool,

@@ -175,7 +175,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
             records::read(&dir),
         ))
     };
-    let (origins, was_told, volumes, destroyed, removed, records) =
+    let (origins, was_told, volumes, destroyed, removed, (records, records_may_be_old)) =
         off_thread(look).await.map_err(|error| ebb_api::Error::failed(error.to_string()))?;
     let (Place { ip, volume_root, fingerprint }, has_volumes) = (agent.place.clone(), !volumes.is_empty());
     let join = Join {
@@ -190,6 +190,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
         destroyed,
         removed,
         records,
+        records_may_be_old,
         pods: host.borrow().pods(),
         ..Join::new(&agent.settings.name, &agent.settings.zone)
     };

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ebb_api::{RequestRecord, highest_serial};
+use ebb_api::{RequestRecord, Serial, highest_serial};
+use ebb_files::stamp::{Origin, Progress, Stamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -39,15 +40,24 @@ fn read_file(path: &Path) -> Result<Vec<RequestRecord>> {
     Ok(serde_json::from_value::<Contents>(json)?.records)
 }
 
-/// For [`ebb_api::Join::records`]. A host without a sound copy is not counted as a keeper until it has been sent one.
-pub(super) fn read(host: &HostDir) -> Vec<RequestRecord> {
+/// For [`ebb_api::Join::records`], with whether they may be old. A host without a sound and current copy is not counted
+/// as a keeper until it has been sent one.
+pub(super) fn read(host: &HostDir) -> (Vec<RequestRecord>, bool) {
+    let origin = Stamp::read(&host.0).map(|stamp| stamp.origin());
     let read = |path: &PathBuf| {
         read_file(path).inspect_err(|error| warn!("cannot read {}: {error:#}", path.display())).ok()
     };
-    paths(host).iter().filter(|path| path.exists()).find_map(read).unwrap_or_default()
+    let records = paths(host).iter().filter(|path| path.exists()).find_map(read).unwrap_or_default();
+    let may_be_old = match origin {
+        Ok(Origin::Unstamped) => false,
+        Ok(Origin::Original(saved)) => highest_serial(&records) < Serial::new(saved.history, saved.count),
+        Ok(Origin::Copy) | Err(_) => true,
+    };
+    (records, may_be_old)
 }
 
 fn save(host: &HostDir, records: Vec<RequestRecord>) -> Result<()> {
+    let serial = highest_serial(&records);
     let (mut bytes, mut paths) =
         (checksummed::encode(FORMAT, &Contents { records })?.into_bytes(), paths(host));
     // The only sound copy must be the last to be overwritten.
@@ -66,6 +76,11 @@ fn save(host: &HostDir, records: Vec<RequestRecord>) -> Result<()> {
             if needed > length { ebb_files::sync_folder_of(path) } else { Ok(()) }
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let progress = Progress { history: serial.term, count: serial.sequence };
+    // A full disk may refuse this, and the request is saved all the same.
+    if let Err(error) = Stamp::read(&host.0).and_then(|mut stamp| stamp.advance(progress)) {
+        warn!("cannot stamp {}: {error}", host.0.display());
     }
     Ok(())
 }
@@ -97,7 +112,7 @@ pub(super) fn keep(agent: Arc<Agent>) -> watch::Sender<Vec<RequestRecord>> {
 
 #[cfg(test)]
 mod tests {
-    use ebb_api::{Serial, Subject};
+    use ebb_api::Subject;
 
     use super::*;
 
@@ -114,9 +129,27 @@ mod tests {
         for path in &paths(&host) {
             save(&host, records(2)).unwrap();
             damage(path);
-            assert_eq!(read(&host), records(2));
+            assert_eq!(read(&host), (records(2), false));
         }
         damage(&paths(&host)[0]);
-        assert_eq!(read(&host), []);
+        assert_eq!(read(&host).0, []);
+    }
+
+    #[test]
+    fn records_that_are_put_back_may_be_old_until_the_next_are_saved() {
+        let records = |term| vec![RequestRecord { serial: Serial::new(term, 0), subject: Subject::Term }];
+        for with_the_stamp in [false, true] {
+            let scratch = tempfile::tempdir().unwrap();
+            let host = HostDir(scratch.path().into());
+            save(&host, records(7)).unwrap();
+            let files = std::fs::read_dir(&host.0).unwrap().map(|entry| entry.unwrap().path());
+            let files = files.filter(|path| with_the_stamp || paths(&host).contains(path));
+            let backup = Vec::from_iter(files.map(|path| (std::fs::read(&path).unwrap(), path)));
+            save(&host, records(8)).unwrap();
+            backup.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+            assert_eq!(read(&host), (records(7), true));
+            save(&host, records(9)).unwrap();
+            assert_eq!(read(&host), (records(9), false));
+        }
     }
 }

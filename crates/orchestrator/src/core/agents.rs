@@ -37,7 +37,8 @@ impl Transaction<'_> {
         let Join {
             host: name, zone, ip, pid, volume_root, fingerprint, records, volumes, removed, pods, ..
         } = join;
-        let lacks_records = records.is_empty() && self.core.term.number().is_none();
+        let lacks_records =
+            (records.is_empty() || join.records_may_be_old) && self.core.term.number().is_none();
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
