@@ -25,6 +25,7 @@ As the default it would hang every command that reboots only when needed. Withou
 - A retired host that was also put in maintenance was called safe with six volumes on it, to someone who was about to hand it back. Retirement now decides.
 - When `--for` ran out, the gateway stayed sealed, but the host got its primaries back, and a third zone could be called safe beside two that might still go down. Such a host now stays in the judgement, and its members rest while they are up.
   Prolonging the whole maintenance would have held a dead member's repair back for ever. Counting it at admission too would refuse people who let maintenances run out, as they always could.
+  The first version let a drain hang once maintenances had run out in three zones, since a leaver had nobody to hand its shard to (seed 120). The longer rest now gives way to that.
 - `kubectl drain` asks for nothing after its list of pods, so a node with only a gateway was merely cordoned. Retiring at every cordon would make a cordon move data. Such a node now lists its gateway as a pod, to those who select by node.
 - `kubectl drain` repeats an eviction by the pod's name. The operator's pod keeps its name when it moves, so each repeat retired the host to which it had just gone. Its eviction now only deletes it.
 

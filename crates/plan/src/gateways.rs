@@ -39,7 +39,7 @@ pub fn warnings(world: &World) -> impl Iterator<Item = String> {
         }),
         overdue.map(|hosts| {
             format!(
-                "a maintenance has run out, and its hosts take no clients and lead nothing until they restart or you run \
+                "a maintenance has run out, and its hosts take no clients until they restart or you run \
                  `ebb maintenance {} --for 0s`",
                 hosts.join(" ")
             )

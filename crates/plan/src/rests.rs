@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::MemberId;
+use ebb_api::Stage;
 use ebb_protocol::admin::{Change, Observation};
+use ebb_protocol::{COPIES, MemberId};
 
 use crate::world::{Member, World};
 
@@ -16,7 +17,20 @@ const MARGIN: Duration = Duration::from_secs(6);
 /// Whether it goes on resting after its maintenance has run out, since its host may yet be stopped. Only a sound member
 /// does, so that no repair is held back for longer than was asked.
 pub fn is_prolonged(world: &World, member: &Member) -> bool {
-    member.host.is_some_and(|host| host.is_overdue(world.now) && host.fault().is_none()) && member.is_up()
+    is_overdue(world, member) && member.is_up() && others_can_lead(world)
+}
+
+fn is_overdue(world: &World, member: &Member) -> bool {
+    member.host.is_some_and(|host| host.is_overdue(world.now) && host.fault().is_none())
+}
+
+/// A leaver hands no shard to a member that rests, so its drain would otherwise never end.
+fn others_can_lead(world: &World) -> bool {
+    let out = world.members().filter(|it| it.in_maintenance || is_overdue(world, it));
+    let leads =
+        |it: &Member| it.stage >= Some(Stage::Excluded) && it.view.is_some_and(|view| view.primaries > 0);
+    let holds_a_drain = world.observation.is_some_and(|it| it.bytes_left == 0) && world.members().any(leads);
+    BTreeSet::from_iter(out.map(Member::zone)).len() < COPIES && !holds_a_drain
 }
 
 /// `None` while the coordinators' count is near enough.
