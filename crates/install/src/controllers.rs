@@ -55,11 +55,19 @@ impl Installation {
         let homes = self.controller_homes(setup);
         let (present, new): (Vec<_>, Vec<_>) =
             homes.iter().partition(|home| **home == self.home || is_prepared(home));
+        let may_be_copied = options.from_copy && self.may_controllers_be_copied(setup);
         let mut start = |home| self.start_controller(home, setup, running, report);
         let mut started = present.iter().copied().map(&mut start).collect::<Result<Vec<_>>>()?;
         let mut notes = Vec::new();
-        if options.recover_controllers {
-            notes = self.recover_controllers(&present, &started).await?;
+        if options.recover_controllers || may_be_copied {
+            match self.recover_controllers(&present, &started).await? {
+                None if options.recover_controllers => {
+                    bail!(Error::refused(
+                        "the controllers have a leader, so there is nothing to recover from"
+                    ))
+                }
+                said => notes = said.unwrap_or_default(),
+            }
         }
         let client = self.await_leader(&started).await?;
         for home in new {

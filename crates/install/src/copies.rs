@@ -31,12 +31,14 @@ pub(super) struct Stamps {
     /// The folders of volumes.
     copies: BTreeSet<PathBuf>,
     originals: BTreeSet<PathBuf>,
+    /// Copies that an earlier `--from-copy` may have left, since no member ran on them.
+    dormant: usize,
 }
 
 impl Stamps {
     /// A copied store or volume beside originals catches up from them, and they must not wait for it.
     fn show_a_copy(&self) -> bool {
-        self.originals.is_empty() && (self.is_home_copied || self.copies.len() >= COPIES)
+        self.originals.is_empty() && (self.is_home_copied || self.copies.len() - self.dormant >= COPIES)
     }
 }
 
@@ -47,12 +49,19 @@ impl Installation {
         let home =
             Stamp::read(root).with_context(|| format!("cannot read the stamp in {}", root.display()))?;
         let mut stamps = Stamps { is_home_copied: home.origin() == Origin::Copy, ..Stamps::default() };
-        for (volume, origin) in self.hosts().flat_map(|host| host.origins()) {
-            match origin {
-                Origin::Copy => stamps.copies.insert(volume),
-                Origin::Original(_) => stamps.originals.insert(volume),
-                Origin::Unstamped => continue,
-            };
+        let is_home_original = matches!(home.origin(), Origin::Original(_));
+        for host in self.hosts() {
+            for (volume, origin) in host.origins() {
+                match origin {
+                    Origin::Copy => {
+                        let pod = host.pod(&volume.file_stem().unwrap_or_default().to_string_lossy());
+                        stamps.dormant += usize::from(is_home_original && !pod.record().exists());
+                        stamps.copies.insert(volume)
+                    }
+                    Origin::Original(_) => stamps.originals.insert(volume),
+                    Origin::Unstamped => continue,
+                };
+            }
         }
         if stamps.show_a_copy() && !from_copy {
             bail!(Error::refused(format!(
@@ -68,6 +77,11 @@ impl Installation {
             unshare(root, &skipped).context("cannot part the copy's files from the original's")?;
         }
         Ok(stamps)
+    }
+
+    /// All that can be read while the home runs, as it may after a start that was interrupted.
+    pub(super) fn home_stamp(&self) -> Stamps {
+        Stamps { is_home_copied: is_copied(self.home.root()), ..Stamps::default() }
     }
 
     /// A home and its copy have the same keys and addresses, so each would take the other's processes for its own.
@@ -86,14 +100,11 @@ impl Installation {
         Ok(())
     }
 
-    /// Whether every controller is in this home, and most of their logs are copies, so that they will elect no leader.
-    pub(super) fn are_controllers_copied(&self, setup: &Setup) -> bool {
+    /// Whether every controller is in this home, and most of their logs may be copies, which elect no leader. A log is
+    /// stamped anew as soon as it is opened, so after an interrupted start only the home's stamp still tells.
+    pub(super) fn may_controllers_be_copied(&self, setup: &Setup) -> bool {
         let is_copy = |log: PathBuf| {
-            log.exists()
-                && log
-                    .parent()
-                    .and_then(|it| Stamp::read(it).ok())
-                    .is_some_and(|it| it.origin() == Origin::Copy)
+            log.exists() && (is_copied(self.home.root()) || log.parent().is_some_and(is_copied))
         };
         let copies = self.controller_homes(setup).iter().filter(|home| is_copy(home.raft_log())).count();
         self.home.controller_list().read().len() <= setup.controllers && 2 * copies > setup.controllers
@@ -148,7 +159,8 @@ impl Installation {
         }
         if !cluster.state.initialised {
             return Ok(format!(
-                "{name} was still being created, and has no data; destroy it, and apply its spec again"
+                "{name} was still being created, and has no data; if `ebb status {name}` goes on saying so, \
+                 destroy it and apply its spec again"
             ));
         }
         // The person has vouched that the original is stopped, whatever members it came to have.
@@ -165,6 +177,10 @@ impl Installation {
         }
         Ok(format!("{name} goes on from the copy's data, in a new lineage"))
     }
+}
+
+fn is_copied(folder: &Path) -> bool {
+    Stamp::read(folder).is_ok_and(|it| it.origin() == Origin::Copy)
 }
 
 fn unshare(folder: &Path, skipped: &BTreeSet<PathBuf>) -> io::Result<()> {

@@ -16,16 +16,15 @@ const SEARCH: Duration = Duration::from_secs(3);
 
 impl Installation {
     /// `started` are the processes of these homes. Returns what a person should know of the outcome.
+    /// With a leader it does nothing, and returns `None`.
     pub(super) async fn recover_controllers(
         &self,
         homes: &[&Home],
         started: &[Awaited],
-    ) -> Result<Vec<String>> {
-        let needless =
-            || Error::refused("the controllers have a leader, so there is nothing to recover from");
+    ) -> Result<Option<Vec<String>>> {
         // One that has just started, or was dropped, may not know of a leader that there is.
         if timeout(SEARCH, self.await_leader(&[])).await.is_ok() {
-            bail!(needless());
+            return Ok(None);
         }
         let (mut logs, mut asked) = (BTreeMap::new(), BTreeSet::new());
         for (home, process) in homes.iter().zip(started) {
@@ -34,7 +33,7 @@ impl Installation {
                 asked.insert(address);
                 logs.insert(address, (log, client));
             } else if log.has_leader {
-                bail!(needless());
+                return Ok(None);
             }
         }
         let own = asked.clone();
@@ -54,7 +53,7 @@ impl Installation {
             logs.extend(calls.join_all().await.into_iter().flatten());
         }
         if logs.values().any(|(log, _)| log.has_leader) {
-            bail!(needless());
+            return Ok(None);
         }
         let highest = logs.values().map(|(log, _)| log.lineage).max().unwrap_or(0);
         // Among equals, one of this machine.
@@ -75,7 +74,7 @@ impl Installation {
                 format!("{} gave no answer, so no log there counts", ControllerList::format(&silent))
             }),
         );
-        Ok(notes)
+        Ok(Some(notes))
     }
 }
 

@@ -16,7 +16,6 @@ use tokio::time::sleep;
 
 use super::Installation;
 use super::controllers::{enlist, free_address, parse_count};
-use super::copies::Stamps;
 use super::join::{parse_ip, route_to};
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
@@ -151,11 +150,12 @@ impl Installation {
         let is_cold = !running
             .iter()
             .any(|found| matches!(found.role, Role::Orchestrator | Role::Agent | Role::Member));
-        let mut stamps = Stamps::default();
-        if is_cold {
+        let stamps = if is_cold {
             self.check_twin_is_stopped()?;
-            stamps = self.check_stamps(options.from_copy)?;
-        }
+            self.check_stamps(options.from_copy)?
+        } else {
+            self.home_stamp()
+        };
         let setup = self.record_setup(options, !running.is_empty())?;
         if let (Some(client), Some(token_file), Some(listen)) = (joining, &options.token_file, setup.listen) {
             ebb_host::block_on(enlist(&self.home, &client, &Credentials::read(token_file)?, listen, &setup))?;
@@ -166,9 +166,6 @@ impl Installation {
             ));
         }
         Memory::of_this_user().sweep();
-        let recover_controllers = options.recover_controllers
-            || options.from_copy && is_cold && self.are_controllers_copied(&setup);
-        let options = &UpOptions { recover_controllers, ..options.clone() };
         let mut report =
             ebb_host::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
                 limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
