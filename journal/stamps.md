@@ -87,8 +87,8 @@ A current copy costs more than it did. Moving a volume with `cp` is now like los
 1. The power fails at time t. A and B return, and C's disk is lost.
 2. The disks of A and B are snapshotted at t. One more write is acknowledged, and the power fails before any other disk hears of it. A and B are rolled back, and C's disk is lost.
 
-Every surviving byte is the same. The first history should serve, and the second must not. Only a fourth synced copy of each write would differ, and the argument then repeats with that disk. A backup of a running member's
-files is the same case, if it is from that member's last second and is written over the same inodes. So is a snapshot of the first coordinator's disk from the cluster's creation, once every other trace is gone: it
+Every surviving byte is the same. The first history should serve, and the second must not. Only a fourth synced copy of each write would differ, and the argument then repeats with that disk.
+The same holds for a snapshot of the first coordinator's disk from the cluster's creation, once every other trace is gone: it
 equals a power cut during the creation.
 
 **An original that is started after its announced copy ran elsewhere.**
@@ -99,3 +99,28 @@ equals a power cut during the creation.
 The original's machine has the same bytes and gets the same messages in both. To refuse the second, it would have to refuse every start after a backup. So the copy's start is where the fork is announced.
 
 **A whole backup from before stamps.** After a reboot, or on another machine, it has the same files as a home that is being upgraded, which must open. At another path it is let through as well, or trying the upgrade on a copy would stop the original.
+
+## An independent attempt to break it
+
+**Beaten: a backup of files is no snapshot.** This file first counted "a backup from a member's last second" among what no system can tell. That was wrong twice.
+
+- The backup could be of any age. A quiet member's stamp keeps its name, and changed up to 250 ms after the next write. With `ebb down` just after that write, plain `rsync` left the stamp alone, and the old value was served
+  in 3 tries of 4. Now the log's thread renames a stamp that has rested for 1.5 s, before it reports the sync (`backup_of_a_quiet_cluster_is_unnoticed.py`). That is one unsynced rename for the first write after a quiet time.
+  A busy member pays a `try_lock` and a reading of the clock for each sync. Neither was timed.
+- What is left could be told, by a synced rename before every acknowledgement. That would put a commit of the file system's journal into each of a member's 300 syncs a second, and wasn't built. So a backup from the last 2 s is
+  a known issue (`backup_of_the_last_seconds_is_unnoticed.py`). So is an older one of a quiet member, if a power cut undoes the unsynced rename, which takes one within about 250 ms.
+
+Two other fixes were reasoned about. `ebb down` could stamp each volume from its mark, but that misses a crash, and a hung disk would hang the command. A rename each second, even when idle, would keep idle disks busy, and make
+every live backup meet a vanished file.
+
+**Not beaten**, by reasoning alone: snapshots of blocks, an original whose copy ran elsewhere, and a backup from before stamps. Times of birth would expose most of the last kind, since a restored file is born after it was
+last written. But so is every file of a home that was rightly moved under the old release.
+
+| Also tried | Result |
+|---|---|
+| A copy of a stopped cluster | Refused again at every start after `--from-copy`, since no member had stamped its volumes anew. In an original home, copies without a pod no longer count towards the refusal. |
+| `--from-copy` killed, with three controllers | Repeating it hung for a minute: the logs had new stamps, and no votes. The home's stamp, which is renewed last, now decides. |
+| Copies made 0 to 500 ms into a creation | Three of five were told to destroy the cluster, and two of those then converged by themselves. The advice now depends on `ebb status`. |
+| Three full btrfs disks, and a restart without marks | Renames failed with a warning. There was no false alarm, and nothing was lost. |
+| A late mount at a host's folder, or behind a link at `volumes` | It converges, and nothing is lost. But with the member's watching thread held up, it wrote two files into the real volume. The fix is to open every file through the folder's descriptor, which wasn't done. |
+| A late mount of the whole home | The installation that began in the bare folder blocks the real one until `ebb down`. Nothing was lost. Still open. |

@@ -76,7 +76,7 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     let (wake, batching) = (Arc::new(Notify::new()), Arc::new(Batching::default()));
     let store = open_store(&launch, &volume, boot, wake.clone(), batching.clone())
         .context("cannot open the volume's data")?;
-    volume.keep(store.progress()).context("cannot stamp the volume")?;
+    volume.keep(&store).context("cannot stamp the volume")?;
     info!(member = %launch.member, %boot, address = %launch.address, "started");
     let lingering = batching.clone();
     let mut runtime = Builder::new_current_thread();

@@ -5,12 +5,13 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_protocol::launch::DATA;
-use ebb_storage::DISK_FAILURE_EXIT_CODE;
+use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{error, warn};
 
@@ -18,12 +19,27 @@ use tracing::{error, warn};
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// With the wait for the next look, a stamp lags by a second at most.
 const STAMP_EVERY: Duration = Duration::from_millis(950);
+/// A stamp that has rested this long changes before the next write is acknowledged. Otherwise a crash just then would let
+/// any backup of the quiet time pass for current. A busy member's never rests so long.
+const QUIET: Duration = Duration::from_millis(1500);
+
+struct TimedStamp {
+    stamp: Stamp,
+    advanced: Instant,
+}
+
+impl TimedStamp {
+    fn advance(&mut self, progress: Progress) -> io::Result<Progress> {
+        self.advanced = Instant::now();
+        self.stamp.advance(progress).map(|()| progress)
+    }
+}
 
 pub struct Volume {
     _lock: File,
     pub data: PathBuf,
     opened: File,
-    stamp: Stamp,
+    stamp: Arc<Mutex<TimedStamp>>,
     pub origin: Origin,
 }
 
@@ -47,22 +63,33 @@ impl Volume {
             Origin::Original(_) => {}
             Origin::Copy => [path, &data].into_iter().try_for_each(ebb_storage::unshare)?,
         }
+        let stamp = Arc::new(Mutex::new(TimedStamp { stamp, advanced: Instant::now() }));
         Ok(Volume { _lock: lock, data, opened, stamp, origin })
     }
 
     /// Goes on for as long as the process lives. The store is open, so a copy has its new disk id.
-    pub fn keep(mut self, progress: impl Fn() -> Progress + Send + 'static) -> io::Result<()> {
+    pub fn keep(self, store: &DiskStore) -> io::Result<()> {
+        let progress = store.progress();
         let mounts = File::open("/proc/self/mountinfo")?;
         self.stop_if_replaced();
         // Only a new disk id must be synced before the member answers, or its next start would take yet another.
         let mut stamped = match self.origin {
             Origin::Original(stamped) if !self.origin.is_copy_at(progress()) => {
                 // A full disk may refuse the rename, which is tried again below.
-                let _ = self.stamp.advance(progress());
+                let _ = self.stamp().advance(progress());
                 stamped
             }
-            _ => self.note(progress())?,
+            _ => self.note(&progress)?,
         };
+        let (stamp, latest) = (self.stamp.clone(), store.progress());
+        store.before_reporting_syncs(move || {
+            // Whoever holds the lock is advancing it. The thread below syncs it, and reports a failure.
+            if let Ok(mut stamp) = stamp.try_lock()
+                && stamp.advanced.elapsed() >= QUIET
+            {
+                let _ = stamp.advance(latest());
+            }
+        });
         let keep = move || {
             let (mut last, mut has_warned) = (None::<Instant>, false);
             loop {
@@ -70,7 +97,7 @@ impl Volume {
                 self.stop_if_replaced();
                 if stamped != progress() && last.is_none_or(|last| last.elapsed() >= STAMP_EVERY) {
                     last = Some(Instant::now());
-                    match self.note(progress()) {
+                    match self.note(&progress) {
                         Ok(noted) => (stamped, has_warned) = (noted, false),
                         Err(_) if std::mem::replace(&mut has_warned, true) => {}
                         Err(error) => warn!("cannot stamp {}: {error}", self.data.display()),
@@ -81,9 +108,13 @@ impl Volume {
         std::thread::Builder::new().name("ebb-volume".into()).spawn(keep).map(drop)
     }
 
-    fn note(&mut self, progress: Progress) -> io::Result<Progress> {
-        self.stamp.advance(progress)?;
-        self.stamp.sync().map(|()| progress)
+    fn stamp(&self) -> MutexGuard<'_, TimedStamp> {
+        self.stamp.lock().expect("advancing a stamp doesn't panic")
+    }
+
+    fn note(&self, progress: impl Fn() -> Progress) -> io::Result<Progress> {
+        let noted = self.stamp().advance(progress())?;
+        self.opened.sync_all().map(|()| noted)
     }
 
     fn stop_if_replaced(&self) {

@@ -49,7 +49,7 @@ mod warming;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use ebb_files::stamp::{Origin, Progress};
 use ebb_protocol::fragments::Fragments;
@@ -63,7 +63,7 @@ use self::housekeeping::Housekeeping;
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
-use self::log::segments::{MarkFile, Segments};
+use self::log::segments::{MarkFile, Segments, Syncs};
 use self::log::{Log, Orders, Records, Start};
 use self::mend::Mends;
 pub use self::options::{Limits, Options};
@@ -98,7 +98,7 @@ pub struct DiskStore {
     flushes: Flushes,
     partial_copies: PartialCopies,
     mark: Mark,
-    syncs: Arc<AtomicU64>,
+    syncs: Arc<Syncs>,
     fragments: Fragments,
     temperature: Arc<Temperature>,
 
@@ -224,7 +224,12 @@ impl DiskStore {
     /// Tells any thread how far the log has been synced, for the folder's stamp.
     pub fn progress(&self) -> impl Fn() -> Progress + Send + use<> {
         let (history, syncs) = (self.mark.disk.0, self.syncs.clone());
-        move || Progress { history, count: syncs.load(Ordering::Relaxed) }
+        move || Progress { history, count: syncs.count.load(Ordering::Relaxed) }
+    }
+
+    /// Has the log's thread call this between each sync and the news of it.
+    pub fn before_reporting_syncs(&self, observer: impl Fn() + Send + Sync + 'static) {
+        assert!(self.syncs.observer.set(Box::new(observer)).is_ok(), "a store has one observer");
     }
 
     /// Free space on the file system that holds the volume.

@@ -5,8 +5,8 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use ebb_files::log::{HEADER_BYTES, Tail, Writer};
 use serde::de::DeserializeOwned;
@@ -27,8 +27,14 @@ const MAX_SPARES: usize = 8;
 pub struct MarkFile {
     file: File,
     mark: Mark,
-    /// The mark's count, for other threads.
-    pub syncs: Arc<AtomicU64>,
+    pub syncs: Arc<Syncs>,
+}
+
+/// The mark's count, for other threads.
+#[derive(Default)]
+pub struct Syncs {
+    pub count: AtomicU64,
+    pub observer: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl MarkFile {
@@ -62,7 +68,8 @@ impl MarkFile {
 
     fn advance(&mut self, synced: Reach) -> io::Result<()> {
         self.mark.synced = synced;
-        self.syncs.store(synced.syncs, Ordering::Relaxed);
+        self.syncs.count.store(synced.syncs, Ordering::Relaxed);
+        self.syncs.observer.get().inspect(|observer| observer());
         self.file.write_all_at(&block::encode(&self.mark), 0)
     }
 }
