@@ -47,7 +47,7 @@ Fragments stay in the protocol. A replica whose log is cut still has to offer wh
 
 No write waits for another sync. The log's thread waits for the file after a split, and before it retires a segment. A member has one more thread.
 
-`experiments/storage/log_cost.py` counts what one member of three sends to an ext4 of its own, with 32 shards and values of 256 B. That includes its tables, mirror and Raft log. These are single runs on a
+`regressions/measures/log_cost.py` counts what one member of three sends to an ext4 of its own, with 32 shards and values of 256 B. That includes its tables, mirror and Raft log. These are single runs on a
 busy machine, of a release build of `735e710f` and a debug build with both this change and the [new frames](log-never-rewrites.md), and tables' new format too. How writes share syncs differs between runs,
 so only the first row is a close comparison.
 

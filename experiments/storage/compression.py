@@ -7,8 +7,8 @@ import string
 import time
 from collections.abc import Callable
 
-import lz4.block
-import zstandard
+import lz4.block  # type: ignore[import-not-found]
+import zstandard  # type: ignore[import-not-found]
 
 rng = random.Random(1)
 

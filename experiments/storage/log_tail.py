@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from typing import Any
 
 BLOCK, LOGS, SYNCS = 4096, 16, 400
 # For each frame, the runs of blocks that its sync writes: the first, and how many.
@@ -84,7 +85,7 @@ def run(layout: Layout, mean: int, seed: int) -> tuple[float, int, int, int]:
 if __name__ == "__main__":
     with multiprocessing.Pool(LOGS) as pool:
         for mean in 400, 1500, 5000, 50000:
-            rounds = {
+            rounds: dict[Any, list[list[float]]] = {
                 layout: [] for layout in (in_place, padded, fixed_slots, neighbours)
             }
             for _ in range(5):
@@ -97,7 +98,7 @@ if __name__ == "__main__":
                     )
             for layout, results in rounds.items():
                 times = sorted(round(result[0] * 1e6) for result in results)
-                _, requests, written, room = results[0]
+                requests, written, room = results[0][1:]
                 print(
                     f"{mean} B {layout.__name__}: {times} us, {requests:.2f} runs, {written:.0f} B, {room:.0f} B of file"
                 )
