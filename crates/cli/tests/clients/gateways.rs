@@ -103,8 +103,8 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     let url = ebb.endpoint("db");
     let before = eventually("six gateways", || Some(gateways(&url)).filter(|all| all.len() == 6));
     await_maps(&before, &url, 6);
-    let mut clients =
-        [ioredis(&url, "default"), ioredis(&url_at(before[0], &url), "default"), node_redis(&url)];
+    let at_each = before.iter().map(|&gateway| ioredis(&url_at(gateway, &url), "default"));
+    let mut clients = Vec::from_iter(at_each.chain([ioredis(&url, "default"), node_redis(&url)]));
     let mut count = |when: &str| {
         for (name, round) in clients.iter_mut().enumerate() {
             (0..60).for_each(|key| assert_eq!(round(&format!("count {name}:{when}:{key}")), REPLIES));
@@ -112,10 +112,10 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     };
     count("before");
     let mut probes = Vec::from_iter(before.iter().map(|&address| log_in(address, &url)));
-    // Each has its probe, and one has the clients.
+    // Each has its probe, and one has the clients. The ioredis that started from the standby stays connected there too.
     let connected = eventually("ioredis to close the connections of its start", || {
         Some(Vec::from_iter(probes.iter_mut().map(connections)))
-            .filter(|all| all.iter().sum::<u32>() == 9 && all.contains(&4))
+            .filter(|all| all.iter().sum::<u32>() == 15 && all.contains(&9))
     });
     ebb.ok("scale db --members 3");
     ebb.wait("db");
