@@ -8,9 +8,14 @@ use ebb_protocol::Time;
 
 use crate::forward::{Tag, Unread};
 
-/// A connection may have this many requests under way, or bytes of them.
-const WINDOW: usize = 1024;
+/// A connection may have this many requests under way, or bytes of them. Its replies leave in order, so its rate is at
+/// most this many in the time that the slowest shard takes.
+const WINDOW: usize = 16 << 10;
 const WINDOW_BYTES: usize = 8 << 20;
+/// This many of them may await values, which members send whether or not there is room.
+const READ_WINDOW: usize = 1024;
+/// A connection's budget doesn't count this many places, and one at rest keeps no more.
+const FREE_PLACES: usize = 1024;
 /// A reply's size isn't known beforehand, so the window opens only as small ones come.
 const FIRST_WINDOW: usize = 16;
 /// The same for reads, anew in each pipeline, since an earlier one says nothing of this one's values.
@@ -102,7 +107,9 @@ impl Replies {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.ready_bytes + self.output.len() + self.places.len().saturating_sub(WINDOW) * size_of::<Place>()
+        self.ready_bytes
+            + self.output.len()
+            + self.places.len().saturating_sub(FREE_PLACES) * size_of::<Place>()
     }
 
     pub fn unread(&self) -> Unread {
@@ -217,7 +224,7 @@ impl Replies {
         };
         self.awaited_bytes -= request_bytes;
         self.awaited_reads -= usize::from(is_read);
-        self.read_window = (self.read_window + usize::from(is_read)).min(WINDOW);
+        self.read_window = (self.read_window + usize::from(is_read)).min(READ_WINDOW);
         self.refill_output();
         came
     }
@@ -228,7 +235,8 @@ impl Replies {
         loop {
             let withheld = usize::from(self.withholds && self.places.len() == 1);
             match self.places.front_mut() {
-                None | Some(Place::Awaited { .. }) => return,
+                None => return self.places.shrink_to(FREE_PLACES),
+                Some(Place::Awaited { .. }) => return,
                 Some(Place::Ready { reply, may_drop }) => {
                     self.output.extend_from_slice(reply);
                     self.ready_bytes -= reply.len();
@@ -269,6 +277,24 @@ mod tests {
         replies.fill(first, "a".into());
         assert_eq!(replies.output, "abc");
         assert!(replies.awaits_none() && replies.is_window_open());
+    }
+
+    #[test]
+    fn a_slow_shard_leaves_a_wide_window_to_writes_and_a_narrow_one_to_reads() {
+        for (is_read, most) in [(false, 16_384), (true, 1024)] {
+            let (mut replies, mut tags) = (Replies::default(), Vec::new());
+            for _round_trip in 0..12 {
+                tags.clear();
+                while replies.is_window_open() {
+                    tags.push(replies.reserve(300, is_read, Time::ZERO));
+                }
+                for &tag in tags.iter().rev() {
+                    replies.fill(tag, "+OK\r\n".into());
+                }
+            }
+            assert_eq!(tags.len(), most);
+            assert!(replies.places.capacity() <= FREE_PLACES);
+        }
     }
 
     #[test]

@@ -59,6 +59,8 @@ const LAST_CALL: Duration = HOLD.saturating_mul(2);
 const SWEEP: Duration = Duration::from_millis(100);
 /// How long bulky receipts may stay, in case later writes replace them anyway.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
+/// A client at rest keeps room for this many.
+const KEPT_REQUESTS: usize = 1024;
 const NO_ROOM: &str = "the gateway has no room for its reply";
 const NO_ANSWER: &str = "the shard's primary can't be reached; `ebb status` says what the cluster waits for";
 
@@ -745,6 +747,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
             }
             credit.parked.remove(&id);
             while requests.pop_front_if(|id| !self.requests.contains_key(id)).is_some() {}
+            if requests.is_empty() {
+                requests.shrink_to(KEPT_REQUESTS);
+            }
         }
         self.replies.push((client, tag, reply));
         match self.lanes.get_mut(&(client, slot)).expect("an open request has a lane").remove(id) {
