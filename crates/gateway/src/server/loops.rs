@@ -1,8 +1,8 @@
 //! A gateway's event loops, as one cluster uses them.
 //!
-//! Each loop has its own forwarder, session and links, and a connection stays in its loop. A wake-up costs as much as
-//! 30 requests, so a cluster with few connections keeps to one loop, which also has its listener. A crowd is spread
-//! evenly, which lets each loop keep to its own part of the limit on connections.
+//! Each loop has its own forwarder, session and links, and a connection stays in its loop. One connection can fill
+//! a loop, and nothing says beforehand which will, so a cluster's connections share none while another is free. A crowd
+//! is spread evenly, which lets each loop keep to its own part of the limit on connections.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -16,9 +16,6 @@ use tokio::sync::oneshot;
 use super::budget::Budget;
 use super::event_loop::{self, EventLoop};
 use super::{Event, Limits, ServiceId};
-
-/// A cluster has this many connections in a loop before it uses the next.
-const CONNECTIONS_BEFORE_SPREADING: usize = 64;
 
 /// A loop's place among the gateway's.
 pub type LoopId = usize;
@@ -101,12 +98,10 @@ impl Loops {
     pub fn place(self: &Arc<Self>) -> Placement {
         let Threads { handles, logins_in_each, last_connection } = &*self.threads;
         let total = |id: &LoopId| handles[*id].connections.load(SeqCst);
-        let has_room = |id: &LoopId| {
-            self.parts[*id].connections.load(SeqCst) < CONNECTIONS_BEFORE_SPREADING
-                && total(id) < *logins_in_each
-        };
+        let is_free =
+            |id: &LoopId| self.parts[*id].connections.load(SeqCst) == 0 && total(id) < *logins_in_each;
         let in_loop =
-            self.all().find(has_room).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
+            self.all().find(is_free).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
         handles[in_loop].connections.fetch_add(1, SeqCst);
         self.parts[in_loop].connections.fetch_add(1, SeqCst);
         Placement { loops: self.clone(), in_loop, number: last_connection.fetch_add(1, SeqCst) + 1 }
@@ -175,17 +170,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_few_connections_share_a_loop_and_a_crowd_is_spread_evenly() {
+    fn a_few_connections_get_a_loop_each_and_a_crowd_is_spread_evenly() {
         let threads =
             Arc::new(Threads::start(Limits { loops: 4, connections: 4096, ..Limits::of_process() }).unwrap());
         let [one, other] = [1, 2].map(|service| Arc::new(Loops::new(threads.clone(), service)));
         let place = |loops: &Arc<Loops>, count| Vec::from_iter((0..count).map(|_| loops.place()));
-        let _few = [place(&one, 64), place(&other, 10)];
-        assert!(one.in_use().eq([1]) && other.in_use().eq([2]));
+        let _few = [place(&one, 1), place(&other, 3)];
+        assert!(one.in_use().eq([1]) && other.in_use().eq([2, 3, 0]));
 
-        let crowd = place(&one, 926);
+        let crowd = place(&one, 996);
         assert!(threads.handles.iter().all(|handle| handle.connections.load(SeqCst) == 250));
         drop(crowd);
-        assert!(one.in_use().eq([1]) && one.metrics().connections == 64);
+        assert!(one.in_use().eq([1]) && one.metrics().connections == 1);
     }
 }
