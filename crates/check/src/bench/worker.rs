@@ -21,7 +21,8 @@ use crate::wire::Setback;
 /// An open loop's requests fall due in bursts this far apart, so that those for one member share a system call.
 const BURST_GAP: Duration = Duration::from_millis(1);
 const CHORE_GAP: Duration = Duration::from_millis(20);
-const PIPELINED: Limits = Limits { links_to_a_member: 2, requests_on_a_link: 1024, as_a_crowd: false };
+/// As deep as a gateway's window. A stock client that shares one connection has no limit of its own.
+const PIPELINED: Limits = Limits { links_to_a_member: 2, requests_on_a_link: 16 << 10, as_a_crowd: false };
 const SWEEP_BYTES_IN_FLIGHT: usize = 4 << 20;
 /// Two members can point at each other for a moment. After this many attempts, a redirected request waits.
 const PROMPT_ATTEMPTS: u32 = 3;
