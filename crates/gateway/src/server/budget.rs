@@ -33,6 +33,10 @@ const SCARCE_UNREAD_BYTES: usize = 256 << 10;
 /// One turn of an event loop may have to start, or give up, this many requests, and must stay well within the margin
 /// before a client's timeout. Past it, clusters share it equally, and so do the clients of each.
 const REQUESTS: usize = 32 << 10;
+/// Open requests can't be taken back, so the first few clients in a stall must not take all of those. Once a cluster
+/// has this many, its clients keep to the next.
+const WIDE_UNTIL: usize = REQUESTS / 2;
+const NARROW_WINDOW: usize = 1024;
 /// A greeting whose reply is kept back, and the request after it.
 const LEAST_SHARE: usize = 2;
 /// How many requests a client may start before the others have their turn. The fewest cover any library's greeting.
@@ -173,12 +177,14 @@ impl Budget {
     /// How many requests each of a cluster's clients may have open. One that has none may always start one, so only its
     /// own replies are needed to wake a client that waits.
     pub fn window_share(&self, service: ServiceId) -> usize {
-        if self.own.requests < REQUESTS {
+        if self.own.requests < WIDE_UNTIL {
             return usize::MAX;
         }
         let (load, share) =
             (self.loads.get(&service).copied().unwrap_or_default(), REQUESTS / self.busy_clusters);
-        if load.requests < share.max(1) { usize::MAX } else { (share / load.busy).max(LEAST_SHARE) }
+        let most = if load.requests < WIDE_UNTIL { usize::MAX } else { NARROW_WINDOW };
+        let is_crowded = self.own.requests >= REQUESTS && load.requests >= share.max(1);
+        if is_crowded { (share / load.busy).clamp(LEAST_SHARE, most) } else { most }
     }
 
     /// All loops agree on this.
@@ -277,7 +283,7 @@ mod tests {
         let (mut budget, mut charges) = (lone_budget(), Vec::new());
         for _ in 0..1000 {
             let mut replies = Replies::default();
-            (0..1024).for_each(|_| replies.push("+PONG".into()));
+            (0..16_384).for_each(|_| replies.push("+PONG".into()));
             replies.share = budget.window_share(1);
             while replies.is_window_open() {
                 replies.reserve(1, false, Time::ZERO);
@@ -286,7 +292,7 @@ mod tests {
             budget.recharge(1, Charge::default(), charge);
             charges.push(charge);
         }
-        assert_eq!([charges[0].requests, charges[999].requests], [1024, 32]);
+        assert_eq!([0, 1, 999].map(|client| charges[client].requests), [16_384, 1024, 32]);
         assert!(budget.own.requests < 5 * REQUESTS);
         assert_eq!(budget.window_share(2), usize::MAX, "another cluster has its own share");
         charges.into_iter().for_each(|charge| budget.recharge(1, charge, Charge::default()));
