@@ -91,7 +91,7 @@ The endpoint still redirects `redis-cli`, though it needn't. That keeps clients 
 ## Event loops
 
 One loop carries 60,000 lone writes/s, and four carry 180,000 (the table's first two rows). Spreading is not free: with fixed slots, where no gateway was short of a thread, four loops cost a quarter of the rate, and with pipelines at one gateway they cost half as much again
-for each write. So a cluster has 64 connections in a loop before it uses the next. Going by a loop's load would be better, but a load generator connects before it sends, and a busy pipeline never comes to rest so that it could move. More than four loops weren't tried.
+for each write. So a cluster had 64 connections in a loop before it used the next, which [proved wrong](load-from-one-address.md). Going by a loop's load would be better, but a load generator connects before it sends, and a busy pipeline never comes to rest so that it could move. More than four loops weren't tried.
 
 The loops add to one budget in steps of 64 KiB, and wake each other when it passes its limit. Each keeps its own part of the limit on connections, which is sound because a crowd is spread evenly. A loop with none of a cluster's connections isn't woken for its news.
 In a turn, a cluster starts about 2,048 requests at most, and its other clients come first in the next. What that gains for a quiet neighbour was not measured.

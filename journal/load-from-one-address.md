@@ -1,0 +1,59 @@
+# A heavy load from one address
+
+## The problem
+
+Once each address was shown [one gateway](one-gateway-a-client.md), clients' latency in the main job got much worse. This is
+`ebb demo --members 90 --to 54 --rate 150000 --read-rate 30000 --data 8GB --warm-up 15s` on 32 idle cores, alternately. Latencies are of writes.
+
+| | Shrink, s | p50 before it, ms | p99 before it, ms | Worst window's p99, s | Deletion until writable, s |
+| --- | --- | --- | --- | --- | --- |
+| 735e710f | 52.9, 49.9, 55.9 | 19, 19, 16 | 76, 36, 31 | 2.0, 1.3, 6.2 | 1.6, 1.4, 1.6 |
+| 6c17479c | 40.1, 42.0, 41.0 | 232, 36, 35 | 2,736, 2,261, 1,868 | 14.5, 15.2, 15.7 | 1.3, 1.4, 1.5 |
+
+That design had been measured with 64 to 1,024 connections. The demo has 8, as a few stock clients that share a connection would. They met two limits.
+
+- A connection had 1,024 requests under way, and its replies leave in order. It used to carry one host's shards, and now it waits for the slowest of all. At 40 ms, eight carry 205,000 a second.
+- A cluster's first 64 connections shared one event loop, which 180,000 a second kept 90% busy.
+
+## Each change by itself
+
+`experiments/gateway/window-and-spread-68dc7487.patch`, with `--data 500MB --warm-up 4s --drain-rate auto`. There was one run of each, so only large differences count. The last window shows whether the deletion's backlog has drained.
+
+| Change | p50 and p99 before, ms | Worst p99, s | Last window's p50, ms | Gateway's loops |
+| --- | --- | --- | --- | --- |
+| None | 29, 55 | 2.5 | 1,368 | 1 at 90% |
+| Spread from the first connection | 40, 274 | 3.0 | 1,449 | 4 at 49% |
+| Spread, and 16,384 in the generator only | 450, 536 | 1.9 | 753 | 4 at 42% |
+| Windows of 16,384 in gateway and generator | 28, 45 | 1.1 | 296 | 1 at 86% |
+| **Spread, and both windows** | 27, 55 | 1.4 | 27 | 4 at 47% |
+| Spread, and 64 connections with the old windows | 47, 104 | 1.1 | 49 | 4 at 47% |
+
+The first guess was the loops, but they gain nothing until the window is wider. More connections help too, but a stock client can't be asked for them. Spreading costs a core at this load.
+
+Requests that await values keep a window of 1,024, since members send the values whether or not there is room. A wide window alone would let a crowd in a stall open 7 times a loop's 32,768 requests, by arithmetic,
+where it opened 4.4 times. So a cluster's windows narrow to 1,024 while it has 16,384 open in a loop.
+
+## The result
+
+With `--data 1500MB --warm-up 6s`, alternately, before that narrowing was added:
+
+| | Shrink, s | p50 before it, ms | p99 before it, ms | Worst window's p99, s | Deletion until writable, s |
+| --- | --- | --- | --- | --- | --- |
+| 735e710f | 8.7, 9.8, 9.7 | 15, 16, 15 | 29, 30, 30 | 1.1, 0.9, 0.9 | 1.2, 1.0, 1.0 |
+| Now | 12.1, 12.5, 11.1 | 34, 28, 39 | 69, 57, 75 | 1.3, 1.2, 1.1 | 1.2, 1.2, 1.2 |
+
+Headroom, by `experiments/gateway/maps.py` with 90 members, alternately, and with the narrowing:
+
+| | `ebb bench --rate 300000`, thousand writes/s | Its p99, ms | `redis-benchmark --cluster -c 4 -P 4000 -n 1500000`, thousand writes/s |
+| --- | --- | --- | --- |
+| 68dc7487 | 200, 234, 234 | 3,719, 2,359, 2,687 | 261, failed, 355 |
+| Now | 298, 298, 298 | 184, 129, 178 | 332, failed, 398 |
+
+Why `redis-benchmark` exited with 1 once on each side wasn't traced.
+
+## What is left
+
+- Steady latency is twice that of 735e710f. The likely reason is that each reply waits for the slowest shard before it on its connection, which no window mends. The new log, the stamps' syncs and the lease weren't timed apart.
+- The small shrink is slower than that of 735e710f, though the large one was faster. That wasn't traced.
+- One connection is served by one loop, which carried about 220,000 requests a second.
+- Three runs with 8 GB gave no figures. Two passed their time limits of 130 and 160 s, and one found the disk full of the first one's data.
