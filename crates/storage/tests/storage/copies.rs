@@ -73,7 +73,7 @@ fn a_stand_in_becomes_full_once_it_has_applied_a_long_backlog() {
 fn the_largest_key_and_value_survive_a_flush_a_copy_and_a_restart() {
     let (source_home, home) = (Home::new(), Home::new());
     let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
-    let (key, value) = (vec![1; MAX_KEY_BYTES], Bytes::from(vec![2; MAX_VALUE_BYTES]));
+    let (key, value) = (vec![1; MAX_KEY_BYTES], Bytes::from(crate::support::noise(2, MAX_VALUE_BYTES)));
     source.store.hold_log(SHARD, false);
     source.store.append(SHARD, &[put(at(1, 1), key.clone(), Some(value.clone()))]);
     source.store.append(SHARD, &[put(at(1, 2), "in memory", Some(value.clone()))]);

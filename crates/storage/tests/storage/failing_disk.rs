@@ -270,7 +270,7 @@ fn tables_made_by_short_writes_pass_their_checksums() {
     let mut running = home.open(Limits { table_bytes: 1 << 20, ..TINY });
     running.store.hold_log(SHARD, false);
     // Only a block that is larger than the writer's buffer goes straight to the file.
-    let value = Bytes::from(vec![7; 200 << 10]);
+    let value = Bytes::from(crate::support::noise(7, 200 << 10));
     running.store.append(SHARD, &[put(at(1, 1), "large", Some(value.clone()))]);
     running.store.commit(SHARD, 1);
     running.write(SHARD, 2..=1000);

@@ -83,7 +83,7 @@ fn a_key_with_the_bytes_of_a_receipts_is_another_row() {
 fn the_largest_receipt_goes_in_a_copy() {
     let (source_home, home) = (Home::in_memory(), Home::in_memory());
     let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
-    let row = Effect { key: receipt_key(1), value: Some(vec![7; 70 << 20].into()) };
+    let row = Effect { key: receipt_key(1), value: Some(noise(7, 70 << 20).into()) };
     write(&mut source, [Entry::with_receipts(at(1, 1), &[], None, std::slice::from_ref(&row))].into_iter());
     let copy = copy(&mut source, &mut target, SHARD);
     target.store.install(SHARD, copy);
