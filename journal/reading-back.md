@@ -37,6 +37,25 @@ left, and runs flat out once the drain is over. A pass that has lapsed is made a
 The log's last segment can't be read for each nonce: 8 MiB at 4 MB/s outlasts a round, and the proof would never pass. It is read once after a shard's first
 request. By then the leaver is out of the epoch, so it has nothing that is logged later.
 
+## Under heavy writes
+
+A round needs every replica to have nothing unread within the same 2 s, and each new segment, flush and merge gives one something to read. With reads capped at
+15 MB/s, under 10 MB/s of overwrites, one removal took this long. Debug builds, on a busy machine:
+
+| Design | 8 members to 7 | 5 to 4 | Longest stall of a write |
+|---|---|---|---|
+| The fourth release, which skipped new files | 8 s | | 0.1 s |
+| Every new file needs a pass | 101 s, over 120 s | | 0.8 s |
+| While proofs ask, a merge reads its tables back before they are installed | 45 s, 80 s, over 120 s | | 5.1 s |
+| **The log is read only as far as it reached at the replica's first request** | 10 s, 12 s, 38 s | Over 100 s | 0.8 s |
+| Both | 17 s, 19 s, 28 s | 41 s | 3.2 s |
+
+Merges were the first guess, but the log mattered more. The argument for the last segment holds for all later ones. A replica that takes a new copy may log old
+entries again, so its first request counts anew.
+
+Only both together end the harder case, `merges_outrun_the_proof`. But in 3 of 7 runs with merges that read, writes stalled for over 2 s, and in two of them some timed out. The cause wasn't
+traced; merges that fall behind do hold writes back. A removal that waits harms no client, so that design is kept as `experiments/storage/merges-read-back.patch`.
+
 ## Past the cache
 
 Dropping every file's pages first would be simplest, but would empty a survivor's cache just as it takes on the leavers' clients. So pages stay where the kernel

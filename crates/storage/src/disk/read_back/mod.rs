@@ -1,8 +1,8 @@
 //! Reads a replica's files back from the device, after a leaver's exclusion and before the replica vouches for it.
 //!
 //! Tables never change, so they are read beside the drain, each new one as it comes, at a speed that ends with the drain.
-//! The log is read once a proof asks. Its last segment still grows, so that is read after each shard's first request: what
-//! the shard logs later, no leaver has.
+//! The log is read once a proof asks. It never stops growing, so it is read as far as it reached at each replica's first
+//! request: what the shard logs later, no leaver has.
 
 mod saved;
 mod throttle;
@@ -46,6 +46,12 @@ pub enum Findings {
     Segment { number: u64, was_last: bool, pass: Pass, checked: io::Result<u64> },
 }
 
+#[derive(Clone, Copy)]
+struct FirstRequest {
+    at: Time,
+    last_segment: u64,
+}
+
 pub struct ReadBack {
     passes: Passes<File>,
     saved: SavedPasses,
@@ -59,7 +65,8 @@ pub struct ReadBack {
     /// Shards whose tables a proof waits for.
     awaited: BTreeSet<(ShardId, Exclusion)>,
     awaited_segments: BTreeSet<u64>,
-    first_asked: BTreeMap<(ShardId, Exclusion), Time>,
+    /// By the replica's incarnation too, since one that starts over may log old entries again.
+    first_asked: BTreeMap<(ShardId, Exclusion, u64), FirstRequest>,
     /// When the latest pass over the log's last segment began.
     log_end_read: Time,
     awaits_log_end: bool,
@@ -126,7 +133,7 @@ impl DiskStore {
     pub fn pace_read_back(&mut self, drain_left: Option<Duration>, pace: f64) {
         let ReadBack { first_asked, passes, .. } = &mut self.read_back;
         let now = now();
-        first_asked.retain(|_, asked| passes.is_recent(*asked, now));
+        first_asked.retain(|_, asked| passes.is_recent(asked.at, now));
         (self.read_back.drain_left, self.read_back.pace) = (drain_left, pace);
         self.read_tables_back();
     }
@@ -140,13 +147,16 @@ impl DiskStore {
     pub(super) fn has_read_back(&mut self, shard: ShardId, exclusion: Exclusion) -> bool {
         let (read_back, now) = (&mut self.read_back, now());
         read_back.passes.hear_of(exclusion, now);
-        let asked = read_back.first_asked.entry((shard, exclusion)).or_insert(now);
-        if !read_back.passes.is_recent(*asked, now) {
-            *asked = now;
+        let incarnation = self.replicas.get(&shard).map_or(0, |replica| replica.incarnation);
+        let request = FirstRequest { at: now, last_segment: self.synced_segment };
+        let asked = read_back.first_asked.entry((shard, exclusion, incarnation)).or_insert(request);
+        if !read_back.passes.is_recent(asked.at, now) {
+            *asked = request;
         }
-        let lacks_log_end = read_back.log_end_read <= *asked;
+        let lacks_log_end = read_back.log_end_read <= asked.at;
         let oldest = self.replicas.get(&shard).and_then(|replica| replica.oldest);
-        let segments = oldest.map_or(u64::MAX, |oldest| oldest.segment)..self.synced_segment;
+        let segments =
+            oldest.map_or(u64::MAX, |oldest| oldest.segment)..self.synced_segment.min(asked.last_segment + 1);
         let segments = Vec::from_iter(
             segments.filter(|it| !read_back.passes.counts(&File::Segment(*it), exclusion, now)),
         );
