@@ -4,6 +4,7 @@
 No gateway dies or freezes, no link is slow, and the caller never blocks its event loop. Tasks share one asyncio redis-py
 client. One sends a pipeline of 30,000 SETs, and the others one INCR each, while three zones of five are frozen for 8 s.
 An INCR may get an error, but must not count twice. With --control the pipeline has 30 SETs.
+The client may have as many connections to its one gateway as it would by default have to 15.
 """
 
 import asyncio
@@ -31,7 +32,7 @@ async def watch(lags):
 
 
 async def trial(turn, keys):
-    async with redis.asyncio.RedisCluster.from_url(url) as client:
+    async with redis.asyncio.RedisCluster.from_url(url, max_connections=1500) as client:
         await asyncio.gather(*(client.get(key) for key in keys))
         pipeline, lags = client.pipeline(), []
         [pipeline.set(f"row:{turn}:{row}", "v") for row in range(ROWS)]
