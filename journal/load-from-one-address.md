@@ -56,4 +56,6 @@ Why `redis-benchmark` exited with 1 once on each side wasn't traced.
 - Steady latency is twice that of 735e710f. The likely reason is that each reply waits for the slowest shard before it on its connection, which no window mends. The new log, the stamps' syncs and the lease weren't timed apart.
 - The small shrink is slower than that of 735e710f, though the large one was faster. That wasn't traced.
 - One connection is served by one loop, which carried about 220,000 requests a second.
-- Three runs with 8 GB gave no figures. Two passed their time limits of 130 and 160 s, and one found the disk full of the first one's data.
+- Only one run with 8 GB ended, and its cores waited 623 s for their host (12 to 65 s in the runs with 1,500 MB, which are a fifth as long). It shrank in 53.6 s, with p50 111 ms and p99 201 ms before,
+  a worst p99 of 3.2 s, and 2.4 s until writable. After the deletion, the windows' p50 stayed between 0.2 and 2.0 s. **The full size still needs a comparison on a quiet machine.**
+- Three more runs with 8 GB gave no figures. Two passed their time limits of 130 and 160 s, and one found the disk full of the first one's data.
