@@ -125,7 +125,7 @@ impl BothSides {
                     world.process(*member).is_some_and(|process| process.has_session());
             }
             let plan = Plan::new(&snapshot, &answers, None).having_heard(Some(BTreeSet::new()));
-            if !self.has_restarted_quorum && plan.check(&given_up).is_ok() {
+            if !self.has_restarted_quorum && !answers.is_empty() && plan.check(&given_up).is_ok() {
                 self.restart_quorum(world, snapshot.cluster.name(), &plan);
             }
             return;
