@@ -200,6 +200,6 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],
         Guard::NoBootstrapBesideLeader => vec![Fault::Scheme(Scheme::LateBootstrap)],
         Guard::NoForceBesideLeader => vec![Fault::Scheme(Scheme::NeedlessRecovery)],
-        Guard::IdsPassedOver => vec![Fault::Scheme(Scheme::Amnesia)],
+        Guard::IdsPassedOver => vec![Fault::Scheme(Scheme::TotalAmnesia)],
     }
 }

@@ -240,9 +240,12 @@ impl World {
     }
 
     /// Leaves only `old_log`, and not always that.
-    pub(super) fn lose_quorum_logs(&mut self, old_log: Option<(MemberId, Vec<u8>)>) {
+    pub(super) fn lose_quorum_logs(&mut self, old_log: Option<(MemberId, Vec<u8>)>, keepers_too: bool) {
         let newest = *self.members.keys().next_back().expect("a cluster has members");
-        if self.env.chance(0.5) {
+        if keepers_too {
+            self.hosts.values_mut().for_each(|host| host.records.clear());
+        }
+        if keepers_too || self.env.chance(0.5) {
             self.destroy_host(newest);
             self.replace_store(DiskFault::LostStore, millis(1000));
         }

@@ -40,6 +40,8 @@ pub enum Scheme {
     /// A shard moves to new members. Then every coordinator's log is lost, but for one from before the move.
     /// The newest member's host and the orchestrator's store may go too.
     Amnesia,
+    /// The same, and they do go, with the keepers' records, so nothing is left that names the newest member.
+    TotalAmnesia,
     /// Each replica of a shard fails a sync and restarts. Later everything loses power.
     FailedReplicaSyncs,
     /// The same, for the coordinators' logs.
@@ -138,14 +140,15 @@ impl World {
                 self.scale(self.scenario.spec.coordinators);
                 self.env.between(millis(10), millis(1000))
             }
-            Scheme::Amnesia => {
+            Scheme::Amnesia | Scheme::TotalAmnesia => {
                 let moved = if self.env.chance(0.5) { &cast[..] } else { &cast[..1] };
                 moved.iter().for_each(|member| self.replace(*member));
                 self.env.between(millis(50), millis(4000))
             }
         };
         self.members.entry(cast[cast.len() - 1]).and_modify(|member| member.backup = Some(member.durable()));
-        let voter = self.checks.voters.last().filter(|_| scheme == Scheme::Amnesia);
+        let voter =
+            self.checks.voters.last().filter(|_| matches!(scheme, Scheme::Amnesia | Scheme::TotalAmnesia));
         let old_log =
             voter.and_then(|voter| Some((*voter, self.members.get(voter)?.disk.quorum_log.bytes.clone())));
         self.env.after(pause, Event::Sequel(Sequel { scheme, shard, cast, old_log }));
@@ -154,8 +157,8 @@ impl World {
 
     pub fn finish_scheme(&mut self, sequel: Sequel) {
         let Sequel { scheme, shard, cast, old_log } = sequel;
-        let is_cast_gone =
-            scheme != Scheme::Amnesia && !cast.iter().all(|member| self.members.contains_key(member));
+        let is_cast_gone = !matches!(scheme, Scheme::Amnesia | Scheme::TotalAmnesia)
+            && !cast.iter().all(|member| self.members.contains_key(member));
         if !self.story.is_stormy() || is_cast_gone {
             return;
         }
@@ -218,7 +221,9 @@ impl World {
             Scheme::BadRollout => {
                 self.command(Command::DeletePods { pods: PodSelection::All, new_addresses: true });
             }
-            Scheme::Amnesia if self.may_lose_disks(false) => self.lose_quorum_logs(old_log),
+            Scheme::Amnesia | Scheme::TotalAmnesia if self.may_lose_disks(false) => {
+                self.lose_quorum_logs(old_log, scheme == Scheme::TotalAmnesia)
+            }
             Scheme::FailedReplicaSyncs | Scheme::FailedVoterSyncs => {
                 self.stop_everything(End::PowerLost, away)
             }
