@@ -46,3 +46,10 @@ From 15 members up, 22 of 180 runs miss 1.2. This is open (`the_busiest_member_i
 
 **Splits.** Nothing says which half of a shard is the busy one, so a split voids all counts. But a growth splits first and plans at once, and so planned nearly blind: one member was left with 3 of 10 hot tags. The primaries are now weighed again a second or two after the
 last split, and a growth under load waits for that.
+
+**After the load.** A test that wants each of 20 members to lead 10 to 16 of 256 shards failed on a busy machine, with counts from 1 to 19. The first guess was noise, but random counts of an even load stay within those limits in 80 runs of 80.
+The test's keys have a Zipf exponent of 1, so its hottest shard outweighs a member's share, and rightly gets a member to itself. It probably passed elsewhere because a quicker growth had counted too few requests to weigh them.
+
+But the primaries stayed so after the load had ended. Counts were halved only when a request was noted, and only a busy member led to a new choice. Now every heartbeat ages the counts, and the primaries are shared by number once when the cluster falls idle.
+A new leader first counts for 15 s, so that it doesn't take its empty counts for idleness. Choosing anew every 30 s at any load wasn't built: each move holds requests, and a light load gains nothing by it. So a light load that follows a skewed one keeps its primaries.
+The cost, which wasn't timed, is a sum over the shards at each review.

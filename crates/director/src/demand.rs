@@ -9,27 +9,35 @@ const HALF_LIFE: Duration = Duration::from_secs(15);
 /// Four heartbeats.
 const RECOUNT: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct Demand {
     requests: Vec<u64>,
+    began_at: Time,
     halved_at: Time,
     recounted_at: Time,
 }
 
 impl Demand {
-    pub fn note(&mut self, now: Time, shard: ShardId, count: u32) {
+    pub fn new(now: Time) -> Self {
+        Self { requests: Vec::new(), began_at: now, halved_at: now, recounted_at: Time::default() }
+    }
+
+    /// For every heartbeat, so that the counts fade when no requests come.
+    pub fn note(&mut self, now: Time, answered: &[(ShardId, u32)]) {
         if now >= self.halved_at + HALF_LIFE {
             let halvings = (now - self.halved_at).div_duration_f32(HALF_LIFE).min(63.0) as u32;
             self.requests.iter_mut().for_each(|requests| *requests >>= halvings);
             self.halved_at = now;
         }
-        let index = usize::from(shard.0);
-        self.requests.resize(self.requests.len().max(index + 1), 0);
-        self.requests[index] += u64::from(count);
+        for &(shard, count) in answered {
+            let index = usize::from(shard.0);
+            self.requests.resize(self.requests.len().max(index + 1), 0);
+            self.requests[index] += u64::from(count);
+        }
     }
 
     /// After a split. Either half may be the busy one, and counts that began at different times can't be compared.
     pub fn restart(&mut self, now: Time) {
+        self.began_at = now;
         if std::mem::take(&mut self.requests).iter().any(|requests| *requests > 0) || now < self.recounted_at
         {
             self.recounted_at = now + RECOUNT;
@@ -39,6 +47,11 @@ impl Demand {
     /// When the counts are good again, after the latest split that had any to void.
     pub fn recounted_at(&self) -> Time {
         self.recounted_at
+    }
+
+    /// Unknown while the counts may be low only because they have just begun.
+    pub fn total(&self, now: Time) -> Option<u64> {
+        (now >= self.began_at + HALF_LIFE).then(|| self.requests.iter().sum())
     }
 
     pub fn of(&self, shard: ShardId) -> u64 {

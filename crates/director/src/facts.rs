@@ -50,7 +50,7 @@ impl Facts {
             quorum_changing: false,
             roster: Roster::new(now, map),
             health: Health::default(),
-            demand: Demand::default(),
+            demand: Demand::new(now),
             shards: map.shards.iter().map(|_| Knowledge::default()).collect(),
             unfinished: BTreeSet::new(),
         }

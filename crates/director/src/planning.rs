@@ -42,6 +42,8 @@ pub(crate) struct Planning {
     reviewed_at: Time,
     /// When the primaries were last weighed by themselves.
     weighed_at: Time,
+    /// Whether they were then shared by number, and the cluster has been idle since.
+    weighed_idle: bool,
     planned_at: Time,
     /// Each shard's size at that time.
     planned_bytes: Vec<u64>,
@@ -107,7 +109,7 @@ impl Planning {
             };
             self.plan(planner, &candidates, basis, rebalance, proposer);
         }
-        if !self.in_flight && self.is_time_to_weigh(planner) && !held {
+        if !self.in_flight && self.is_time_to_weigh(planner, &candidates) && !held {
             self.propose_homes(
                 planner,
                 &candidates,
@@ -124,8 +126,17 @@ impl Planning {
         view.demand.recounted_at() > self.weighed_at
     }
 
-    fn is_time_to_weigh(&mut self, planner: Planner) -> bool {
+    fn is_time_to_weigh(&mut self, planner: Planner, candidates: &Candidates) -> bool {
         let (view, was_split) = (planner.view, self.awaits_recount(planner.view));
+        // Primaries that suited a load which has ended would leave the next load to a few members.
+        let is_idle =
+            view.demand.total(view.now).is_some_and(|it| crate::placement::is_idle(&candidates.sites, it));
+        self.weighed_idle &= is_idle;
+        let is_at_rest = !self.left_some_unplaced && view.unfinished.is_empty() && !view.holds_moves();
+        if is_idle && !self.weighed_idle && is_at_rest {
+            (self.weighed_at, self.weighed_idle) = (view.now, true);
+            return true;
+        }
         let due = if was_split { view.demand.recounted_at() } else { self.weighed_at + REVIEW_INTERVAL };
         if view.now < due {
             return false;

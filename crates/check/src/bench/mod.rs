@@ -95,9 +95,10 @@ impl Bench {
         Ok(())
     }
 
-    /// Starts the load and its first phase, and returns at once.
+    /// Starts the load and its first phase, or resumes a stopped one, and returns at once.
     pub fn start(&self, phase: &str) {
         let mut crew = self.crew.lock().unwrap();
+        self.shared.stopping.store(false, Ordering::Relaxed);
         let began = self.shared.now();
         self.shared.meter().begin_run(phase, began);
         crew.start(move |worker| worker.run(began));

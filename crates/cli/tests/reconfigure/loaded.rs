@@ -48,6 +48,14 @@ impl Loaded {
         Loaded { bench, ebb }
     }
 
+    pub fn while_idle(&self, check: impl FnOnce()) {
+        self.bench.stop();
+        check();
+        let before = self.counts().writes;
+        self.bench.start("more load");
+        eventually("the load to resume", || (self.counts().writes > before).then_some(()));
+    }
+
     pub fn counts(&self) -> Counts {
         self.bench.progress().counts
     }

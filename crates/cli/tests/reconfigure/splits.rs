@@ -48,13 +48,15 @@ fn a_cluster_that_grows_splits_its_shards_and_every_member_leads_its_share() {
     db.ok("delete pods --all");
     db.wait("db");
     assert_listed_in_slot_order(&db, 256);
-    eventually("the primaries to be even", || {
+    let all_lead = |share: std::ops::RangeInclusive<u64>| {
         let mut led = BTreeMap::<String, u64>::new();
         db.list("shards db").iter().for_each(|it| *led.entry(text(&it["primary"]).into()).or_default() += 1);
-        (led.len() == items(&db.status("db")["members"]).len()
-            && led.values().all(|led| (10..=16).contains(led)))
-        .then_some(())
-    });
+        (led.len() == items(&db.status("db")["members"]).len() && led.values().all(|led| share.contains(led)))
+            .then_some(())
+    };
+    // The hottest key alone is more than a member's share of the requests.
+    eventually("every member to lead", || all_lead(1..=256));
+    db.while_idle(|| eventually("the primaries to be even", || all_lead(10..=16)));
 
     db.ok("scale db --members 10");
     db.wait("db");

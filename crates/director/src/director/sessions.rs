@@ -288,9 +288,7 @@ impl Director {
         for &(shard, committed) in heartbeat.commits.iter().filter(|it| map.is_later_commit(it.0, it.1)) {
             self.proposer.note_commit(shard, committed);
         }
-        for (shard, count) in heartbeat.requests {
-            self.facts.demand.note(self.facts.now, shard, count);
-        }
+        self.facts.demand.note(self.facts.now, &heartbeat.requests);
         for size in heartbeat.sizes.iter().filter(|size| map.sharding().depth(size.shard) == Some(size.depth))
         {
             if self.facts.known(size.shard).watchers.contains(&member) {

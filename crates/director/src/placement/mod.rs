@@ -19,6 +19,7 @@ use ebb_protocol::capacity::{DiskSpace, Limit};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{COPIES, ShardId};
 
+pub(crate) use primaries::is_idle;
 pub(crate) use reassign::Reassignment;
 
 /// Shared out among the shards, on top of their sizes. So a cluster with little data is spread by its slots, whatever

@@ -12,6 +12,14 @@ use crate::scramble;
 /// With fewer requests for each site than this, their counts say little, and every shard weighs the same.
 const FEWEST_REQUESTS: u64 = 30;
 
+pub(crate) fn is_idle(sites: &[Site], requests: u64) -> bool {
+    requests < FEWEST_REQUESTS * takers(sites)
+}
+
+fn takers(sites: &[Site]) -> u64 {
+    sites.iter().filter(|site| site.takes).count().max(1) as u64
+}
+
 /// What the shards weigh.
 struct Scale {
     weights: Vec<u64>,
@@ -23,14 +31,13 @@ struct Scale {
 
 impl Scale {
     fn new(sites: &[Site], items: &[Item]) -> Self {
-        let takers = sites.iter().filter(|site| site.takes).count().max(1) as u64;
         let requests: u64 = items.iter().map(|item| item.requests).sum();
-        let is_idle = requests < FEWEST_REQUESTS * takers;
+        let is_idle = is_idle(sites, requests);
         // A shard that is idle now may not stay so.
         let least = 1 + requests / (20 * items.len().max(1) as u64);
         let weights =
             Vec::from_iter(items.iter().map(|item| if is_idle { 1 } else { item.requests + least }));
-        let mean = weights.iter().sum::<u64>() as f64 / takers as f64;
+        let mean = weights.iter().sum::<u64>() as f64 / takers(sites) as f64;
         let noise = if is_idle { 0 } else { (3.0 * mean.sqrt()).max(mean / 50.0) as u64 };
         Scale { weights, tolerated: (mean * 0.85).floor() as u64..=(mean * 1.1).ceil() as u64, noise }
     }

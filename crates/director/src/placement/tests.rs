@@ -284,3 +284,21 @@ fn the_busiest_member_is_near_the_mean_if_no_key_forbids_that() {
         }
     }
 }
+
+#[test]
+fn the_noise_in_an_even_load_leaves_the_primaries_even() {
+    use rand::{Rng, SeedableRng};
+    let (sites, by_count) = even_cluster(20, 5, 256);
+    for requests in [600, 2000, 10_000, 100_000] {
+        for seed in 0..20 {
+            let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+            let mut items = Vec::from_iter(
+                by_count.iter().map(|home| Item { incumbents: vec![home[0]], ..item(10, home) }),
+            );
+            (0..requests).for_each(|_| items[random.random_range(0..256)].requests += 1);
+            let mut led = [0; 20];
+            primaries::choose(&sites, &items).iter().for_each(|home| led[home[0]] += 1);
+            assert!(led.iter().all(|led| (10..=16).contains(led)), "{requests} requests: {led:?}");
+        }
+    }
+}

@@ -118,3 +118,28 @@ fn a_stand_in_needs_no_room_to_merge_the_shard_whose_log_it_takes() {
     let replica = cluster.in_zone('c')[0];
     assert!(is_refused_with(&mut cluster, replica));
 }
+
+#[test]
+fn primaries_are_shared_by_number_again_once_a_skewed_load_has_ended() {
+    let mut cluster = Cluster::new(&[4; 5], 256, MIB);
+    let led = |cluster: &Cluster| {
+        Vec::from_iter(
+            cluster.members.keys().map(|id| cluster.epochs().filter(|it| it.primary == *id).count()),
+        )
+    };
+    let pass = |cluster: &mut Cluster, time| {
+        let end = cluster.now + time;
+        cluster.run_until(|cluster| cluster.now >= end);
+    };
+    for _ in 0..40 {
+        let primary = cluster.primary_of(ShardId(0));
+        let free = cluster.members[&primary].disk_free_bytes;
+        let disk = DiskSpace { id: primary.0, size: free, free, ..DiskSpace::default() };
+        let requests = (0..256).map(|shard| (ShardId(shard), 300 / (1 + u32::from(shard)))).collect();
+        cluster.report(primary, Report::Heartbeat(Heartbeat { requests, disk, ..Heartbeat::default() }));
+        pass(&mut cluster, seconds(1));
+    }
+    assert_eq!(led(&cluster).into_iter().min(), Some(1), "the hottest shard has a member to itself");
+    pass(&mut cluster, seconds(120));
+    assert!(led(&cluster).iter().all(|led| (10..=16).contains(led)), "{:?}", led(&cluster));
+}
