@@ -20,7 +20,7 @@ use crate::support::{Ebb, Tool, eventually, gateways, log_in_as_proxy};
 
 const KEPT: usize = 1000;
 /// The long one is more than a window and the sockets' buffers hold.
-const LENGTHS: [usize; 2] = [8, 12_000];
+const LENGTHS: [usize; 2] = [8, 28_000];
 const KEYS: usize = 4;
 
 /// A key, and the least and the most that its client's replies allow it to have counted.
