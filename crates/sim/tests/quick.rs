@@ -22,6 +22,12 @@ fn a_follower_hears_of_the_last_commit_though_its_answers_were_reordered() {
 }
 
 #[test]
+#[ignore = "expected to fail"]
+fn coordinators_agree_after_old_logs_are_put_back_twice_in_a_second() {
+    assert_eq!(ebb_sim::run(3100674).err(), None);
+}
+
+#[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
     for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
         (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
