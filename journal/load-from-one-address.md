@@ -51,6 +51,15 @@ Headroom, by `experiments/gateway/maps.py` with 90 members, alternately, and wit
 
 Why `redis-benchmark` exited with 1 once on each side wasn't traced.
 
+The whole job, with the first command above, alternately. The machine's host was contended, so each run gives the time for which its processors waited. In the first table that was 3 to 66 s.
+
+| | Waited, s | Shrink, s | p50 before it, ms | p99 before it, ms | Worst window's p99, s | Deletion until writable, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 735e710f | 2,065, 1,058, 833 | 88.1, 58.8, 59.1 | 69, 30, 33 | 186, 70, 68 | 10.7, 7.9, 3.4 | 3.0, 2.7, 2.2 |
+| fdc6dad9 | 1,935, 1,705, 1,242 | 76.9, 76.5, 75.1 | 158, 133, 110 | 590, 260, 191 | 16.3, 4.6, 5.2 | 2.7, 2.7, 2.8 |
+
+The new build used 1.21 times the processor time. So the 41 s of the first table is no gain to count on: the gateway was then holding the load back, which may have left the drain more of the machine.
+
 ## What is left
 
 - Steady latency is twice that of 735e710f. The likely reason is that each reply waits for the slowest shard before it on its connection, which no window mends. The new log, the stamps' syncs and the lease weren't timed apart.
