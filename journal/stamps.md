@@ -107,8 +107,8 @@ The original's machine has the same bytes and gets the same messages in both. To
 - The backup could be of any age. A quiet member's stamp keeps its name, and changed up to 250 ms after the next write. With `ebb down` just after that write, plain `rsync` left the stamp alone, and the old value was served
   in 3 tries of 4. Now the log's thread renames a stamp that has rested for 1.5 s, before it reports the sync (`backup_of_a_quiet_cluster_is_unnoticed.py`). That is one unsynced rename for the first write after a quiet time.
   A busy member pays a `try_lock` and a reading of the clock for each sync. Neither was timed.
-- What is left could be told, by a synced rename before every acknowledgement. That would put a commit of the file system's journal into each of a member's 300 syncs a second, and wasn't built. So a backup from the last 2 s is
-  a known issue (`backup_of_the_last_seconds_is_unnoticed.py`). So is an older one of a quiet member, if a power cut undoes the unsynced rename, which takes one within about 250 ms.
+- What is left could be told, by a synced rename before every acknowledgement. That would put a commit of the file system's journal into each of a member's 300 syncs a second, and wasn't built. A backup from the last 2 s stayed
+  a known issue until [its reading was noticed](backups-of-the-last-seconds.md).
 
 Two other fixes were reasoned about. `ebb down` could stamp each volume from its mark, but that misses a crash, and a hung disk would hang the command. A rename each second, even when idle, would keep idle disks busy, and make
 every live backup meet a vanished file.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster takes a write, is backed up, takes another write, and its machine goes down, all before its stamps' next change. The
 backup is put back with `rsync`.
 

@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use ebb_files::stamp::{Origin, Progress, Stamp};
-use ebb_files::{is_full, open_private, sync_folder_of};
+use ebb_files::{Readers, is_full, open_private, sync_folder_of};
 use ebb_protocol::Lineage;
 
 use crate::log::Mark;
@@ -27,6 +27,7 @@ pub struct Disk {
     mark: Option<File>,
     log: Option<LogFile>,
     stamp: Stamp,
+    readers: Readers,
     /// The stamp may be all that shows the log to be old, until the first write has recorded that.
     is_stamp_evidence: bool,
 }
@@ -54,7 +55,16 @@ impl Disk {
         let log = log.transpose()?.flatten();
         found.unproved.take_if(|_| log.is_none());
         Ok((
-            Self { waits_for_room: false, log, log_path, mark_path, mark: None, stamp, is_stamp_evidence },
+            Self {
+                waits_for_room: false,
+                log,
+                log_path,
+                mark_path,
+                mark: None,
+                stamp,
+                readers: Readers::default(),
+                is_stamp_evidence,
+            },
             found,
         ))
     }
@@ -110,6 +120,7 @@ impl Disk {
             return self.log.as_mut().expect("a log that isn't open is replaced first").append(&batch.bytes);
         }
         self.clear_stamp()?;
+        self.readers.forget_file();
         self.log = Some(LogFile::replace(&self.log_path, &batch.bytes)?);
         Ok(())
     }
@@ -137,13 +148,14 @@ impl Disk {
         self.stamp.sync()
     }
 
-    /// A stamp that lags only exposes less, so it isn't synced, and a disk that is too full for it is no error.
+    /// A stamp that lags only exposes less, so a disk that is too full for it is no error.
     fn set_stamp(&mut self, mark: &[u8]) -> io::Result<()> {
         let checksum = Mark::decode(mark).expect("every write has a mark").checksum;
         let advanced = self.stamp.advance(Progress { history: checksum, count: 0 });
         if std::mem::take(&mut self.is_stamp_evidence) {
             advanced.and_then(|()| self.stamp.sync())
         } else {
+            let _ = self.readers.outdate_copies(&self.log_path, || advanced.and_then(|()| self.stamp.sync()));
             Ok(())
         }
     }

@@ -3,12 +3,14 @@
 mod bad_sectors;
 pub mod block;
 pub mod log;
+mod readers;
 mod replace;
 pub mod stamp;
 mod unproved;
 
 pub use bad_sectors::read_past_bad_sectors;
 pub use block::{BlockFormat, Broken};
+pub use readers::Readers;
 pub use replace::{open_private, replace, replace_unsynced, sync_folder_of, unshare};
 pub use unproved::read_from_device;
 

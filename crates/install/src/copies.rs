@@ -115,7 +115,7 @@ impl Installation {
         if let Ok(mut stamp) = Stamp::read(self.home.root())
             && (accepts_a_copy || matches!(stamp.origin(), Origin::Original(_)))
         {
-            let _ = stamp.advance(Progress { history: rand::random(), count: 0 });
+            let _ = stamp.advance(Progress { history: rand::random(), count: 0 }).and_then(|()| stamp.sync());
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use ebb_files::Readers;
 use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_protocol::launch::DATA;
 use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore};
@@ -19,8 +20,8 @@ use tracing::{error, warn};
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// With the wait for the next look, a stamp lags by a second at most.
 const STAMP_EVERY: Duration = Duration::from_millis(950);
-/// A stamp that has rested this long changes before the next write is acknowledged. Otherwise a crash just then would let
-/// any backup of the quiet time pass for current. A busy member's never rests so long.
+/// A stamp that has rested this long changes before the next write is acknowledged, for backups that are made from a
+/// snapshot, which [`Readers`] can't see. A busy member's never rests so long.
 const QUIET: Duration = Duration::from_millis(1500);
 
 struct TimedStamp {
@@ -39,7 +40,7 @@ pub struct Volume {
     _lock: File,
     pub data: PathBuf,
     opened: File,
-    stamp: Arc<Mutex<TimedStamp>>,
+    stamp: Mutex<TimedStamp>,
     pub origin: Origin,
 }
 
@@ -63,7 +64,7 @@ impl Volume {
             Origin::Original(_) => {}
             Origin::Copy => [path, &data].into_iter().try_for_each(ebb_storage::unshare)?,
         }
-        let stamp = Arc::new(Mutex::new(TimedStamp { stamp, advanced: Instant::now() }));
+        let stamp = Mutex::new(TimedStamp { stamp, advanced: Instant::now() });
         Ok(Volume { _lock: lock, data, opened, stamp, origin })
     }
 
@@ -73,39 +74,49 @@ impl Volume {
         let mounts = File::open("/proc/self/mountinfo")?;
         self.stop_if_replaced();
         // Only a new disk id must be synced before the member answers, or its next start would take yet another.
-        let mut stamped = match self.origin {
-            Origin::Original(stamped) if !self.origin.is_copy_at(progress()) => {
-                // A full disk may refuse the rename, which is tried again below.
-                let _ = self.stamp().advance(progress());
-                stamped
-            }
-            _ => self.note(&progress)?,
-        };
-        let (stamp, latest) = (self.stamp.clone(), store.progress());
-        store.before_reporting_syncs(move || {
-            // Whoever holds the lock is advancing it. The thread below syncs it, and reports a failure.
-            if let Ok(mut stamp) = stamp.try_lock()
+        if self.origin.is_copy_at(progress()) {
+            self.note(&progress)?;
+        }
+        let volume = Arc::new(self);
+        store.before_reporting_syncs(volume.clone().follower(store.progress()));
+        std::thread::Builder::new()
+            .name("ebb-volume".into())
+            .spawn(move || volume.watch(&mounts, progress))
+            .map(drop)
+    }
+
+    /// Outdates every copy of the log that lacks its latest sync.
+    fn follower(self: Arc<Self>, progress: impl Fn() -> Progress) -> impl FnMut(&Path) {
+        let (mut readers, mut has_warned) = (Readers::default(), false);
+        move |log| {
+            let outcome = readers.outdate_copies(log, || self.note(&progress).map(drop));
+            self.warn_once(outcome, &mut has_warned);
+            // Whoever holds the lock is advancing it. The other thread syncs it, and reports a failure.
+            if let Ok(mut stamp) = self.stamp.try_lock()
                 && stamp.advanced.elapsed() >= QUIET
             {
-                let _ = stamp.advance(latest());
+                let _ = stamp.advance(progress());
             }
-        });
-        let keep = move || {
-            let (mut last, mut has_warned) = (None::<Instant>, false);
-            loop {
-                let _ = poll(&mut [PollFd::new(&mounts, PollFlags::PRI)], Some(&LOOK_EVERY));
-                self.stop_if_replaced();
-                if stamped != progress() && last.is_none_or(|last| last.elapsed() >= STAMP_EVERY) {
-                    last = Some(Instant::now());
-                    match self.note(&progress) {
-                        Ok(noted) => (stamped, has_warned) = (noted, false),
-                        Err(_) if std::mem::replace(&mut has_warned, true) => {}
-                        Err(error) => warn!("cannot stamp {}: {error}", self.data.display()),
-                    }
-                }
+        }
+    }
+
+    fn watch(&self, mounts: &File, progress: impl Fn() -> Progress) {
+        let (mut stamped, mut due, mut has_warned) = (None, Instant::now(), false);
+        loop {
+            let _ = poll(&mut [PollFd::new(mounts, PollFlags::PRI)], Some(&LOOK_EVERY));
+            self.stop_if_replaced();
+            if stamped != Some(progress()) && Instant::now() >= due {
+                due = Instant::now() + STAMP_EVERY;
+                self.warn_once(self.note(&progress).map(|noted| stamped = Some(noted)), &mut has_warned);
             }
-        };
-        std::thread::Builder::new().name("ebb-volume".into()).spawn(keep).map(drop)
+        }
+    }
+
+    /// A full disk may refuse a rename, and must still take the deletions that make room.
+    fn warn_once(&self, outcome: io::Result<()>, has_warned: &mut bool) {
+        if let (false, Err(error)) = (std::mem::replace(has_warned, outcome.is_err()), outcome) {
+            warn!("cannot keep the stamp of {}: {error}", self.data.display());
+        }
     }
 
     fn stamp(&self) -> MutexGuard<'_, TimedStamp> {

@@ -79,7 +79,9 @@ fn save(host: &HostDir, records: Vec<RequestRecord>) -> Result<()> {
     }
     let progress = Progress { history: serial.term, count: serial.sequence };
     // A full disk may refuse this, and the request is saved all the same.
-    if let Err(error) = Stamp::read(&host.0).and_then(|mut stamp| stamp.advance(progress)) {
+    if let Err(error) =
+        Stamp::read(&host.0).and_then(|mut stamp| stamp.advance(progress).and_then(|()| stamp.sync()))
+    {
         warn!("cannot stamp {}: {error}", host.0.display());
     }
     Ok(())

@@ -169,6 +169,8 @@ impl DiskStore {
         let fragments = fragments::add_to_stored(&volume, &found.fragments);
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
         let syncs = mark_file.syncs.clone();
+        // On a full disk the store opens with no sync of its own.
+        syncs.count.store(reach.syncs, Ordering::Relaxed);
         let last_local = found.abridged.last().map_or(0, |frame| frame.number);
         let segments =
             Segments::new(volume.clone(), Reach { boot: options.boot, ..reach }, last_local, mark_file)?;
@@ -227,9 +229,9 @@ impl DiskStore {
         move || Progress { history, count: syncs.count.load(Ordering::Relaxed) }
     }
 
-    /// Has the log's thread call this between each sync and the news of it.
-    pub fn before_reporting_syncs(&self, observer: impl Fn() + Send + Sync + 'static) {
-        assert!(self.syncs.observer.set(Box::new(observer)).is_ok(), "a store has one observer");
+    /// Has the log's thread call this, with the file that it synced, between each sync and the news of it.
+    pub fn before_reporting_syncs(&self, observer: impl FnMut(&std::path::Path) + Send + 'static) {
+        *self.syncs.observer.lock().unwrap() = Some(Box::new(observer));
     }
 
     /// Free space on the file system that holds the volume.

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use ebb_files::log::{HEADER_BYTES, Tail, Writer};
 use serde::de::DeserializeOwned;
@@ -34,8 +34,10 @@ pub struct MarkFile {
 #[derive(Default)]
 pub struct Syncs {
     pub count: AtomicU64,
-    pub observer: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    pub observer: Mutex<Option<Box<Observer>>>,
 }
+
+type Observer = dyn FnMut(&Path) + Send;
 
 impl MarkFile {
     const CURRENT: &str = "storage";
@@ -66,10 +68,10 @@ impl MarkFile {
         Ok(Self { file: create().map_err(in_context(&path))?, mark, syncs: Arc::default() })
     }
 
-    fn advance(&mut self, synced: Reach) -> io::Result<()> {
+    fn advance(&mut self, segment: &Path, synced: Reach) -> io::Result<()> {
         self.mark.synced = synced;
         self.syncs.count.store(synced.syncs, Ordering::Relaxed);
-        self.syncs.observer.get().inspect(|observer| observer());
+        self.syncs.observer.lock().unwrap().iter_mut().for_each(|observer| observer(segment));
         self.file.write_all_at(&block::encode(&self.mark), 0)
     }
 }
@@ -148,7 +150,7 @@ impl Segments {
         if !id.is_still_there() {
             return Err(io::Error::other(format!("{} was removed or replaced", id.path.display())));
         }
-        self.mark.advance(self.reach)?;
+        self.mark.advance(&id.path, self.reach)?;
         mirror.write([&self.last_head[..]].into_iter().chain(records.iter().copied()));
         Ok(id)
     }
