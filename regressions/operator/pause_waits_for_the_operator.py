@@ -9,6 +9,7 @@ With `--control` the operator runs.
 from harness import *
 
 with Lab() as lab:
+    lab.env["EBB_OPERATOR_TIMEOUT"] = "30s"
     lab.start("--hosts", "a=2,b=2,c=2,d=2,e=2", mib=32, members=10)
     lab.scale(5, "--drain-rate", "400KiB")
     moved = lambda: lab.status()["drain"]["bytesMoved"]

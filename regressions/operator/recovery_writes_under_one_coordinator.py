@@ -7,6 +7,7 @@ No shard may take writes before the coordinators span their zones. With --contro
 from harness import *
 
 with Lab() as lab:
+    lab.env["EBB_OPERATOR_TIMEOUT"] = "30s"
     lab.ebb("up")
     lab.create(members=10)
     voters = lab.status()["coordinators"]

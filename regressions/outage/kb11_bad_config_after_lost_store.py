@@ -9,6 +9,7 @@ from harness import *
 
 control = "--control" in sys.argv
 with Lab() as lab:
+    lab.env["EBB_OPERATOR_TIMEOUT"] = "30s"
     lab.start("--hosts", "a=1,b=1,c=1,d=1,e=1", mib=2, members=5)
     lab.ebb("chaos", "freeze", "operator")
     lab.ebb("delete", "pods", *[name for name, pod in lab.get("pods").items() if pod["role"] == "member"])

@@ -11,6 +11,9 @@ pub struct OperatorMetrics {
     pub lease: u64,
     pub watch_errors: u64,
     pub clusters: BTreeMap<String, Passes>,
+    /// The clusters whose coordinators it has been asking in vain.
+    #[serde(default)]
+    pub unanswered: Vec<String>,
 }
 
 /// Over one cluster, by what they came to.

@@ -102,7 +102,7 @@ async fn batches(client: &Client, hosts: &[HostRow], duration: Duration) -> Resu
             Ok(_) => batches.push(batch),
         }
     }
-    let (known, now) = (client.objects().await?.hosts, jiff::Timestamp::now());
+    let (known, now) = (client.objects().await?.hosts, client.now());
     let is_first = |name: &String| batches.first().is_none_or(|batch| batch.contains(name));
     let overdue =
         known.iter().filter(|(name, it)| it.ready && !it.retiring && it.is_overdue(now) && !is_first(name));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ebb_api::{Client, Error, ErrorKind, Reply, Request, Snapshot};
 use ebb_net::admin::AdminClient;
@@ -98,12 +98,15 @@ fn lease_in(request: &Request) -> Option<u64> {
 pub struct DatabaseLink {
     client: AdminClient,
     snapshots: Snapshots,
+    session: Arc<Session>,
+    unanswered_since: Option<Instant>,
 }
 
 impl DatabaseLink {
-    pub fn new(peer_key: &str, snapshots: Snapshots) -> Self {
+    pub fn new(peer_key: &str, snapshots: Snapshots, session: Arc<Session>) -> Self {
         let cluster = snapshots.borrow().cluster.id;
-        DatabaseLink { client: AdminClient::new(cluster, peer_key, Directory::default()), snapshots }
+        let client = AdminClient::new(cluster, peer_key, Directory::default());
+        DatabaseLink { client, snapshots, session, unanswered_since: None }
     }
 }
 
@@ -111,6 +114,12 @@ impl Database for DatabaseLink {
     async fn request(&mut self, request: AdminRequest) -> Result<AdminReply, String> {
         let directory = ebb_plan::directory(&self.snapshots.borrow_and_update());
         self.client.set_directory(directory.clone());
+        let name = self.snapshots.borrow().cluster.name().to_owned();
+        self.unanswered_since.get_or_insert_with(Instant::now);
+        // A change or a proof may take its time.
+        if request == AdminRequest::Observe {
+            self.session.meter.set_unanswered(&name, self.unanswered_since);
+        }
         // Giving up on an observation lets the pass act on what has changed, such as a pod that can't start.
         let changed = async {
             let _ = self.snapshots.changed().await;
@@ -120,6 +129,8 @@ impl Database for DatabaseLink {
             reply = self.client.request(&request) => reply.map_err(|error| error.to_string()),
             () = changed, if request == AdminRequest::Observe => Err("no leader has answered yet".into()),
         };
+        self.unanswered_since.take_if(|_| reply.is_ok());
+        self.session.meter.set_unanswered(&name, self.unanswered_since);
         match &reply {
             Ok(AdminReply::Observation(seen)) => self.client.set_timeout(ANSWER_WITHIN + seen.proof_stretch),
             Ok(_) => {}

@@ -1,9 +1,12 @@
-//! Counting passes, and handing the counts to the orchestrator, which serves them to Prometheus.
+//! Counting passes, and handing the counts to the orchestrator, which judges progress by these reports and
+//! serves them to Prometheus.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io::Write;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ebb_api::OperatorMetrics;
 use ebb_protocol::admin::Refusal;
@@ -11,28 +14,48 @@ use ebb_protocol::admin::Refusal;
 use crate::links::Session;
 use crate::{Failure, Progress};
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const REPORT_INTERVAL: Duration = Duration::from_millis(400);
+/// An observation that takes longer is reported as unanswered.
+const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Meter(Mutex<OperatorMetrics>);
+pub struct Meter(Mutex<Readings>);
+
+#[derive(Default)]
+struct Readings {
+    metrics: OperatorMetrics,
+    /// For the clusters that are being observed, or have failed to answer: since when they have been asked in vain.
+    unanswered: BTreeMap<String, Instant>,
+}
 
 impl Meter {
-    fn metrics(&self) -> MutexGuard<'_, OperatorMetrics> {
+    fn readings(&self) -> MutexGuard<'_, Readings> {
         self.0.lock().expect("a panic ends the process")
     }
 
+    pub fn set_unanswered(&self, cluster: &str, since: Option<Instant>) {
+        match since {
+            Some(since) => self.readings().unanswered.insert(cluster.into(), since),
+            None => self.readings().unanswered.remove(cluster),
+        };
+    }
+
     pub fn note_watch_error(&self) {
-        self.metrics().watch_errors += 1;
+        self.readings().metrics.watch_errors += 1;
     }
 
     /// Passes over other clusters are not counted, and their counts are dropped.
     pub fn set_clusters<'a>(&self, names: impl Iterator<Item = &'a String>) {
-        let clusters = &mut self.metrics().clusters;
+        let Readings { metrics: OperatorMetrics { clusters, .. }, unanswered } = &mut *self.readings();
         *clusters = names.map(|name| (name.clone(), clusters.remove(name).unwrap_or_default())).collect();
+        unanswered.retain(|name, _| clusters.contains_key(name));
     }
 
     pub fn note_pass(&self, cluster: &str, outcome: &Result<Progress, Failure>, took: Duration) {
-        let mut metrics = self.metrics();
+        let Readings { metrics, unanswered } = &mut *self.readings();
+        if outcome == &Ok(Progress::Converged) {
+            unanswered.remove(cluster);
+        }
         let Some(passes) = metrics.clusters.get_mut(cluster) else { return };
         passes.durations.record(took);
         *match outcome {
@@ -45,12 +68,23 @@ impl Meter {
             Err(Failure::Refused(_)) => &mut passes.refusals,
         } += 1;
     }
+
+    fn report(&self, lease: u64) -> OperatorMetrics {
+        let readings = self.readings();
+        let late = readings.unanswered.iter().filter(|(_, since)| since.elapsed() >= PROMPT_ANSWER);
+        OperatorMetrics {
+            lease,
+            unanswered: late.map(|(name, _)| name.clone()).collect(),
+            ..readings.metrics.clone()
+        }
+    }
 }
 
 pub async fn report(session: Arc<Session>) -> Infallible {
     loop {
-        let lease = session.lease.load(Ordering::SeqCst);
-        let metrics = OperatorMetrics { lease, ..session.meter.metrics().clone() };
+        // Passes write to the log, so a disk that would hang them must silence the reports too.
+        let _ = std::io::stderr().write(&[]);
+        let metrics = session.meter.report(session.lease.load(Ordering::SeqCst));
         // The counts only grow, so the next report makes up for a lost one.
         let _ = session.client.report_metrics(metrics).await;
         tokio::time::sleep(REPORT_INTERVAL).await;

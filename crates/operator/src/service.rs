@@ -125,7 +125,7 @@ impl Fleet {
         let name = snapshot.cluster.name().to_owned();
         let span = tracing::info_span!("cluster", name);
         let (snapshots, receiver) = watch::channel(Arc::new(snapshot));
-        let database = DatabaseLink::new(peer_key, receiver.clone());
+        let database = DatabaseLink::new(peer_key, receiver.clone(), self.session.clone());
         let orchestrator = OrchestratorLink { session: self.session.clone(), snapshots: receiver };
         let tasks = [
             self.tasks.spawn(tend_pods(orchestrator.clone()).instrument(span.clone())),

@@ -9,6 +9,7 @@ use ebb_api::{Change, Cluster, Cursor, Delta, Event, Filter, Objects, Record, Re
 use ebb_protocol::ClusterId;
 use tokio::sync::watch;
 
+use crate::clock::WallClock;
 use crate::{Entry, Page};
 
 /// A watch that falls further behind starts again from a full copy.
@@ -19,6 +20,7 @@ const CLUSTER_VERSIONS_KEPT: usize = 700;
 pub struct Feed {
     view: RwLock<View>,
     published: watch::Sender<()>,
+    clock: WallClock,
 }
 
 pub struct View {
@@ -28,6 +30,7 @@ pub struct View {
     /// Of all ledgers, each one's in order.
     pages: Vec<Arc<Page>>,
     boot: u64,
+    clock: WallClock,
     recent: VecDeque<Logged>,
     cluster_versions: usize,
     /// `recent` holds every change after this version.
@@ -46,7 +49,7 @@ pub struct Logged {
 
 impl Feed {
     /// `history` is the stored events, pages and graves, in key order.
-    pub fn new(objects: Objects, history: Vec<Entry>, boot: u64) -> Self {
+    pub fn new(objects: Objects, history: Vec<Entry>, boot: u64, clock: WallClock) -> Self {
         let (mut events, mut pages, mut graves) = (Vec::new(), Vec::new(), BTreeSet::new());
         for entry in history {
             match entry {
@@ -64,11 +67,17 @@ impl Feed {
             graves,
             pages,
             boot,
+            clock: clock.clone(),
             recent: VecDeque::new(),
             cluster_versions: 0,
             complete_after,
         };
-        Feed { view: RwLock::new(view), published: watch::Sender::new(()) }
+        Feed { view: RwLock::new(view), published: watch::Sender::new(()), clock }
+    }
+
+    /// By the clock that dates the objects.
+    pub fn now(&self) -> jiff::Timestamp {
+        self.clock.now()
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, View> {
@@ -177,7 +186,7 @@ impl View {
             let changes =
                 self.objects.as_changes().filter_map(|change| filtered(&self.objects, filter, &change, None));
             let changes = self.with_records(filter, changes.collect(), None);
-            return Delta { cursor: self.cursor(), reset: true, changes, now: jiff::Timestamp::now() };
+            return Delta { cursor: self.cursor(), reset: true, changes, now: self.clock.now() };
         };
         // Of several versions of a cluster, only the last is worth sending.
         let (mut sent, mut records) = (BTreeSet::new(), BTreeSet::new());
@@ -196,7 +205,7 @@ impl View {
             .collect();
         changes.reverse();
         let changes = self.with_records(filter, changes, Some(records));
-        Delta { cursor: self.cursor(), reset: false, changes, now: jiff::Timestamp::now() }
+        Delta { cursor: self.cursor(), reset: false, changes, now: self.clock.now() }
     }
 
     /// Adds the records that a host lacks for its folder and its labels. With no list of those that have `changed`, it

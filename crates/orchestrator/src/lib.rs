@@ -5,13 +5,13 @@
 //! shows them to readers, but none that a reply promises until it is stored. The `service` adds what the
 //! coordinators say right now, and the `server` speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
 
+mod clock;
 mod collector;
 mod controller;
 mod core;
 mod feed;
 mod lookup;
 mod observer;
-mod operator_presence;
 mod probe;
 mod process;
 mod progress;
@@ -24,6 +24,7 @@ mod server;
 mod service;
 mod store;
 mod store_file;
+mod watchdog;
 mod writer;
 
 pub use crate::core::{

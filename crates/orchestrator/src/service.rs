@@ -26,8 +26,8 @@ use crate::{
     last_look,
     lookup::{self, in_member_order, is_attended},
     observer::{Haste, Observer},
-    operator_presence::OperatorPresence,
     relay::Relay,
+    watchdog::OperatorProgress,
     writer::Writer,
 };
 
@@ -50,7 +50,7 @@ pub struct Service {
     pub relay: Relay,
     pub observer: Arc<Observer>,
     pub collector: Collector,
-    pub operator: OperatorPresence,
+    pub operator: OperatorProgress,
     pub writer: Writer,
 }
 
@@ -61,7 +61,7 @@ impl Service {
             collector: Collector::new(feed.clone()),
             feed,
             relay: Relay::default(),
-            operator: OperatorPresence::new(),
+            operator: OperatorProgress::new(),
             writer,
         }
     }
@@ -203,8 +203,7 @@ impl Service {
                 let seen = self.observer.observe(name).await?;
                 let snapshot = self.feed.read().objects.snapshot(name)?;
                 let note = || ebb_plan::request_note(&snapshot, &seen).filter(|_| is_unsaved);
-                let Some(change) =
-                    ebb_plan::urgent_policy(&snapshot, &seen, jiff::Timestamp::now()).or_else(note)
+                let Some(change) = ebb_plan::urgent_policy(&snapshot, &seen, self.feed.now()).or_else(note)
                 else {
                     return Some(());
                 };
@@ -256,19 +255,13 @@ impl Service {
         {
             return Err(not_joined(host));
         }
-        let _watching = (wait && *filter == Filter::All).then(|| self.operator.visit());
         let news = self.feed.until(|view| {
             let delta = view.delta(filter, after);
             after = delta.cursor;
             (!wait || delta.reset || !delta.changes.is_empty()).then_some(delta)
         });
         let news = timeout(LONG_POLL, news).await;
-        Ok(news.unwrap_or(Delta {
-            cursor: after,
-            reset: false,
-            changes: Vec::new(),
-            now: jiff::Timestamp::now(),
-        }))
+        Ok(news.unwrap_or(Delta { cursor: after, reset: false, changes: Vec::new(), now: self.feed.now() }))
     }
 
     pub async fn status(&self, name: &str) -> Result<Status> {
@@ -339,7 +332,7 @@ impl Service {
             age,
             overlooks_retiring_hosts: false,
         };
-        let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
+        let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, self.feed.now());
         self.store_bytes_moved(&snapshot.cluster, &mut status).await;
         let lacking = self.lack_of_keepers();
         if status.converged { &mut status.warnings } else { &mut status.waiting_on }.extend(lacking);
@@ -396,15 +389,14 @@ impl Service {
 
     /// It asks only the clusters that have members in maintenance.
     pub async fn hosts(&self) -> Vec<ebb_api::HostRow> {
-        let clusters = ebb_plan::clusters_in_maintenance(&self.feed.read().objects, jiff::Timestamp::now());
+        let clusters = ebb_plan::clusters_in_maintenance(&self.feed.read().objects, self.feed.now());
         let ping = async |name: String| {
             let seen = self.observer.observe_by(Evidence::Ping, Haste::Prompt, &name).await?;
             Some((name, Arc::unwrap_or_clone(seen)))
         };
         let pinged = join_all(clusters.into_iter().map(ping)).await.into_iter().flatten().collect();
         let objects = &self.feed.read().objects;
-        ebb_plan::HostNeeds::new(objects, &pinged, jiff::Timestamp::now())
-            .rows(|host| self.relay.has_joined(host))
+        ebb_plan::HostNeeds::new(objects, &pinged, self.feed.now()).rows(|host| self.relay.has_joined(host))
     }
 
     pub async fn fleet(&self) -> Vec<Status> {

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Core, Entry, Now, Observations,
+    clock::WallClock,
     feed::Feed,
     replica::{Edits, edits_of},
 };
@@ -28,16 +29,15 @@ const SLOW_WRITE: Duration = Duration::from_secs(1);
 /// Makes edits durable, all or none.
 pub type Save = Box<dyn Fn(Edits) -> anyhow::Result<()> + Send>;
 
-#[derive(Clone, Copy)]
-pub struct Clock(Instant);
+pub struct Clock(Instant, WallClock);
 
 impl Clock {
-    pub fn start() -> Self {
-        Clock(Instant::now())
+    pub fn start(wall: WallClock) -> Self {
+        Clock(Instant::now(), wall)
     }
 
-    pub fn now(self) -> Now {
-        Now { wall: jiff::Timestamp::now(), monotonic: self.0.elapsed() }
+    pub fn now(&self) -> Now {
+        Now { wall: self.1.now(), monotonic: self.0.elapsed() }
     }
 }
 

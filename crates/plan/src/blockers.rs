@@ -161,8 +161,10 @@ pub fn outgrown_drain(world: &World) -> Option<Wait> {
 }
 
 pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {
-    let text =
-        format!("the operator has not been heard for {} s, and no change goes on without it", away.as_secs());
+    let text = format!(
+        "the operator has not been heard making progress for {} s, and no change goes on without it",
+        away.as_secs()
+    );
     let any_host = world.snapshot.hosts.values().any(|host| host.ready);
     let help = if any_host { format!("ebb delete pods {OPERATOR_POD}") } else { "ebb up".into() };
     (away >= RESTART && !world.cluster.requests.deleted).then(|| Wait::on(text).helped_by(help))

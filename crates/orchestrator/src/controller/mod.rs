@@ -52,6 +52,7 @@ pub struct Controller {
     place: ControllerPlace,
     credentials: Credentials,
     settings: Settings,
+    clock: crate::clock::WallClock,
     standing: watch::Sender<Standing>,
     /// They wait in the queue until there is a replica.
     jobs: mpsc::Sender<Job>,
@@ -87,6 +88,7 @@ impl Controller {
             place,
             credentials,
             settings,
+            clock: Default::default(),
             standing: watch::Sender::default(),
             jobs,
             leave_solitude: Mutex::new(alone.is_some().then_some(leave)),

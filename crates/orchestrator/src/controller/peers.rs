@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use super::{Controller, runner::Job};
 use crate::replica::PeerMessage;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Raft repeats whatever is dropped.
 const MOST_QUEUED: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -21,6 +21,8 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 pub(super) struct Envelope {
     pub from: SocketAddr,
     pub pid: u32,
+    /// The time of day, if the sender leads.
+    pub now: Option<jiff::Timestamp>,
     pub messages: Vec<PeerMessage>,
 }
 
@@ -51,7 +53,8 @@ pub(super) fn open(controller: Arc<Controller>, to: SocketAddr) -> mpsc::Sender<
 }
 
 async fn post(controller: &Controller, to: SocketAddr, messages: Vec<PeerMessage>) -> Result<()> {
-    let envelope = Envelope { from: controller.place.address, pid: std::process::id(), messages };
+    let now = controller.standing.borrow().term.is_some().then(|| controller.clock.now());
+    let envelope = Envelope { from: controller.place.address, pid: std::process::id(), now, messages };
     let body = postcard::to_extend(&envelope, vec![VERSION]).expect("it has no map of unknown length");
     let limit = PATIENCE + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_SECOND);
     let link = controller.link_to(to)?;

@@ -34,19 +34,20 @@ impl Term {
         is_failover: bool,
         save: Save,
     ) -> Result<(Arc<Term>, impl Future<Output = anyhow::Error> + use<>)> {
-        let (saved, settings, clock) = (entries_of(rows)?, controller.settings.clone(), Clock::start());
+        let (saved, settings) = (entries_of(rows)?, controller.settings.clone());
+        let (clock, boot) = (Clock::start(controller.clock.clone()), rand::random_range(1..u64::MAX));
         let history =
             saved.iter().filter(|entry| matches!(entry, Entry::Event(_) | Entry::Page(_) | Entry::Grave(_)));
         let (history, operator_timeout) = (history.cloned().collect(), settings.operator_timeout);
         let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
-        let feed = Arc::new(Feed::new(core.objects().clone(), history, rand::random_range(1..u64::MAX)));
+        let feed = Arc::new(Feed::new(core.objects().clone(), history, boot, controller.clock.clone()));
         let (writer, failure) = Writer::spawn(core, save, feed.clone(), clock);
         let service = Arc::new(Service::new(feed, writer));
         let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });
         let (standing, own_ip) = (controller.standing.subscribe(), controller.place.endpoint_ip);
         let duties = async move {
             tokio::select! {
-                never = service.restart_hung_operators(operator_timeout) => never,
+                never = service.move_stalled_operators(operator_timeout) => never,
                 never = service.drive_rollouts() => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,
                 error = failure => error.unwrap_or_else(|_| anyhow!("the store's thread ended")),

@@ -78,7 +78,7 @@ pub struct Settings {
     pub ticket_lifetime: Duration,
     /// A host is not ready once its agent has been silent for this long.
     pub host_timeout: Duration,
-    /// The operator is restarted once it has gone for this long without following changes.
+    /// The operator is moved once it has shown no progress for this long.
     pub operator_timeout: Duration,
 }
 
@@ -87,7 +87,7 @@ impl Default for Settings {
         Settings {
             ticket_lifetime: destroy::TICKET_LIFETIME,
             host_timeout: Duration::from_secs(5),
-            operator_timeout: Duration::from_secs(30),
+            operator_timeout: Duration::from_secs(4),
         }
     }
 }
@@ -123,6 +123,8 @@ pub struct Core {
     heard: BTreeMap<String, Time>,
     /// When the operator last failed on each host.
     operator_failures: BTreeMap<String, Time>,
+    /// Where its last pod was.
+    last_operator_host: Option<String>,
     /// Silence before this is the orchestrator's own fault: it was down, or paused.
     listening_since: Time,
     last_tick: Time,
@@ -153,6 +155,7 @@ impl Core {
             random: StdRng::seed_from_u64(seed),
             heard: BTreeMap::new(),
             operator_failures: BTreeMap::new(),
+            last_operator_host: None,
             listening_since: now.monotonic,
             last_tick: now.monotonic,
             tickets: BTreeMap::new(),

@@ -25,13 +25,20 @@ impl Transaction<'_> {
         if present == Some(Default::default()) {
             return;
         }
+        let failures =
+            || self.core.operator_failures.iter().filter(|(_, at)| now.monotonic < **at + FAILURE_COUNTS_FOR);
         let rank = |host: &Host| {
-            let failed_at = self.core.operator_failures.get(&host.metadata.name).copied();
-            unfitness(host, failed_at.filter(|&at| now.monotonic < at + FAILURE_COUNTS_FOR))
+            unfitness(host, failures().find(|(name, _)| **name == host.metadata.name).map(|(_, at)| *at))
+        };
+        // Only its last host is known to be able to run it, and a zone is often cut off as a whole.
+        let doubt = |host: &Host| {
+            let is_in_zone = |name| objects.hosts.get(name).is_some_and(|it: &Host| it.zone == host.zone);
+            let zone_failed_at = failures().filter(|(name, _)| is_in_zone(*name)).map(|(_, at)| *at).max();
+            (self.core.last_operator_host.as_ref() != Some(&host.metadata.name), zone_failed_at)
         };
         let is_other = |host: &&Host| host.ready && pod.is_none_or(|pod| pod.host != host.metadata.name);
         let others = self.core.heard.keys().filter_map(|name| objects.hosts.get(name)).filter(is_other);
-        let best = others.min_by_key(|host| rank(host));
+        let best = others.min_by_key(|host| (rank(host), doubt(host)));
         let Some(best) = best.filter(|best| present.is_none_or(|present| rank(best) < present)) else {
             return;
         };
@@ -54,7 +61,8 @@ impl Transaction<'_> {
 
     /// Fences the process at once, because its host may be slow to kill it, or unable to.
     pub(super) fn remove_operator(&mut self) {
-        if self.objects().pods.contains_key(OPERATOR_POD) {
+        if let Some(pod) = self.core.objects.pods.get(OPERATOR_POD) {
+            self.core.last_operator_host = Some(pod.host.clone());
             self.remove_pod(OPERATOR_POD);
             self.advance_lease(0);
         }

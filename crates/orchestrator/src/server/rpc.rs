@@ -74,7 +74,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(())
         }
         Query::Metrics(metrics) => {
-            service.collector.note_operator(metrics);
+            service.note_operator(metrics).await;
             json(())
         }
         Query::GatewayMetrics(report) => {
