@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::store::Ranks;
@@ -73,8 +73,8 @@ pub(crate) enum Step {
     Rested(Duration),
     /// A member's disk shows commits that this log has lost.
     Disown,
-    /// These entries of the shards' logs are committed.
-    Committed(Vec<(ShardId, Position)>),
+    /// `Committed`, as earlier releases wrote it.
+    CommittedPositions(Vec<(ShardId, Position)>),
     /// See [`ebb_protocol::admin::AdminRequest::SwitchedOff`].
     SwitchedOff(BTreeSet<MemberId>),
     /// See [`ebb_protocol::map::Forced::Back`].
@@ -83,6 +83,8 @@ pub(crate) enum Step {
     GiveUpRanks(ShardId, Decision, Ranks),
     /// These epochs have ended, and commits were being recorded until then.
     Recorded(Vec<(ShardId, EpochNumber)>),
+    /// These entries of the shards' logs are committed.
+    Committed(Vec<(ShardId, EntryId)>),
 }
 
 /// A shard that goes on without witnesses.

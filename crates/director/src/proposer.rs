@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ebb_protocol::admin::AdminReply;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::EntryId;
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
 use crate::RequestId;
@@ -26,7 +26,7 @@ pub(crate) struct Proposer {
     /// Byte counts, which ride along with other steps.
     copied: BTreeMap<MemberId, Step>,
     /// What members know to be committed. It is recorded from time to time, and ahead of a shard's next proposal.
-    commits: BTreeMap<ShardId, Position>,
+    commits: BTreeMap<ShardId, EntryId>,
     /// Each with when it was proposed.
     in_flight: BTreeMap<u64, (Time, Vec<Sequel>)>,
 }
@@ -65,9 +65,9 @@ impl Proposer {
         self.copied.insert(member, Step::Copied { member, boot, bytes });
     }
 
-    pub fn note_commit(&mut self, shard: ShardId, committed: Position) {
+    pub fn note_commit(&mut self, shard: ShardId, committed: EntryId) {
         let known = self.commits.entry(shard).or_default();
-        *known = committed.max(*known);
+        *known = std::cmp::max_by_key(committed, *known, |it| it.position);
     }
 
     pub fn record_commits(&mut self) {

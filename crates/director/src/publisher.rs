@@ -199,7 +199,7 @@ impl Publisher {
         for &shard in shards {
             let record = &view.map.shard(shard).record;
             update.shards.push(record.clone());
-            let committed = record.proposed.as_ref().and_then(|_| view.map.committed(shard));
+            let committed = record.proposed.as_ref().and_then(|_| view.map.committed_entry(shard));
             update.commits.extend(committed.map(|committed| (shard, committed)));
             let may_lag =
                 view.roster.commits_lag && record.proposed.is_some() && !view.map.is_recorded(shard);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::capacity::DiskSpace;
 use crate::copy::{CopyReport, PaceOrder};
-use crate::log::Position;
+use crate::log::{EntryId, Position};
 use crate::map::{Activation, MapUpdate};
 use crate::read_back::{Exclusion, ReadBackOrder};
 use crate::recovery::Decision;
@@ -95,7 +95,7 @@ pub struct Heartbeat {
     /// Replicas whose size changed noticeably since the session last heard of them.
     pub sizes: Vec<ReplicaSize>,
     /// Entries that it knows to be committed, and that the session hasn't heard of.
-    pub commits: Vec<(ShardId, Position)>,
+    pub commits: Vec<(ShardId, EntryId)>,
     /// As in the registration.
     pub commits_lag: bool,
     /// The digest of the [weights](crate::lease::Weights) that it goes by.

@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::log::Position;
+use crate::log::{Checksum, EntryId, Position};
 use crate::slots::{MAX_KEY_BYTES, SLOTS, first_rank, rank_of};
 use crate::token::{self, Token};
 use crate::value::{Header, Value};
 
 /// The most that the numbers in an entry take, and those in each of its effects.
-const ENTRY_OVERHEAD: usize = 36;
+const ENTRY_OVERHEAD: usize = 54;
 const EFFECT_OVERHEAD: usize = 8;
 const SOUND: &str = "an entry is sound";
 
@@ -58,11 +59,28 @@ fn receipt_slot(key: &[u8]) -> Option<u16> {
 
 type BorrowedEffect<'a> = (&'a [u8], Change<&'a [u8]>);
 
+/// What follows an entry's effects. Earlier releases wrote the first two.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Trailer {
+    Empty,
+    Nonce(u64),
+    /// The checksum of the log before it. Its own is then a hash of its bytes.
+    After(Checksum),
+    /// The part of an entry that a split leaves has the checksum of the `whole`.
+    Full {
+        previous: Checksum,
+        nonce: Option<u64>,
+        whole: Option<Checksum>,
+    },
+    /// As `After`, for the entry with which a primary succeeds itself.
+    Succession(Checksum),
+}
+
 /// One atomic write. It names each key once.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub position: Position,
-    /// The position, the effects, the nonce and then any rows of receipts, in postcard. Part of the stored format.
+    /// The position, the effects, the trailer and then any rows of receipts, in postcard. Part of the stored format.
     encoded: Bytes,
 }
 
@@ -72,17 +90,46 @@ impl Entry {
         Self::with_receipts(position, effects, proof_nonce, &[])
     }
 
+    /// It has no checksum, as in earlier releases.
     pub fn with_receipts(
         position: Position,
         effects: &[Effect],
         proof_nonce: Option<u64>,
         receipts: &[Effect],
     ) -> Self {
+        Self::encode(position, effects, proof_nonce.map_or(Trailer::Empty, Trailer::Nonce), receipts)
+    }
+
+    /// The next entry of a log that has this checksum.
+    pub fn after(
+        previous: Checksum,
+        position: Position,
+        effects: &[Effect],
+        proof_nonce: Option<u64>,
+        receipts: &[Effect],
+    ) -> Self {
+        let trailer = match proof_nonce {
+            None => Trailer::After(previous),
+            nonce => Trailer::Full { previous, nonce, whole: None },
+        };
+        Self::encode(position, effects, trailer, receipts)
+    }
+
+    /// Opens an epoch for the primary of the one before, which has sealed nobody.
+    pub fn succession(previous: Checksum, position: Position) -> Self {
+        Self::encode(position, &[], Trailer::Succession(previous), &[])
+    }
+
+    pub fn is_succession(&self) -> bool {
+        matches!(self.trailer(), Trailer::Succession(_))
+    }
+
+    fn encode(position: Position, effects: &[Effect], trailer: Trailer, receipts: &[Effect]) -> Self {
         let bytes = |effect: &Effect| effect.key.len() + effect.value.as_ref().map_or(0, Value::size);
         let room =
             effects.iter().chain(receipts).map(|effect| EFFECT_OVERHEAD + bytes(effect)).sum::<usize>();
         let mut encoded = Vec::with_capacity(ENTRY_OVERHEAD + room);
-        postcard::to_io(&(position, effects, proof_nonce), &mut encoded).expect("memory takes any entry");
+        postcard::to_io(&(position, effects, trailer), &mut encoded).expect("memory takes any entry");
         for row in receipts {
             assert!(receipt_slot(&row.key).is_some(), "a receipt's key names its slot");
             postcard::to_io(row, &mut encoded).expect("memory takes any entry");
@@ -131,12 +178,12 @@ impl Entry {
         }
         let effects = self.effects().filter(|row| ranks.contains(&rank_of(&row.key)));
         let receipts = self.receipts().filter(|row| ranks.contains(&receipt_rank(&row.key).expect(SOUND)));
-        Self::with_receipts(
-            self.position,
-            &Vec::from_iter(effects),
-            self.proof_nonce(),
-            &Vec::from_iter(receipts),
-        )
+        let trailer = Trailer::Full {
+            previous: self.previous(),
+            nonce: self.proof_nonce(),
+            whole: Some(self.checksum()),
+        };
+        Self::encode(self.position, &Vec::from_iter(effects), trailer, &Vec::from_iter(receipts))
     }
 
     /// Each with whether it is a receipt.
@@ -145,7 +192,7 @@ impl Entry {
         let (_, count): (Position, u32) = take(&mut rest).expect(SOUND);
         (0..).map_while(move |part| {
             if part == count {
-                take::<Option<u64>>(&mut rest).expect(SOUND);
+                take::<Trailer>(&mut rest).expect(SOUND);
             }
             let (key, change): BorrowedEffect = take(&mut rest)?;
             let slice = |part| self.encoded.slice_ref(part);
@@ -159,21 +206,54 @@ impl Entry {
     }
 
     pub fn proof_nonce(&self) -> Option<u64> {
-        read(&self.encoded)?.1
+        match self.trailer() {
+            Trailer::Empty | Trailer::After(_) | Trailer::Succession(_) => None,
+            Trailer::Nonce(nonce) => Some(nonce),
+            Trailer::Full { nonce, .. } => nonce,
+        }
+    }
+
+    /// The checksum of the log before it.
+    pub fn previous(&self) -> Checksum {
+        match self.trailer() {
+            Trailer::Empty | Trailer::Nonce(_) => Checksum::default(),
+            Trailer::After(previous) | Trailer::Succession(previous) | Trailer::Full { previous, .. } => {
+                previous
+            }
+        }
+    }
+
+    /// Of the log that ends with it.
+    pub fn checksum(&self) -> Checksum {
+        match self.trailer() {
+            Trailer::Empty | Trailer::Nonce(_) => Checksum::default(),
+            Trailer::Full { whole: Some(whole), .. } => whole,
+            Trailer::After(_) | Trailer::Succession(_) | Trailer::Full { .. } => {
+                Checksum(xxh3_64(&self.encoded))
+            }
+        }
+    }
+
+    pub fn id(&self) -> EntryId {
+        EntryId { position: self.position, checksum: self.checksum() }
+    }
+
+    fn trailer(&self) -> Trailer {
+        read(&self.encoded).expect(SOUND).1
     }
 }
 
-/// The position and the nonce of a sound entry.
-fn read(mut encoded: &[u8]) -> Option<(Position, Option<u64>)> {
+/// The position and the trailer of a sound entry.
+fn read(mut encoded: &[u8]) -> Option<(Position, Trailer)> {
     let (position, count): (Position, u32) = take(&mut encoded)?;
     for _ in 0..count {
         take(&mut encoded).filter(|(key, _): &BorrowedEffect| key.len() <= MAX_KEY_BYTES)?;
     }
-    let proof_nonce = take(&mut encoded)?;
+    let trailer = take(&mut encoded)?;
     while !encoded.is_empty() {
         take(&mut encoded).filter(|(key, _): &BorrowedEffect| receipt_slot(key).is_some())?;
     }
-    Some((position, proof_nonce))
+    Some((position, trailer))
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
@@ -233,6 +313,16 @@ mod tests {
         let (rank, row) = entry.rows().nth(2).unwrap();
         assert!(crate::slots::slot_of_rank(rank) == Some(0x102) && rank != rank_of(&row.key));
         assert!(entry.receipts().eq([receipt]));
+    }
+
+    #[test]
+    fn a_checksum_covers_the_entries_before_and_outlasts_a_split() {
+        let [one, other] = [1, 2].map(|sum| Entry::after(Checksum(sum), POSITION, &effects(), None, &[]));
+        assert!(one.encoded().ends_with(b"\x01b\x00\x02\x01\0\0\0\0\0\0\0"));
+        assert!(one.checksum().contradicts(other.checksum()) && one.effects().eq(effects()));
+        let part = one.within(&(0..0));
+        assert_eq!((part.previous(), part.id(), part.effects().count()), (Checksum(1), one.id(), 0));
+        assert!(!Entry::new(POSITION, &effects(), None).checksum().contradicts(one.checksum()));
     }
 
     #[test]

@@ -4,13 +4,42 @@ use serde::{Deserialize, Serialize};
 
 use crate::EpochNumber;
 pub use crate::entry::{Effect, Entry, receipt_rank};
+use crate::guard::Guard;
 
-/// Names one entry. Two logs that hold the same position agree on everything up to it.
+/// Two logs that hold the same position agree on everything up to it, unless their [`Checksum`]s differ there.
 /// The greater position belongs to the better log. The default is the empty log's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub epoch: EpochNumber,
     pub index: u64,
+}
+
+/// Of a log, from its first entry up to one of them. It tells apart what two copies of a primary's running machine write
+/// at one position. The default is that of an entry from before there were any, or that can't be read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
+
+impl Checksum {
+    pub fn is_known(self) -> bool {
+        self != Self::default()
+    }
+
+    pub fn contradicts(self, other: Self) -> bool {
+        self != other && self.is_known() && other.is_known() && Guard::ChecksumsAgree.holds()
+    }
+}
+
+/// Names one entry, and all that came before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryId {
+    pub position: Position,
+    pub checksum: Checksum,
+}
+
+impl From<Position> for EntryId {
+    fn from(position: Position) -> Self {
+        Self { position, checksum: Checksum::default() }
+    }
 }
 
 /// Which entries a log holds, without their contents.

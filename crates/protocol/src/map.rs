@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::Position;
+use crate::log::{EntryId, Position};
 use crate::recovery::Decision;
 use crate::sharding::Sharding;
 use crate::{BootId, COPIES, DiskId, EpochNumber, MemberId, ShardId};
@@ -78,9 +78,41 @@ impl Proposal {
 pub struct Activation {
     /// The entry that opens the epoch. A witness's log reaches it.
     pub start: Position,
-    /// The epoch that was active before, and the last of its indexes that survived. From this the
-    /// old primary learns the fate of the writes that it had in flight.
-    pub inherited: Option<Position>,
+    /// The last entry that survived of the epoch that was active before. From this the old primary learns the fate of
+    /// the writes that it had in flight.
+    #[serde(with = "inherited")]
+    pub inherited: Option<EntryId>,
+}
+
+mod inherited {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::log::{EntryId, Position};
+
+    /// Earlier releases stored an `Option<Position>`, which reads as one of the first two.
+    #[derive(Serialize, Deserialize)]
+    enum Stored {
+        Nothing,
+        Position(Position),
+        Id(EntryId),
+    }
+
+    pub fn serialize<S: Serializer>(id: &Option<EntryId>, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match *id {
+            None => Stored::Nothing,
+            Some(id) if id.checksum.is_known() => Stored::Id(id),
+            Some(id) => Stored::Position(id.position),
+        };
+        stored.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<EntryId>, D::Error> {
+        Ok(match Stored::deserialize(deserializer)? {
+            Stored::Nothing => None,
+            Stored::Position(position) => Some(position.into()),
+            Stored::Id(id) => Some(id),
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,7 +201,7 @@ pub struct MapUpdate {
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,
     /// For those of them that have a proposal, the latest entry that the coordinators know to be committed.
-    pub commits: Vec<(ShardId, Position)>,
+    pub commits: Vec<(ShardId, EntryId)>,
     /// Those whose entries may be of any age, since they may have served while nothing was recorded.
     pub commits_lag: Vec<ShardId>,
 }

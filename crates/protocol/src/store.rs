@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::copy::{CopyProgress, FilesWanted};
 use crate::fragments::Fragments;
-use crate::log::{Entry, LogShape, Position};
+use crate::log::{Checksum, Entry, LogShape, Position};
 use crate::read_back::Exclusion;
 use crate::sharding::Sharding;
 use crate::value::Value;
@@ -162,6 +162,9 @@ pub trait Store {
     /// Entries from `from`, which is above the log's base: at least one, if there is one, and more up
     /// to about `max_bytes`. Recent entries come from memory.
     fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage>;
+    /// The log's checksum at an index that it has, if that is known without an entry. It is at a full replica's commit
+    /// point, and at the base of a log that has no entries.
+    fn kept_checksum(&self, shard: ShardId, index: u64) -> Checksum;
     /// Raises `committed`, to the log's end at most, and applies the entries to a full replica's tree.
     /// They may not be durable here yet, so a tree's files must never get ahead of the synced log.
     fn commit(&mut self, shard: ShardId, index: u64);
@@ -234,6 +237,7 @@ pub trait Store {
     fn copied_bytes(&self) -> u64;
     /// The last entry that a copy's files cover.
     fn copy_position(copy: &Self::Copy) -> Position;
+    fn copy_checksum(copy: &Self::Copy) -> Checksum;
     fn copy_has_holes(copy: &Self::Copy) -> bool;
     /// Replaces the tree, atomically, and makes the replica full. If the log contains the copy's
     /// position, the entries after it stay, and the committed ones among them are applied (a long

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{EntryId, LogShape, Position};
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::{self, Decision};
 use ebb_protocol::store::{Store, SyncId};
@@ -51,10 +51,20 @@ pub(crate) struct Candidate {
     pub testimonies: BTreeMap<MemberId, Testimony>,
     /// From replicas that only another new replica can reach. These show how far the log must go, but can't supply it.
     relayed: BTreeMap<MemberId, Witness>,
+    /// Those that have another entry than this member at some position. See [`crate::checksum`].
+    differing: BTreeSet<MemberId>,
+    /// This member has another entry than the one that the map knows to be committed.
+    lacks_recorded_commit: bool,
+    /// Either has been seen.
+    has_forked: bool,
+    /// Its log differs from the one that it must take, further back than it can be replaced.
+    is_unfit: bool,
     /// Old and new replicas, and former holders.
     holders: BTreeSet<MemberId>,
     /// Whose log was last asked for. Its answer is taken however late, or a slow link would never deliver one.
     source: Option<MemberId>,
+    /// How far this log has been made equal to that one.
+    fetched: u64,
     /// Since when that answer has been awaited, until it is given up for lost.
     fetching: Option<Time>,
     /// It may lack more than the last primary had under way.
@@ -75,15 +85,22 @@ impl Candidate {
             old: record.active.clone(),
             testimonies: BTreeMap::new(),
             relayed: BTreeMap::new(),
+            differing: BTreeSet::new(),
+            lacks_recorded_commit: false,
+            has_forked: false,
+            is_unfit: false,
             holders: replicas.chain(record.former.iter().copied()).collect(),
             source: None,
+            fetched: 0,
             fetching: None,
             is_rebuilding: false,
             pause: None,
             advanced: local.now,
             asked: local.now,
         };
-        candidate.testimonies.insert(local.me, local.testimony(record.id, candidate.old_boot(local.me)));
+        candidate
+            .testimonies
+            .insert(local.me, local.testimony(record.id, candidate.old_boot(local.me), &LogShape::default()));
         candidate.seal_the_silent(local);
         candidate
     }
@@ -107,7 +124,14 @@ impl Candidate {
             }
             Answer::Fetched { previous, entries } if self.source == Some(from) => {
                 let before = local.log(self.term.shard).last();
-                local.adopt(self.term, previous, &entries);
+                let is_adopted = local.adopt(self.term, previous, &entries);
+                if let (false, Some(theirs), Some(first)) =
+                    (is_adopted, self.testimonies.get_mut(&from), entries.first())
+                {
+                    theirs.meeting = Some(EntryId { position: previous, checksum: first.previous() });
+                }
+                self.fetched = if is_adopted { previous.index + entries.len() as u64 } else { 0 };
+                self.is_unfit |= !is_adopted && self.differing.contains(&from);
                 self.fetching = None;
                 if self.is_rebuilding && local.log(self.term.shard).last() != before {
                     (self.advanced, local.rebuilds.advanced) = (local.now, local.now);
@@ -127,10 +151,15 @@ impl Candidate {
             return false;
         }
         self.pause = None;
+        self.compare_logs(local);
         if self.fetching.is_some() || self.silent_new_replica().is_some() || !local.is_full(self.term.shard) {
             return false;
         }
-        if self.may_be_the_refused_copy(local, local.me) {
+        if self.is_unfit || self.awaits_old_follower(local) {
+            return false;
+        }
+        if let Some(follower) = self.best_old_follower().filter(|it| self.differing.contains(it)) {
+            self.fetch_again(local, follower);
             return false;
         }
         let may_hold_more = |member| local.routing.peer(member).is_some_and(|peer| peer.up);
@@ -139,13 +168,77 @@ impl Candidate {
         }
         let Some(required) = self.required_position(local) else { return false };
         if let Some((source, after, fragment)) = self.better_log(local) {
-            self.fetch(local, source, after, fragment);
+            match self.differing.contains(&source) && fragment.is_none() {
+                true => self.fetch_again(local, source),
+                false => self.fetch(local, source, after, fragment),
+            }
             return false;
         }
         local.rebuilds.turns.remove(&self.term.shard);
         let log = local.log(self.term.shard);
         let keeps_promise = self.decision().is_none_or(|decision| decision.is_reached_by(log));
         keeps_promise && required <= log.last() && log.last().epoch < self.term.epoch
+    }
+
+    fn compare_logs<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        let direct = self.testimonies.iter().flat_map(|(member, it)| it.entries().map(|id| (*member, id)));
+        let shown = direct.chain(self.relayed.iter().map(|(member, it)| (*member, it.last_entry())));
+        self.differing = shown.filter(|(_, id)| local.differs(self.term.shard, *id)).map(|it| it.0).collect();
+        self.find_early_successions(local);
+        let recorded = local.commits.recorded.get(&self.term.shard).copied();
+        self.lacks_recorded_commit = recorded.is_some_and(|id| local.differs(self.term.shard, id));
+        self.has_forked |= !self.differing.is_empty() || self.lacks_recorded_commit;
+    }
+
+    /// A primary that succeeds itself has all of its last epoch's entries, so one that had fewer than a follower was a copy.
+    fn find_early_successions<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        let Some(follower) = self.best_old_follower() else { return };
+        let end = self.witness(follower).map(|witness| witness.last).unwrap_or_default();
+        let is_early = |after: Option<Position>| after.is_some_and(|it| it.epoch == end.epoch && it < end);
+        self.differing
+            .extend(self.testimonies.iter().filter(|(_, it)| is_early(it.succession)).map(|it| *it.0));
+        self.differing.extend(is_early(local.succession(self.term.shard)).then_some(follower));
+    }
+
+    fn old_followers(&self) -> impl Iterator<Item = &Replica> {
+        let old = self.old.iter().filter(|_| self.proposal.forced == Forced::No);
+        old.flat_map(|old| old.epoch.replicas.iter().filter(|it| it.member != old.epoch.primary))
+    }
+
+    /// Of those that have answered. Whichever copy of the old primary got a write acknowledged, this log has it.
+    fn best_old_follower(&self) -> Option<MemberId> {
+        let rank = |it: &Replica| {
+            let witness = self.witness(it.member)?;
+            Some((witness.disk == it.disk, witness.last, it.member == self.proposal.epoch.primary, it.member))
+        };
+        self.old_followers().filter_map(rank).max().map(|(.., member)| member)
+    }
+
+    /// The old primary may be witness enough, but only a follower can show it to be a copy.
+    fn awaits_old_follower<S: Store, R>(&self, local: &Local<S, R>) -> bool {
+        let may_answer = |it: &Replica| {
+            self.witness(it.member).is_none()
+                && local.routing.peer(it.member).is_some_and(|peer| peer.up && !peer.given_up)
+        };
+        !self.old_followers().any(|it| self.witness(it.member).is_some_and(|witness| witness.disk == it.disk))
+            && self.old_followers().any(may_answer)
+            && local.since(self.advanced) < timing::SILENCE
+    }
+
+    fn witness(&self, member: MemberId) -> Option<Witness> {
+        self.testimonies.get(&member).map(Testimony::witness).or(self.relayed.get(&member).copied())
+    }
+
+    /// Goes through all that isn't committed, to find where the source's log parts from this one.
+    fn fetch_again<S: Store, R>(&mut self, local: &mut Local<S, R>, source: MemberId) {
+        let fetched = if self.source == Some(source) { self.fetched } else { 0 };
+        let equal = local.committed(self.term.shard).max(fetched);
+        match self.testimonies.get(&source).and_then(|it| it.log.position_at(equal.max(it.log.base.index))) {
+            Some(after) if after < self.testimonies[&source].log.last() => {
+                self.fetch(local, source, after, None)
+            }
+            _ => self.is_unfit = true,
+        }
     }
 
     fn fetch<S: Store, R>(
@@ -156,7 +249,10 @@ impl Candidate {
         fragment: Option<Position>,
     ) {
         let shard = self.term.shard;
-        if fragment.is_none() {
+        let is_compared =
+            self.testimonies[&source].entries().any(|id| id.position == after && id.checksum.is_known())
+                || self.source == Some(source) && after.index <= self.fetched;
+        if fragment.is_none() && is_compared && !self.differing.contains(&source) {
             // The two logs are one as far as `after`, and no better log that is known parts from this one sooner.
             local.store.commit(shard, self.testimonies[&source].committed.min(after.index));
         }
@@ -189,7 +285,7 @@ impl Candidate {
 
     /// That a rebuild is getting further, or why the epoch can't be opened, once that is clear.
     pub fn trouble<S: Store, R>(&self, local: &Local<S, R>) -> Option<ShardNews> {
-        if !local.is_full(self.term.shard) || self.may_be_the_refused_copy(local, local.me) {
+        if !local.is_full(self.term.shard) || self.is_unfit {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
         }
         let mut silent = Vec::from_iter(self.silent());
@@ -217,13 +313,8 @@ impl Candidate {
                 return Some(self.best_full_copy_before(unwritten_from));
             }
         };
-        let word_of = |Replica { member, .. }: &Replica| match self
-            .testimonies
-            .get(member)
-            .map(Testimony::witness)
-            .or(self.relayed.get(member).copied())
-        {
-            Some(witness) if self.may_be_the_refused_copy(local, *member) => {
+        let word_of = |Replica { member, .. }: &Replica| match self.witness(*member) {
+            Some(witness) if self.refused_primary() == Some(*member) => {
                 Word::Answered(Witness { last: Position::default(), ..witness })
             }
             Some(witness) => Word::Answered(witness),
@@ -237,7 +328,7 @@ impl Candidate {
             committed: commits.filter(|committed| committed.epoch == old.epoch.number).max(),
             commits_lag: local.commits.may_lag.contains(&self.term.shard),
         };
-        witnesses::required_position(old, word_of, context)
+        witnesses::required_position(old, word_of, context).filter(|_| !self.lacks_recorded_commit)
     }
 
     fn best_full_copy_before(&self, epoch: EpochNumber) -> Position {
@@ -245,12 +336,10 @@ impl Candidate {
         ends.filter(|last| last.epoch < epoch).max().unwrap_or_default()
     }
 
-    /// Two copies of this member have led the old epoch, and its log may be the one that the others refused.
-    fn may_be_the_refused_copy<S: Store, R>(&self, local: &Local<S, R>, member: MemberId) -> bool {
-        let old = self.old.as_ref().filter(|_| self.proposal.forced == Forced::No);
-        old.is_some_and(|old| {
-            old.epoch.primary == member && local.has_forked(self.term.shard, old.epoch.number)
-        })
+    /// The old primary, if its log may be that of a copy which the followers refused.
+    fn refused_primary(&self) -> Option<MemberId> {
+        let primary = self.old.as_ref().filter(|_| self.proposal.forced == Forced::No)?.epoch.primary;
+        self.has_forked.then_some(primary)
     }
 
     fn decision(&self) -> Option<Decision> {
@@ -260,10 +349,12 @@ impl Candidate {
     /// Whose it is, where it meets this member's, and its end if it is a fragment. Only a recovery takes those.
     fn better_log<S: Store, R>(&self, local: &Local<S, R>) -> Option<(MemberId, Position, Option<Position>)> {
         let mine = local.store.state(self.term.shard);
-        let others = self
-            .testimonies
-            .iter()
-            .filter(|(member, _)| **member != local.me && !self.may_be_the_refused_copy(local, **member));
+        let is_refused = |member| {
+            self.refused_primary() == Some(member)
+                || self.differing.contains(&member) && self.proposal.forced == Forced::No
+        };
+        let others =
+            self.testimonies.iter().filter(|(member, _)| **member != local.me && !is_refused(**member));
         let promised = self.decision().filter(|decision| decision.is_reached_by(&mine.log));
         let kept = mine.committed.max(promised.map_or(0, |decision| decision.position.index));
         let fragments = (self.testimonies.iter().filter(|_| self.proposal.decision().is_some()))
@@ -277,7 +368,7 @@ impl Candidate {
     fn seal_the_silent<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         self.asked = local.now;
         for member in self.silent() {
-            local.ask(member, self.term, Ask::Seal { old_boot: self.old_boot(member) });
+            local.seal(member, self.term, self.old_boot(member));
         }
     }
 

@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::{EpochNumber, ShardId, Time};
 
 #[derive(Default)]
 pub struct Commits {
     latest: BTreeMap<ShardId, Position>,
     has_risen: bool,
+    /// The map's, for shards with a proposal.
+    pub(crate) recorded: BTreeMap<ShardId, EntryId>,
     /// This member has reason to think that the coordinators' record is behind. It outlives a reboot.
     pub suspects_lag: bool,
     /// The shards for which the leader says that it may be.
@@ -44,6 +46,7 @@ impl Commits {
     /// An active epoch's first entry says more than any earlier one.
     pub(crate) fn forget_before(&mut self, shard: ShardId, active: EpochNumber) {
         if self.of(shard).epoch < active {
+            self.recorded.remove(&shard);
             self.latest.remove(&shard);
         }
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use ebb_protocol::capacity::Purpose;
 use ebb_protocol::copy::{CopyFailure, CopyProgress, CopyReport, CopyStage, FilesWanted};
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::sharding::Depth;
@@ -261,21 +261,22 @@ impl Copying {
         };
         let passes = self.history.passes + 1;
         self.history = History { passes, ..History::starting(local.now) };
-        let (state, position) = (local.store.state(self.shard), S::copy_position(&copy));
+        let position = S::copy_position(&copy);
+        let differs = local.differs(self.shard, EntryId { position, checksum: S::copy_checksum(&copy) });
+        let state = local.store.state(self.shard);
         // A log that grew meanwhile may hold acknowledged writes. Then only files that meet it will do.
         let supersedes_log = call.replacing == Some(state.log.last());
-        let meets_log = !local.is_sound(self.shard) && position.index >= state.log.base.index;
+        let meets_log = !local.is_sound(self.shard) && position.index >= state.log.base.index && !differs;
         let is_worth_a_pass = passes < MOST_PASSES && self.replay_bytes(local, position) > LONG_REPLAY_BYTES;
         // Its own files may have the last sound copy of what is in those holes. Only `ebb recover` gives that up.
         let has_files = !state.log_only && state.log.last() != Position::default();
         let keeps_log = state.log.contains(position);
         // A shard that was recovered in two zones commits nothing, so no copy of it ever gets past the entries that
-        // were passed over. They have to go first.
+        // were passed over. They have to go first, like those of a primary's other copy.
         if let Some(epoch) = installs_in
             && supersedes_log
             && keeps_log
-            && state.committed > position.index
-            && predates_recovery(state.log.last(), epoch)
+            && (differs || state.committed > position.index && predates_recovery(state.log.last(), epoch))
             && !S::copy_has_holes(&copy)
         {
             if local.may_destroy(Term { shard: self.shard, epoch }) {

@@ -1,14 +1,20 @@
 //! A replica or learner taking a primary's log.
 
-use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{Entry, EntryId, LogShape, Position};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Store;
+use ebb_protocol::{EpochNumber, MemberId};
 
-use crate::checksum::Checksum;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Ack, Answer, Append};
+
+/// The last entry that came from a primary. It outlasts the follower's role, since a primary may succeed itself.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Taken {
+    leads_since: EpochNumber,
+    last: EntryId,
+}
 
 pub(crate) struct Follower {
     pub term: Term,
@@ -22,32 +28,40 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub fn new(term: Term, primary: MemberId, checksum: Checksum) -> Self {
-        let ack = Ack { checksum, ..Ack::default() };
-        Self { term, primary, matched: 0, syncing: (0, false), ack, owes_ack: false }
+    pub fn new(term: Term, primary: MemberId) -> Self {
+        Self { term, primary, matched: 0, syncing: (0, false), ack: Ack::default(), owes_ack: false }
     }
 
-    pub fn checksum(&self) -> Checksum {
-        self.ack.checksum
-    }
-
-    pub fn append<S: Store, R>(&mut self, local: &mut Local<S, R>, append: Append) {
+    pub fn append<S: Store, R>(&mut self, local: &mut Local<S, R>, taken: &mut Taken, append: Append) {
         let shard = self.term.shard;
-        local.note_fork(shard, append.forked_in);
-        let Some(checksum) = self.ack.checksum.follow(&append.entries, append.checksum) else {
-            // Its own checksum tells the sender.
-            self.owes_ack = true;
-            return local.note_fork(shard, self.term.epoch);
-        };
+        if taken.leads_since != append.leads_since {
+            *taken = Taken { leads_since: append.leads_since, ..Taken::default() };
+        }
+        self.ack.taken = taken.last;
         let has_no_data = local.log(shard).last() == Position::default();
         if append.may_start_log && has_no_data && append.previous != Position::default() {
             local.store.start_log(shard, append.previous);
         }
-        if !local.adopt(self.term, append.previous, &append.entries) {
+        let checksum = append.entries.first().map_or(append.checksum, Entry::previous);
+        let mut previous = EntryId { position: append.previous, checksum };
+        if previous == taken.last && self.matched > 0 {
+            // That saves hashing its own entry.
+            previous = append.previous.into();
+        }
+        let senders_own = last_of_senders_own(local.log(shard), taken, &append);
+        if !local.adopt_above(senders_own, self.term, previous, &append.entries) {
+            if senders_own > 0 && local.log(shard).contains(append.previous) {
+                // That shows the sender that it is one of two copies.
+                self.owes_ack = true;
+                return;
+            }
             return local.answer(self.primary, self.term, Answer::Gap);
         }
-        self.ack.checksum = checksum;
-        self.matched = self.matched.max(append.previous.index + append.entries.len() as u64);
+        let end = append.entries.last().map_or(append.previous, |entry| entry.position);
+        if end > taken.last.position {
+            taken.last = EntryId { position: end, checksum: append.checksum };
+        }
+        (self.ack.taken, self.matched) = (taken.last, self.matched.max(end.index));
         let committed =
             if Guard::CommittedTrees.holds() { append.committed.min(self.matched) } else { self.matched };
         if committed > local.committed(shard) {
@@ -86,4 +100,15 @@ impl Follower {
             local.answer(self.primary, self.term, Answer::Vouched { nonce });
         }
     }
+}
+
+/// The last index at which the log has an entry from the sender. Only another copy of it would replace that.
+fn last_of_senders_own(log: &LogShape, taken: &Taken, append: &Append) -> u64 {
+    let has_led = |epoch: EpochNumber| {
+        let mut positions = [append.previous].into_iter().chain(append.entries.iter().map(|it| it.position));
+        epoch >= append.leads_since.max(append.previous.epoch) && positions.any(|it| it.epoch == epoch)
+    };
+    let ends = log.ends.iter().copied().filter(|end| has_led(end.epoch));
+    let own = ends.chain(Some(taken.last.position).filter(|it| log.contains(*it)));
+    own.map(|it| it.index).max().filter(|_| Guard::ChecksumsAgree.holds()).unwrap_or(0)
 }

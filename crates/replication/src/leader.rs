@@ -13,12 +13,12 @@
 
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::{Effect, Entry, Position};
+use ebb_protocol::log::{Effect, Entry, EntryId, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Forced, Proposal, Replica};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, MemberId, Time};
+use ebb_protocol::{BootId, COPIES, MemberId, Time};
 
 use crate::candidate::Candidate;
 use crate::checksum::Checksums;
@@ -55,6 +55,8 @@ pub(crate) struct Leader {
     others: Vec<Progress>,
     overlay: Overlay,
     checksums: Checksums,
+    /// A follower has entries from another copy of this process.
+    is_contradicted: bool,
     proofs: Vec<Proof>,
     /// How far this member's own log is synced, and how far a sync has been asked for.
     durable: u64,
@@ -82,6 +84,7 @@ impl Leader {
             Some(Position { epoch: old.epoch.number, index: log.last_index_up_to(old.epoch.number)? })
         });
         let start = Position { epoch: term.epoch, index: log.last().index + 1 };
+        let inherited = inherited.map(|position| local.entry_id(term.shard, position));
         let mut leader = Self {
             term,
             epoch,
@@ -91,7 +94,12 @@ impl Leader {
             known_committed: local.committed(term.shard),
             others: Vec::new(),
             overlay: Overlay::default(),
-            checksums: Checksums::new(term.epoch, start.index - 1),
+            checksums: Checksums::new(
+                term.epoch,
+                start.index - 1,
+                local.checksum(term.shard, start.index - 1),
+            ),
+            is_contradicted: false,
             proofs: Vec::new(),
             durable: 0,
             syncing: 0,
@@ -112,7 +120,8 @@ impl Leader {
             let leavers = old.epoch.replicas.iter().filter(|old| leader.epoch.replica(old.member).is_none());
             parts.extend(leavers.map(|replica| (*replica, Part::Escort)));
         }
-        for (replica, part) in parts.into_iter().filter(|(replica, _)| replica.member != local.me) {
+        parts.retain(|(replica, _)| replica.member != local.me);
+        for (replica, part) in parts {
             let mut progress = Progress::new(term, replica.member, replica.boot, part, local.now);
             if let Some(testimony) = candidate.testimonies.get(&replica.member) {
                 progress.connect(local, testimony);
@@ -132,17 +141,18 @@ impl Leader {
         let is_swap = proposal.epoch.replicas.iter().all(is_streamed_to);
         if self.stage != Stage::Active
             || !is_swap
-            || local.has_forked(self.term.shard, self.term.epoch)
+            || self.is_contradicted
             || !can_escort(local, &self.epoch, proposal)
         {
             return false;
         }
-        let last = local.log(self.term.shard).last();
+        let last = EntryId { position: local.log(self.term.shard).last(), checksum: self.checksums.last() };
         self.term.epoch = proposal.epoch.number;
         self.epoch = proposal.epoch.clone();
         self.stage = Stage::Escorted { old_primary: local.me };
         self.proofs.clear();
-        let start = Position { epoch: self.term.epoch, index: self.append(local, Vec::new(), None, &[]) };
+        let start = Position { epoch: self.term.epoch, index: last.position.index + 1 };
+        self.log(local, Entry::succession(last.checksum, start));
         self.activation = Activation { start, inherited: Some(last) };
         for other in &mut self.others {
             let part = match self.epoch.replica(other.member) {
@@ -191,8 +201,10 @@ impl Leader {
     pub fn may_answer<S, R>(&self, local: &Local<S, R>) -> bool {
         // An escorted epoch serves in the name of the one before.
         let before = self.activation.inherited.filter(|_| matches!(self.stage, Stage::Escorted { .. }));
-        let is_revoked =
-            local.lease.revoked.contains(self.term.shard, before.map_or(self.term.epoch, |it| it.epoch));
+        let is_revoked = local
+            .lease
+            .revoked
+            .contains(self.term.shard, before.map_or(self.term.epoch, |it| it.position.epoch));
         (local.lease.holds(local.now) || !Guard::ServingNeedsALease.holds()) && !is_revoked
     }
 
@@ -264,7 +276,10 @@ impl Leader {
         } else {
             (self.append(local, effects, None, &receipts), 0)
         };
-        waiters.push(self.term.epoch, Waiter { request, reply, index, round, has_scanned });
+        waiters.push(
+            self.term.epoch,
+            Waiter { request, reply, index, checksum: self.checksums.last(), round, has_scanned },
+        );
     }
 
     /// Returns whether it added an entry.
@@ -301,12 +316,16 @@ impl Leader {
     ) -> u64 {
         let index = local.log(self.term.shard).last().index + 1;
         let position = Position { epoch: self.term.epoch, index };
-        let entry = Entry::with_receipts(position, &effects, proof_nonce, receipts);
+        let entry = Entry::after(self.checksums.last(), position, &effects, proof_nonce, receipts);
         self.overlay.add(index, effects);
         self.overlay.tokens.add(index, receipts);
-        self.checksums.push(&entry);
-        local.store.append(self.term.shard, &[entry]);
+        self.log(local, entry);
         index
+    }
+
+    fn log<S: Store, R>(&mut self, local: &mut Local<S, R>, entry: Entry) {
+        self.checksums.push(entry.id());
+        local.store.append(self.term.shard, &[entry]);
     }
 
     pub fn receive<S: Store, R>(
@@ -322,8 +341,9 @@ impl Leader {
         let is_sender =
             |other: &&mut Progress| other.member == from && (other.boot == boot || !Guard::BootIds.holds());
         let Some(other) = self.others.iter_mut().find(is_sender) else { return };
-        if matches!(answer, Answer::Ack(ack) if self.checksums.contradict(ack.checksum)) {
-            return local.note_fork(self.term.shard, self.term.epoch);
+        if matches!(answer, Answer::Ack(ack) if self.checksums.contradict(ack.taken)) {
+            self.is_contradicted = true;
+            return;
         }
         if let Answer::Vouched { nonce } = answer {
             self.proofs.iter_mut().filter(|proof| proof.nonce == nonce).for_each(|proof| proof.vouched(from));
@@ -411,6 +431,15 @@ impl Leader {
         self.durable_at(self.replicas()) >= self.activation.start.index
     }
 
+    /// A primary that succeeds itself has compared its log with nobody's. If both its followers leave, one must take it.
+    fn has_old_followers_word(&self, now: Time) -> bool {
+        let mut escorts = self.others.iter().filter(|other| other.part == Part::Escort);
+        let needs_escort =
+            self.checksums.leads_since < self.term.epoch && escorts.clone().count() == COPIES - 1;
+        let has_spoken = |it: &Progress| it.ack.durable >= self.activation.start.index || it.is_stalled(now);
+        !self.is_contradicted && (!needs_escort || escorts.any(has_spoken))
+    }
+
     fn replicas(&self) -> impl Iterator<Item = &Progress> {
         self.others.iter().filter(|other| other.part == Part::Replica)
     }
@@ -448,7 +477,7 @@ impl Leader {
 
     /// What the coordinators need to hear, as long as it is true.
     pub fn news<S: Store, R>(&self, local: &Local<S, R>, news: &mut Vec<ShardNews>) {
-        if self.stage != Stage::Active && self.is_prepared() {
+        if self.stage != Stage::Active && self.is_prepared() && self.has_old_followers_word(local.now) {
             let full = self.replicas().filter(|other| other.ack.full).map(|other| other.member);
             news.push(ShardNews::Prepared {
                 activation: self.activation,
@@ -457,7 +486,7 @@ impl Leader {
         }
         // The recovery that revoked it may have been dropped, because this member came back.
         let is_revoked = local.lease.revoked.shards.get(&self.term.shard) >= Some(&self.term.epoch);
-        if self.has_hung(local.now) || is_revoked {
+        if self.has_hung(local.now) || is_revoked || self.is_contradicted {
             news.push(ShardNews::Stalled(local.me));
         }
         for other in &self.others {

@@ -1,10 +1,10 @@
 //! What all of a member's shards share: its identity, disk, view of the cluster and outbox.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::log::{Checksum, Entry, EntryId, LogShape, Position};
 use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::operation::Outcome;
 use ebb_protocol::recovery::{predates_recovery, readable_log};
@@ -79,8 +79,6 @@ pub(crate) struct Local<S, Reply> {
     pub window: usize,
     pub waits: Waits,
     pub rebuilds: Rebuilds,
-    /// See [`Testimony::forked_in`].
-    forks: BTreeMap<ShardId, EpochNumber>,
     syncing: VecDeque<(SyncId, Durable)>,
     stopwatch: Stopwatch<SyncId>,
 }
@@ -105,7 +103,6 @@ impl<S: Store, Reply> Local<S, Reply> {
             window: WINDOW,
             waits: Waits::default(),
             rebuilds: Rebuilds::default(),
-            forks: BTreeMap::new(),
             syncing: VecDeque::new(),
             stopwatch: Stopwatch::default(),
         }
@@ -161,42 +158,59 @@ impl<S: Store, Reply> Local<S, Reply> {
         self.outputs.push(Output::Reply(ticket, outcome));
     }
 
-    pub fn testimony(&self, shard: ShardId, old_boot: Option<BootId>) -> Testimony {
+    pub fn seal(&mut self, member: MemberId, term: Term, old_boot: Option<BootId>) {
+        self.ask(member, term, Ask::Seal { old_boot, log: self.log(term.shard).clone() });
+    }
+
+    pub fn testimony(&mut self, shard: ShardId, old_boot: Option<BootId>, askers: &LogShape) -> Testimony {
         // So that a candidate turns to another log for what this one can't give.
         let log = readable_log(&self.store, shard);
         Testimony {
             disk: self.store.disk_id(),
+            succession: self.succession(shard),
+            checksum: self.checksum(shard, log.last().index),
+            meeting: log.meeting_point(askers).map(|position| self.entry_id(shard, position)),
             log,
             fragments: self.store.fragments().logs(shard),
             committed: self.committed(shard),
             latest_commit: self.commits.of(shard),
             full: self.is_sound(shard),
             unbroken: old_boot.is_some_and(|boot| self.store.is_unbroken_since(boot)),
-            forked_in: self.forked_in(shard),
         }
     }
 
-    pub fn forked_in(&self, shard: ShardId) -> EpochNumber {
-        self.forks.get(&shard).copied().unwrap_or(0)
+    /// See [`Testimony::succession`].
+    pub fn succession(&mut self, shard: ShardId) -> Option<Position> {
+        let (log, committed) = (self.log(shard).clone(), self.committed(shard));
+        let ends = [log.base].into_iter().chain(log.ends).rev().skip(1);
+        ends.take_while(|end| end.index >= committed)
+            .find(|end| self.store.entries(shard, end.index + 1, 1).is_ok_and(|next| next[0].is_succession()))
     }
 
-    pub fn note_fork(&mut self, shard: ShardId, epoch: EpochNumber) {
-        if epoch > 0 && !self.has_forked(shard, epoch) {
-            self.forks.insert(shard, epoch);
+    /// At an index that the log has.
+    pub fn checksum(&mut self, shard: ShardId, index: u64) -> Checksum {
+        let kept = self.store.kept_checksum(shard, index);
+        if kept.is_known() {
+            return kept;
         }
+        let is_base = index == self.log(shard).base.index;
+        let entries = self.store.entries(shard, index + u64::from(is_base), 1).unwrap_or_default();
+        entries.first().map(if is_base { Entry::previous } else { Entry::checksum }).unwrap_or_default()
     }
 
-    /// Whether uncommitted entries of this epoch may differ, though their positions are equal. See [`crate::checksum`].
-    pub fn has_forked(&self, shard: ShardId, epoch: EpochNumber) -> bool {
-        self.forks.get(&shard).is_some_and(|latest| epoch <= *latest)
+    pub fn entry_id(&mut self, shard: ShardId, position: Position) -> EntryId {
+        EntryId { position, checksum: self.checksum(shard, position.index) }
     }
 
-    fn has_entry(&mut self, shard: ShardId, entry: &Entry) -> bool {
-        let Position { epoch, index } = entry.position;
-        let is_in_doubt = self.has_forked(shard, epoch) && index > self.committed(shard);
-        self.log(shard).contains(entry.position)
-            && (!is_in_doubt
-                || self.store.entries(shard, index, 1).is_ok_and(|own| own.first() == Some(entry)))
+    /// Whether the log has another entry at this one's position. See [`crate::checksum`].
+    pub fn differs(&mut self, shard: ShardId, EntryId { position, checksum }: EntryId) -> bool {
+        checksum.is_known()
+            && self.log(shard).contains(position)
+            && self.checksum(shard, position.index).contradicts(checksum)
+    }
+
+    pub fn has_entry(&mut self, shard: ShardId, id: EntryId) -> bool {
+        self.log(shard).contains(id.position) && !self.differs(shard, id)
     }
 
     /// The answer to [`Ask::Fetch`].
@@ -229,17 +243,23 @@ impl<S: Store, Reply> Local<S, Reply> {
     /// Makes the log equal to another from `previous` to the end of `entries`. Returns false, and
     /// changes nothing, if they don't connect or if that would replace a committed entry.
     pub fn adopt(&mut self, term: Term, previous: Position, entries: &[Entry]) -> bool {
+        let checksum = entries.first().map(Entry::previous).unwrap_or_default();
+        self.adopt_above(0, term, EntryId { position: previous, checksum }, entries)
+    }
+
+    /// The same, and it replaces nothing up to the index `kept` either.
+    pub fn adopt_above(&mut self, kept: u64, term: Term, previous: EntryId, entries: &[Entry]) -> bool {
         let shard = term.shard;
-        // Within one epoch, the entry that came first stays.
-        let is_known = |entry: &&Entry| match entry.position.epoch == term.epoch {
-            true => self.log(shard).contains(entry.position),
-            false => self.has_entry(shard, entry),
-        };
-        let known = entries.iter().take_while(is_known).count();
+        if !self.has_entry(shard, previous) {
+            return false;
+        }
+        let mut known = entries.iter().take_while(|entry| self.log(shard).contains(entry.position)).count();
+        if entries[..known].last().is_some_and(|entry| self.differs(shard, entry.id())) {
+            known = entries[..known].partition_point(|entry| !self.differs(shard, entry.id()));
+        }
         let state = self.store.state(shard);
         let fresh = &entries[known..];
-        let replaces_committed = fresh.first().is_some_and(|entry| entry.position.index <= state.committed);
-        if !state.log.contains(previous) || replaces_committed {
+        if fresh.first().is_some_and(|entry| entry.position.index <= state.committed.max(kept)) {
             return false;
         }
         if let Some(first) = fresh.first() {

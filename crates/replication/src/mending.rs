@@ -145,7 +145,7 @@ impl Helping {
         if is_behind && !connects {
             self.follow_path(local, term, &hole.log);
             for holder in other_holders(local, record) {
-                local.ask(holder, term, Ask::Seal { old_boot: None });
+                local.seal(holder, term, None);
             }
         }
         let mut in_hole = None;

@@ -1,6 +1,6 @@
 //! What the holders of a shard say to each other.
 
-use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::log::{Checksum, Entry, EntryId, LogShape, Position};
 use ebb_protocol::map::Activation;
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Depth;
@@ -8,7 +8,6 @@ use ebb_protocol::store::{Layer, Place, RowPage};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::Checksum;
 use crate::lease::LeaseMessage;
 
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
@@ -59,6 +58,8 @@ pub(crate) enum Ask {
     /// Asks for a testimony. `old_boot` is the receiver's boot in the epoch being replaced.
     Seal {
         old_boot: Option<BootId>,
+        /// The sender's.
+        log: LogShape,
     },
     /// To a new replica: seal this old one, which the primary can't reach, and pass on its answer.
     SealOther {
@@ -132,14 +133,14 @@ pub(crate) struct Append {
     pub boot: BootId,
     pub previous: Position,
     pub entries: Vec<Entry>,
-    /// The primary's at their end, unless it has committed past that.
-    pub checksum: Option<Checksum>,
+    /// The primary's at their end.
+    pub checksum: Checksum,
     pub committed: u64,
     pub round: u64,
     /// A receiver with no data starts its log after `previous`, as a stand-in.
     pub may_start_log: bool,
-    /// As in a [`Testimony`].
-    pub forked_in: EpochNumber,
+    /// The epoch in which the sender took the lead. It has only added to its log since.
+    pub leads_since: EpochNumber,
     /// Answer now, besides when the entries are synced.
     pub wants_ack: bool,
 }
@@ -147,8 +148,8 @@ pub(crate) struct Append {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ack {
     pub durable: u64,
-    /// Of all that it has taken, synced or not.
-    pub checksum: Checksum,
+    /// The last entry that it has from this primary, synced or not.
+    pub taken: EntryId,
     pub round: u64,
     /// Durably so.
     pub full: bool,
@@ -178,8 +179,12 @@ pub(crate) struct Testimony {
     pub full: bool,
     /// The disk is known to hold all that the boot in question synced.
     pub unbroken: bool,
-    /// The latest epoch that two copies of one primary are known to have written in, or 0.
-    pub forked_in: EpochNumber,
+    /// At the log's end.
+    pub checksum: Checksum,
+    /// Its entry at the last position that the asker's log has too.
+    pub meeting: Option<EntryId>,
+    /// The entry after which a primary succeeded itself, unless the next is committed.
+    pub succession: Option<Position>,
 }
 
 /// The part of a testimony that shows how far a replica of the old epoch had got.
@@ -187,14 +192,27 @@ pub(crate) struct Testimony {
 pub(crate) struct Witness {
     pub disk: DiskId,
     pub last: Position,
+    pub checksum: Checksum,
     pub latest_commit: Position,
     pub unbroken: bool,
 }
 
+impl Witness {
+    pub fn last_entry(&self) -> EntryId {
+        EntryId { position: self.last, checksum: self.checksum }
+    }
+}
+
 impl Testimony {
+    /// The entries of its log whose checksums it gives.
+    pub fn entries(&self) -> impl Iterator<Item = EntryId> + use<> {
+        let last = self.witness().last_entry();
+        self.meeting.filter(|meeting| *meeting != last).into_iter().chain([last])
+    }
+
     pub fn witness(&self) -> Witness {
-        let Self { disk, latest_commit, unbroken, .. } = *self;
-        Witness { disk, last: self.log.last(), latest_commit, unbroken }
+        let Self { disk, checksum, latest_commit, unbroken, .. } = *self;
+        Witness { disk, last: self.log.last(), checksum, latest_commit, unbroken }
     }
 
     pub fn has_no_data(&self) -> bool {

@@ -347,7 +347,8 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards.touch(id).forget_record(local);
             }
         }
-        update.commits.into_iter().for_each(|(shard, committed)| local.commits.note(shard, committed));
+        update.commits.iter().for_each(|(shard, committed)| local.commits.note(*shard, committed.position));
+        local.commits.recorded.extend(update.commits);
         update.shards.iter().for_each(|record| _ = local.commits.may_lag.remove(&record.id));
         local.commits.may_lag.extend(update.commits_lag);
         for record in update.shards {

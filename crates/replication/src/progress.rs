@@ -152,7 +152,7 @@ impl Progress {
             self.stream = Stream::Probing;
         }
         self.probed = local.now;
-        local.ask(self.member, self.term, Ask::Seal { old_boot: None });
+        local.seal(self.member, self.term, None);
     }
 
     pub fn receive<S: Store, R>(&mut self, local: &mut Local<S, R>, answer: Answer) {
@@ -176,7 +176,8 @@ impl Progress {
     }
 
     /// Decides where the stream starts.
-    pub fn connect<S: Store, R>(&mut self, local: &Local<S, R>, theirs: &Testimony) {
+    pub fn connect<S: Store, R>(&mut self, local: &mut Local<S, R>, theirs: &Testimony) {
+        let differing = theirs.entries().find(|id| local.differs(self.term.shard, *id));
         let mine = local.store.state(self.term.shard);
         let start = if theirs.has_no_data() {
             // A learner needs files first, unless there are none.
@@ -185,9 +186,10 @@ impl Progress {
             let usable = theirs.full || !self.is_learner();
             let meeting =
                 mine.log.meeting_point(&theirs.log).filter(|it| usable && it.index >= theirs.committed);
-            let is_in_doubt =
-                |it: Position| it.epoch < self.term.epoch && local.has_forked(self.term.shard, it.epoch);
-            if meeting.is_some_and(is_in_doubt) { mine.log.position_at(theirs.committed) } else { meeting }
+            match differing.filter(|_| meeting.is_some()) {
+                Some(id) => mine.log.position_at(theirs.committed).filter(|it| *it < id.position),
+                None => meeting,
+            }
         };
         let has_moved = self.stream != Stream::Unconnected(theirs.log.last());
         if start.is_none() && theirs.full && has_moved && self.copy_called.is_some() {
@@ -295,8 +297,8 @@ impl Progress {
             boot: self.boot,
             previous,
             entries,
-            checksum: checksums.at(sent.index),
-            forked_in: local.forked_in(self.term.shard),
+            checksum: checksums.at(sent.index).unwrap_or_else(|| local.checksum(self.term.shard, sent.index)),
+            leads_since: checksums.leads_since,
             committed,
             round,
             may_start_log,

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use ebb_protocol::log::Checksum;
 use ebb_protocol::map::Activation;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
-use ebb_protocol::{EpochNumber, Time};
+use ebb_protocol::{EpochNumber, ShardId, Time};
 
 use crate::local::{Local, Ticket};
 use crate::timing;
@@ -26,6 +27,8 @@ pub(crate) struct Waiter<O: Operation> {
     pub reply: O::Reply,
     /// The entry that it wrote, or the last that it saw.
     pub index: u64,
+    /// The log's, once it had run.
+    pub checksum: Checksum,
     /// The confirming round that a read needs. 0 for a write, whose own entry confirms the epoch.
     pub round: u64,
     /// It has read more than its own slot.
@@ -33,6 +36,11 @@ pub(crate) struct Waiter<O: Operation> {
 }
 
 impl<O: Operation> Waiter<O> {
+    fn is_logged<S: Store>(&self, local: &mut Local<S, O::Reply>, shard: ShardId) -> bool {
+        local.log(shard).position_at(self.index).is_some()
+            && !local.checksum(shard, self.index).contradicts(self.checksum)
+    }
+
     fn finish<S: Store>(self, local: &mut Local<S, O::Reply>) {
         local.reply(self.request.ticket, Outcome::Done(self.reply));
     }
@@ -113,10 +121,17 @@ impl<O: Operation> Waiters<O> {
     pub fn settle<S: Store>(
         &mut self,
         local: &mut Local<S, O::Reply>,
+        shard: ShardId,
         activation: Activation,
         has_all_copies: bool,
     ) -> Vec<Request<O>> {
-        let Some(kept) = activation.inherited.filter(|inherited| inherited.epoch == self.epoch) else {
+        let kept = activation.inherited.filter(|kept| {
+            // What survived at these positions may be from another copy of this process.
+            let last = self.writes.iter().rfind(|write| write.index <= kept.position.index);
+            kept.position.epoch == self.epoch
+                && last.is_none_or(|write| local.has_entry(shard, *kept) && write.is_logged(local, shard))
+        });
+        let Some(kept) = kept.map(|kept| kept.position) else {
             self.give_up(local);
             return Vec::new();
         };

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use ebb_protocol::control::ShardNews;
 use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::operation::{Operation, Outcome, TOO_FEW_ZONES};
 use ebb_protocol::read_back::Exclusion;
@@ -13,9 +13,8 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::candidate::Candidate;
-use crate::checksum::Checksum;
 use crate::copying::{CopyRequest, Copying};
-use crate::follower::Follower;
+use crate::follower::{Follower, Taken};
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
 use crate::mending::{self, Helping, Mending};
@@ -42,8 +41,7 @@ pub(crate) struct Shard<O: Operation> {
     /// Older epochs are refused.
     promised: EpochNumber,
     role: Role,
-    /// As a follower. It outlasts the role, since a primary may carry its own on into the next epoch.
-    checksum: Checksum,
+    taken: Taken,
     /// The last epoch in which it was a follower.
     followed: EpochNumber,
     copying: Copying,
@@ -70,7 +68,7 @@ impl<O: Operation> Shard<O> {
             record: ShardRecord { id, ..ShardRecord::default() },
             promised: 0,
             role: Role::Bystander,
-            checksum: Checksum::default(),
+            taken: Taken::default(),
             followed: 0,
             copying: Copying::new(id),
             copy_caller: None,
@@ -254,10 +252,7 @@ impl<O: Operation> Shard<O> {
         has_all_copies: bool,
     ) {
         if self.waiters.predate(activation.start.epoch) {
-            // After a fork, a position doesn't say whose entry survived.
-            let inherited = activation.inherited.filter(|it| !local.has_forked(self.id, it.epoch));
-            let activation = Activation { inherited, ..activation };
-            let discarded = self.waiters.settle(local, activation, has_all_copies);
+            let discarded = self.waiters.settle(local, self.id, activation, has_all_copies);
             discarded.into_iter().rev().for_each(|request| self.held.push_front(request));
         }
     }
@@ -294,10 +289,11 @@ impl<O: Operation> Shard<O> {
             return;
         }
         match ask {
-            Ask::Seal { old_boot } => {
-                local.answer(from, term, Answer::Sealed(local.testimony(self.id, old_boot)))
+            Ask::Seal { old_boot, log } => {
+                let testimony = local.testimony(self.id, old_boot, &log);
+                local.answer(from, term, Answer::Sealed(testimony))
             }
-            Ask::SealOther { member, old_boot } => local.ask(member, term, Ask::Seal { old_boot }),
+            Ask::SealOther { member, old_boot } => local.seal(member, term, old_boot),
             Ask::Fetch { after, fragment } => {
                 if let Some(answer) = local.fetched(self.id, after, fragment) {
                     local.answer(from, term, answer);
@@ -309,11 +305,10 @@ impl<O: Operation> Shard<O> {
                     if std::mem::replace(&mut self.followed, term.epoch) == term.epoch {
                         local.forget_syncs(term);
                     }
-                    self.role = Role::Follower(Follower::new(term, from, self.checksum));
+                    self.role = Role::Follower(Follower::new(term, from));
                 }
                 if let Role::Follower(follower) = &mut self.role {
-                    follower.append(local, append);
-                    self.checksum = follower.checksum();
+                    follower.append(local, &mut self.taken, append);
                 }
             }
             Ask::Copy(call) => {
@@ -343,9 +338,6 @@ impl<O: Operation> Shard<O> {
         term: Term,
         answer: Answer,
     ) {
-        if let Answer::Sealed(theirs) = &answer {
-            local.note_fork(self.id, theirs.forked_in);
-        }
         match (&mut self.role, answer) {
             _ if term.epoch != self.promised => {}
             (Role::Bystander | Role::Follower(_), Answer::Committed { previous, era, entries }) => {
@@ -499,7 +491,8 @@ impl<O: Operation> Shard<O> {
                 local.report(Term { shard: self.id, epoch: self.promised }, ShardNews::Installed { last });
             }
             if let Some((primary, term)) = self.copy_caller.filter(|(_, term)| term.epoch == self.promised) {
-                local.answer(primary, term, Answer::Sealed(local.testimony(self.id, None)));
+                let testimony = local.testimony(self.id, None, &LogShape::default());
+                local.answer(primary, term, Answer::Sealed(testimony));
             }
         }
         if let Role::Candidate(candidate) = &mut self.role

@@ -4,7 +4,8 @@ mod support;
 
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Outcome;
-use support::{Cluster, Op};
+use ebb_protocol::store::Store;
+use support::{Cluster, Op, SHARD};
 
 /// The original takes an increment. Then its copy, which is left in its place, takes another write at that position.
 /// Returns whether that was acknowledged too.
@@ -20,12 +21,11 @@ fn write_at_both(cluster: &mut Cluster) -> bool {
 fn the_second_copy_gets_nothing_answered_and_cannot_lead_on_its_own_log() {
     let mut cluster = Cluster::new();
     assert!(!write_at_both(&mut cluster));
-    assert!(!cluster.change_epoch(&[1, 2, 3]));
-    for members in [[2, 1, 3], [1, 2, 3]] {
+    for members in [[1, 2, 3], [2, 1, 3], [1, 2, 3]] {
         assert!(cluster.change_epoch(&members));
         assert_eq!(cluster.ask(members[0], Op::Read), Some(Outcome::Done(1)));
     }
-    assert_eq!(cluster.replies().filter(|reply| matches!(reply, Outcome::Done(_))).count(), 3);
+    assert_eq!(cluster.replies().filter(|reply| matches!(reply, Outcome::Done(_))).count(), 4);
 
     Guard::switch_off(Some(Guard::ChecksumsAgree));
     assert!(write_at_both(&mut Cluster::new()));
@@ -67,11 +67,9 @@ fn diverge_unseen(cluster: &mut Cluster) -> u64 {
     ticket
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the increment is lost")]
 fn a_copy_that_nobody_saw_diverge_is_found_out_at_the_next_epoch() {
-    for first in [[1, 2, 3], [2, 1, 3], [2, 3, 4]] {
+    for first in [[1, 2, 3], [2, 1, 3], [2, 3, 4], [1, 4, 5]] {
         let mut cluster = Cluster::new();
         let ticket = diverge_unseen(&mut cluster);
         cluster.restart_process(3);
@@ -87,4 +85,79 @@ fn a_copy_that_nobody_saw_diverge_is_found_out_at_the_next_epoch() {
         assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
         assert!(!matches!(cluster.reply(ticket), Some(Outcome::Done(_))), "{first:?}");
     }
+}
+
+#[test]
+fn it_is_found_out_after_every_process_has_restarted() {
+    for first in [[1, 2, 3], [2, 1, 3]] {
+        let mut cluster = Cluster::new();
+        diverge_unseen(&mut cluster);
+        for members in [first, [1, 2, 3], [3, 1, 2]] {
+            (1..=3).for_each(|member| cluster.restart(member));
+            assert!(cluster.change_epoch(&members));
+            assert_eq!(cluster.ask(members[0], Op::Read), Some(Outcome::Done(1)));
+        }
+    }
+}
+
+#[test]
+fn it_takes_a_copy_if_the_followers_have_trimmed_the_entry() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(1)));
+    cluster.wait_seconds(1);
+    for member in [2, 3] {
+        cluster.store(member).flush(SHARD);
+        assert!(cluster.state(member).log.ends.is_empty());
+    }
+    cluster.swap_process(1, &mut Cluster::new());
+    cluster.cut_links.extend([(1, 2), (1, 3)]);
+    let ticket = cluster.send(1, Op::Bulk(1));
+    cluster.cut_links.clear();
+    assert!(!cluster.change_epoch(&[1, 2, 3]) && !cluster.change_epoch(&[2, 1, 3]));
+    assert!(cluster.change_epoch(&[2, 3, 4]));
+    cluster.order_copy(1, 2);
+    cluster.wait_seconds(2);
+    assert!(cluster.change_epoch(&[1, 2, 3]));
+    assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
+    assert_eq!(cluster.reply(ticket), Some(Outcome::Uncertain));
+}
+
+#[test]
+fn a_copy_that_has_written_nothing_cannot_open_an_epoch_over_the_originals_write() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(1)));
+    cluster.swap_process(1, &mut Cluster::new());
+    assert!(!cluster.change_epoch(&[1, 2, 3]));
+    assert!(cluster.change_epoch(&[1, 2, 3]));
+    assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
+}
+
+#[test]
+fn logs_that_part_many_batches_after_the_last_commit_become_one() {
+    let long = |cluster: &mut Cluster| {
+        cluster.hung_disks.insert(3);
+        (0..4).for_each(|_| _ = cluster.send(1, Op::Bulk(1 << 20)));
+    };
+    let (mut cluster, mut copy) = (Cluster::new(), Cluster::new());
+    [&mut cluster, &mut copy].into_iter().for_each(long);
+    cluster.hung_disks.clear();
+    assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(1)));
+    copy.send(1, Op::Bulk(1));
+    cluster.swap_process(1, &mut copy);
+    cluster.restart_process(1);
+    assert!(cluster.change_epoch(&[1, 2, 3]));
+    assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
+}
+
+#[test]
+fn the_maps_record_of_commits_exposes_a_copy_that_is_the_only_witness() {
+    let mut cluster = Cluster::new();
+    diverge_unseen(&mut cluster);
+    cluster.recorded_commit = Some(cluster.store(2).entries(SHARD, 2, 1).unwrap()[0].id());
+    cluster.cut_off.extend([2, 3]);
+    assert!(!cluster.change_epoch(&[1, 4, 5]));
+    cluster.reconnect_all();
+    cluster.wait_seconds(1);
+    assert!(cluster.activate());
+    assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::fragments::Fragments;
-use ebb_protocol::log::{Entry, Position, receipt_rank};
+use ebb_protocol::log::{Checksum, Entry, Position, receipt_rank};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
@@ -50,6 +50,7 @@ struct Replica {
     state: ReplicaState,
     /// Those after the log's base.
     entries: VecDeque<Entry>,
+    base_checksum: Checksum,
     tree: Memtable,
     holes: Holes,
     /// A read has failed, and no check has passed since.
@@ -75,12 +76,14 @@ impl Replica {
             }
             Change::StartLog(base) => rules::start_log(&mut self.state, *base),
             Change::Trim(index) => {
+                self.base_checksum = self.checksum(*index);
                 self.entries.drain(..self.offset(*index));
                 self.state.log.trim_up_to(*index);
             }
             Change::Install(copy) => {
                 if !rules::install(&mut self.state, copy.position) {
                     self.entries.clear();
+                    self.base_checksum = copy.checksum;
                 }
                 (self.tree, self.padding_bytes) = (copy.tree.clone(), copy.padding_bytes);
                 (self.holes, self.is_suspect) = (copy.holes.clone(), !copy.holes.is_empty());
@@ -100,6 +103,10 @@ impl Replica {
             let committed = self.offset(index)..self.offset(self.state.committed);
             self.entries.range(committed).for_each(|entry| self.tree.apply(entry));
         }
+    }
+
+    fn checksum(&self, index: u64) -> Checksum {
+        self.offset(index).checked_sub(1).map_or(self.base_checksum, |place| self.entries[place].checksum())
     }
 
     /// Where the entry after `index` is.
@@ -389,6 +396,16 @@ impl Store for MemoryStore {
         Ok(rules::take_bytes(entries.cloned(), max_bytes, Entry::size))
     }
 
+    fn kept_checksum(&self, shard: ShardId, index: u64) -> Checksum {
+        let is_kept = |it: &&Replica| [it.state.log.base.index, it.state.committed].contains(&index);
+        self.visible
+            .replicas
+            .get(&shard)
+            .filter(is_kept)
+            .map(|replica| replica.checksum(index))
+            .unwrap_or_default()
+    }
+
     fn commit(&mut self, shard: ShardId, index: u64) {
         if index > self.state(shard).committed {
             self.change(shard, Change::Commit(index));
@@ -511,6 +528,10 @@ impl Store for MemoryStore {
 
     fn copy_position(copy: &MemoryCopy) -> Position {
         copy.position
+    }
+
+    fn copy_checksum(copy: &MemoryCopy) -> Checksum {
+        copy.checksum
     }
 
     fn copy_has_holes(copy: &MemoryCopy) -> bool {

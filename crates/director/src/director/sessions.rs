@@ -285,7 +285,9 @@ impl Director {
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
         }
-        for &(shard, committed) in heartbeat.commits.iter().filter(|it| map.is_later_commit(it.0, it.1)) {
+        for &(shard, committed) in
+            heartbeat.commits.iter().filter(|it| map.is_later_commit(it.0, it.1.position))
+        {
             self.proposer.note_commit(shard, committed);
         }
         self.facts.demand.note(self.facts.now, &heartbeat.requests);

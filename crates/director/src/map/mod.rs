@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::lease::Weights;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::map::{Forced, ShardRecord};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Ranks;
@@ -68,6 +68,8 @@ pub struct ClusterMap {
     pub(crate) given_up_ranks: BTreeMap<ShardId, Ranks>,
     /// Epochs that ended while their commits were being recorded.
     recorded_epochs: BTreeMap<ShardId, EpochNumber>,
+    /// Of those in `commits`.
+    commit_checksums: BTreeMap<ShardId, Checksum>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -121,9 +123,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last fourteen fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last fifteen fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 14]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 15]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -290,6 +292,9 @@ impl ClusterMap {
                 self.given_up_ranks.insert(shard, ranks);
             }
             Step::Rested(time) => self.count_rests_down(time, outcome),
+            Step::CommittedPositions(commits) => {
+                self.note_commits(commits.into_iter().map(|(id, it)| (id, it.into())))
+            }
             Step::Committed(commits) => self.note_commits(commits),
             Step::Recorded(epochs) => {
                 outcome.records.extend(epochs.iter().map(|(shard, _)| shard));

@@ -1,7 +1,7 @@
 //! Changes to one shard's record.
 
 use ebb_protocol::admin::{Refusal, Standing};
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::{Activation, ActiveEpoch, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
@@ -41,6 +41,11 @@ impl ClusterMap {
         self.commits.get(&id).copied().filter(|committed| *committed > start)
     }
 
+    pub(crate) fn committed_entry(&self, id: ShardId) -> Option<EntryId> {
+        let checksum = self.commit_checksums.get(&id).copied().unwrap_or_default();
+        Some(EntryId { position: self.committed(id)?, checksum })
+    }
+
     /// Whether the active epoch is over and recorded, so that no later lag of the record concerns it.
     pub(crate) fn is_recorded(&self, id: ShardId) -> bool {
         let active = self.shard(id).record.active.as_ref();
@@ -54,10 +59,11 @@ impl ClusterMap {
         })
     }
 
-    pub(super) fn note_commits(&mut self, commits: Vec<(ShardId, Position)>) {
+    pub(super) fn note_commits(&mut self, commits: impl IntoIterator<Item = (ShardId, EntryId)>) {
         for (id, committed) in commits {
-            if self.is_later_commit(id, committed) {
-                self.commits.insert(id, committed);
+            if self.is_later_commit(id, committed.position) {
+                self.commits.insert(id, committed.position);
+                self.commit_checksums.insert(id, committed.checksum);
             }
         }
     }

@@ -28,7 +28,7 @@ use std::time::Duration;
 use ebb_gateway::wire::{Answer, CopyId, Forward};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::read_back::ReadBackOrder;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
@@ -220,13 +220,21 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     }
 
     /// Only a primary reports a shard more than once in a session, since it knows best.
-    fn changed_commits(&mut self) -> Vec<(ShardId, Position)> {
+    fn changed_commits(&mut self) -> Vec<(ShardId, EntryId)> {
         let known = self.node.commits().all().clone();
         let reported = std::mem::replace(&mut self.reported_commits, known.clone());
         let is_news = |(shard, committed): &(ShardId, Position)| {
             reported.get(shard).is_none_or(|old| old < committed && self.node.is_serving(*shard))
         };
-        known.into_iter().filter(is_news).collect()
+        let store = self.node.store();
+        let with_checksum =
+            |(shard, position): (ShardId, Position)| match store.state(shard).log.contains(position)
+                && position.index <= store.state(shard).committed
+            {
+                true => (shard, EntryId { position, checksum: store.kept_checksum(shard, position.index) }),
+                false => (shard, position.into()),
+            };
+        known.into_iter().filter(is_news).map(with_checksum).collect()
     }
 
     fn changed_sizes(&mut self) -> Vec<ReplicaSize> {

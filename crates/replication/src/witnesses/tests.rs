@@ -65,7 +65,13 @@ impl Case {
             activation: Activation { start: at(START), inherited: None },
         };
         let answer = |disk, last, unbroken| {
-            Word::Answered(Witness { disk: DiskId(disk), last: at(last), latest_commit: at(0), unbroken })
+            Word::Answered(Witness {
+                checksum: Default::default(),
+                disk: DiskId(disk),
+                last: at(last),
+                latest_commit: at(0),
+                unbroken,
+            })
         };
         let word_of = |replica: &Replica| match self.fates[replica.member.0 as usize] {
             Fate::Away => Word::Awaited,

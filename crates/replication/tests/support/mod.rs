@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::copy::CopyFailure;
+use ebb_protocol::log::EntryId;
 use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
 };
@@ -124,6 +125,7 @@ pub struct Cluster {
     in_transit: VecDeque<(Time, u32, (MemberId, BootId), Message)>,
     pub news: Vec<ShardNews>,
     pub copies_made: usize,
+    pub recorded_commit: Option<EntryId>,
     /// With one, members sweep at each tick.
     pub once_window: Option<Time>,
 }
@@ -317,6 +319,7 @@ impl Cluster {
             sharding: Sharding::even(1).with_count(1 + self.splits),
             peers: peers.collect(),
             shards,
+            commits: Vec::from_iter(self.recorded_commit.map(|id| (SHARD, id))),
             ..MapUpdate::default()
         };
         for (_, (_, node)) in self

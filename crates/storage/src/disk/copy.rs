@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,7 @@ pub(super) const FAILED_CHECKSUM: u8 = 2;
 pub(super) struct Offer {
     pub shard: ShardId,
     pub position: Position,
+    pub checksum: Checksum,
     pub row_bytes: u64,
     /// Of the memtables.
     pub shadow: Shadow,
@@ -66,6 +67,7 @@ pub(super) type RowChunk = Vec<(bool, Bytes, Option<Value>)>;
 pub struct Export {
     pub(super) shard: ShardId,
     pub(super) position: Position,
+    pub(super) checksum: Checksum,
     pub(super) bytes: u64,
     pub(super) memtables: Vec<Arc<Memtable>>,
     pub(super) runs: Vec<Run>,
@@ -118,7 +120,15 @@ impl Export {
         let lengths = Vec::from_iter(runs.iter().rev().flat_map(|run| &run.tables).map(|meta| meta.bytes));
         let shadow = Shadow::cast_by(&self.memtables, &self.runs);
         let row_bytes = self.memtables.iter().map(|memtable| memtable.bytes).sum();
-        let offer = Offer { shard: self.shard, position: self.position, row_bytes, shadow, runs, damaged };
+        let offer = Offer {
+            shard: self.shard,
+            position: self.position,
+            checksum: self.checksum,
+            row_bytes,
+            shadow,
+            runs,
+            damaged,
+        };
         stream.write_all(&block::encode(&Opening::Ok(Some(offer))))?;
         let held: Vec<u64> = block::read(stream)?;
         send_rows(&std::mem::take(&mut self.memtables), stream)?;

@@ -161,8 +161,9 @@ impl DiskStore {
         replica.tree.memtables.insert(0, Arc::default());
         replica.flushing = true;
 
-        let (applied, cost) = (replica.tree.applied, replica.unflushed_cost);
-        let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
+        let (applied, checksum, cost) =
+            (replica.tree.applied, replica.tree.applied_checksum, replica.unflushed_cost);
+        let plan = FlushPlan { memtables: memtables.len(), cost, applied, checksum, committed, started };
         let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
         let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
         (subject, plan, FlushInput { memtables, applied, older_runs, spilled })
@@ -188,7 +189,7 @@ impl DiskStore {
         let tree = &mut replica.tree;
         tree.memtables.truncate(tree.memtables.len() - plan.memtables);
         tree.runs.splice(..0, run);
-        tree.flushed = plan.applied;
+        (tree.flushed, tree.flushed_checksum) = (plan.applied, plan.checksum);
         replica.unflushed_cost -= plan.cost;
         replica.backlog.add_spills(spills);
         replica.trim(held_log_bytes);

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::copy::{CopyFailure, End};
-use ebb_protocol::log::Position;
 use ebb_protocol::log::receipt_rank;
+use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -53,6 +53,7 @@ fn here(error: io::Error) -> CopyFailure {
 pub struct DiskCopy {
     pub(super) shard: ShardId,
     pub(super) position: Position,
+    pub(super) checksum: Checksum,
     pub(super) runs: Vec<Run>,
     /// Those that were damaged at the source.
     pub(super) bad_tables: Vec<BadTable>,
@@ -220,7 +221,13 @@ impl Import {
         for table in runs.iter().flat_map(|run| &run.tables).filter(is_sound) {
             table.open().map_err(|bad| block::invalid(bad.cause))?;
         }
-        Ok(DiskCopy { shard: self.shard, position: offer.position, runs, bad_tables })
+        Ok(DiskCopy {
+            shard: self.shard,
+            position: offer.position,
+            checksum: offer.checksum,
+            runs,
+            bad_tables,
+        })
     }
 }
 

@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
+use ebb_protocol::log::Checksum;
 use ebb_protocol::store::Place;
 
 use super::backlog::spill_row;
@@ -74,6 +75,7 @@ pub struct FlushPlan {
     pub memtables: usize,
     pub cost: u64,
     pub applied: u64,
+    pub checksum: Checksum,
     pub committed: u64,
     /// Every entry after `committed` is in the log at or after this point.
     pub started: Stamp,

@@ -91,6 +91,7 @@ impl DiskStore {
     }
 
     pub(super) fn go_on_salvaging(&mut self, shard: ShardId, position: Position) -> Salvage<DiskCopy> {
+        let checksum = self.replica(shard).tree.applied_checksum;
         let applied = self.replicas[&shard].tree.applied;
         let Some(mend) = self.mend_of(shard).filter(|mend| mend.is_salvage && mend.flushed == applied) else {
             self.mends.remove(&shard);
@@ -104,7 +105,8 @@ impl DiskStore {
             return mend.wanted.clone().map_or(Salvage::Writing, Salvage::Needs);
         };
         self.mends.remove(&shard);
-        let copy = |run| DiskCopy { shard, position, runs: Vec::from_iter(run), bad_tables: Vec::new() };
+        let copy =
+            |run| DiskCopy { shard, position, checksum, runs: Vec::from_iter(run), bad_tables: Vec::new() };
         result.map(copy).map_or(Salvage::Impossible, Salvage::Ready)
     }
 

@@ -257,7 +257,16 @@ impl DiskStore {
         let tree = &replica.tree;
         let (bytes, memtables, runs) = (tree.bytes(), tree.memtables.clone(), tree.runs.clone());
         let suspects = tree.tables().filter(|table| self.suspects.contains(table)).cloned().collect();
-        Ok(Export { shard, position, bytes, memtables, runs, suspects, reporter: self.jobs.reporter.clone() })
+        Ok(Export {
+            shard,
+            position,
+            checksum: tree.applied_checksum,
+            bytes,
+            memtables,
+            runs,
+            suspects,
+            reporter: self.jobs.reporter.clone(),
+        })
     }
 
     /// A count that rises, if the shard still shares tables after a split, and trims are running, its own or others'.

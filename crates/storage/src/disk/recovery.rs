@@ -1,5 +1,5 @@
 //! Reads the log at start-up. The newest segment alone says what each replica holds. Older ones only supply
-//! the contents of recent entries, and since a position names one entry for good, any copy of it will do.
+//! the contents of recent entries, of which the last that was logged at each position counts.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ebb_protocol::fragments::Fragments;
-use ebb_protocol::log::{LogShape, Position};
+use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{DiskId, EpochNumber, ShardId};
 
@@ -135,6 +135,8 @@ struct Wanted {
     log: LogShape,
     first_index: u64,
     entries: Vec<Option<StoredEntry>>,
+    /// The segment that each was found in.
+    found_in: Vec<u64>,
     oldest: Option<Stamp>,
     arena: Arena,
 }
@@ -166,6 +168,7 @@ impl Contents {
                 log: replica.state.log.clone(),
                 first_index: last_not_recent(replica) + 1,
                 entries: Vec::new(),
+                found_in: Vec::new(),
                 oldest: None,
                 arena: Arena::default(),
             })
@@ -182,7 +185,10 @@ impl Contents {
                 match record.map_err(unreadable)? {
                     Record::Append(shard, entry) | Record::Repeat(shard, entry) => {
                         let Head { position, cost } = Head::of(entry).map_err(unreadable)?;
-                        if let Some(vacancy) = self.vacancy(shard, position) {
+                        let is_replaced = |found: &StoredEntry, segment| {
+                            segment == number && found.0 != entry && has_other_checksum(found, entry)
+                        };
+                        if let Some(vacancy) = self.vacancy(shard, position, is_replaced) {
                             validate::check_entry(entry)?;
                             self.take(vacancy, entry, Stamp { segment: number, clock }, may_be_lacking);
                         }
@@ -246,7 +252,7 @@ impl Contents {
             };
             let position = Head::of(entry).map_err(unreadable)?.position;
             for &(half, _) in halves.get(&shard).into_iter().flatten().filter(|it| position.epoch <= it.1) {
-                let Some(vacancy) = self.vacancy(half, position) else { continue };
+                let Some(vacancy) = self.vacancy(half, position, |_, _| false) else { continue };
                 validate::check_entry(entry)?;
                 let part =
                     StoredEntry(Bytes::copy_from_slice(entry)).entry().within(&first_ranks(sharding, half));
@@ -257,24 +263,39 @@ impl Contents {
     }
 
     /// The places of a shard and of its entry, if that is still wanted.
-    fn vacancy(&self, shard: ShardId, position: Position) -> Option<(usize, usize)> {
+    fn vacancy(
+        &self,
+        shard: ShardId,
+        position: Position,
+        is_replaced: impl Fn(&StoredEntry, u64) -> bool,
+    ) -> Option<(usize, usize)> {
         let found = self.wanted.binary_search_by_key(&shard, |wanted| wanted.shard).ok()?;
         let wanted = &self.wanted[found];
         let place = position.index.checked_sub(wanted.first_index)? as usize;
-        (wanted.log.contains(position) && wanted.entries.get(place).is_none_or(Option::is_none))
-            .then_some((found, place))
+        let known = wanted.entries.get(place).and_then(Option::as_ref);
+        (wanted.log.contains(position)
+            && known.is_none_or(|known| is_replaced(known, wanted.found_in[place])))
+        .then_some((found, place))
     }
 
     fn take(&mut self, (found, place): (usize, usize), entry: &[u8], stamp: Stamp, must_repeat: bool) {
         let wanted = &mut self.wanted[found];
         if place >= wanted.entries.len() {
             wanted.entries.resize(place + 1, None);
+            wanted.found_in.resize(place + 1, 0);
         }
+        wanted.found_in[place] = stamp.segment;
         wanted.oldest = Some(wanted.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
-        self.missing -= 1;
+        self.missing -= u64::from(wanted.entries[place].is_none());
         let stored = wanted.entries[place].insert(wanted.arena.copy(entry));
         self.to_repeat.extend(must_repeat.then(|| (wanted.shard, stored.clone())));
     }
+}
+
+/// As when the log had an entry from one copy of a primary, and then took the other's.
+fn has_other_checksum(found: &StoredEntry, later: &[u8]) -> bool {
+    Entry::parse(Bytes::copy_from_slice(later))
+        .is_some_and(|later| later.checksum() != found.entry().checksum())
 }
 
 /// Gives a replica its recent entries. Returns false if its log had to be cut at one that is missing, which leaves fragments.

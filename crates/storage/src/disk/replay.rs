@@ -154,7 +154,9 @@ impl Replay {
             Record::ManifestV1(..)
             | Record::CheckpointV1(..)
             | Record::ManifestV2(..)
-            | Record::CheckpointV2(..) => {
+            | Record::CheckpointV2(..)
+            | Record::ManifestV3(..)
+            | Record::CheckpointV3(..) => {
                 unreachable!("they are upgraded as they are read")
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::store::{ReplicaState, SyncId};
 
 use super::backlog::{self, Backlog};
@@ -67,7 +67,7 @@ impl Replica {
         let mut replica = Self {
             treeless: manifest.state.log_only,
             state: manifest.state,
-            tree: Tree::new(runs, manifest.flushed),
+            tree: Tree::new(runs, manifest.flushed).with_checksum(manifest.checksum),
             backlog: Backlog::new(tables(manifest.spills)),
             ..Self::default()
         };
@@ -79,6 +79,7 @@ impl Replica {
         Manifest {
             state: ReplicaState { log_only: self.treeless, ..self.state.clone() },
             flushed: self.tree.flushed,
+            checksum: self.tree.flushed_checksum,
             runs: self.tree.runs.iter().map(Run::meta).collect(),
             spills: self.backlog.spills.iter().map(|spill| spill.meta).collect(),
         }
@@ -99,9 +100,8 @@ impl Replica {
     pub fn commit(&mut self, index: u64) {
         rules::commit(&mut self.state, index);
         if !self.state.log_only {
-            for entry in self.backlog.recent(self.tree.applied, self.state.committed) {
-                self.unflushed_cost += self.tree.apply(entry);
-            }
+            self.unflushed_cost +=
+                self.tree.apply_all(self.backlog.recent(self.tree.applied, self.state.committed));
         }
     }
 
@@ -120,21 +120,20 @@ impl Replica {
         while self.tree.applied < self.state.committed && bytes < max_bytes {
             let entries = self.backlog.read(self.tree.applied + 1, (max_bytes - bytes).min(256 << 10))?;
             assert!(!entries.is_empty(), "a log holds its committed entries");
-            for entry in entries.iter().take((self.state.committed - self.tree.applied) as usize) {
-                self.unflushed_cost += self.tree.apply(entry);
-                bytes += entry.len();
-            }
+            let committed = entries.iter().take((self.state.committed - self.tree.applied) as usize);
+            bytes += committed.clone().map(|entry| entry.len()).sum::<usize>();
+            self.unflushed_cost += self.tree.apply_all(committed);
         }
         self.state.log_only = self.tree.applied < self.state.committed;
         Ok(())
     }
 
-    pub fn install(&mut self, runs: Vec<Run>, position: Position) {
+    pub fn install(&mut self, runs: Vec<Run>, position: Position, checksum: Checksum) {
         if !rules::install(&mut self.state, position) {
             self.backlog = Backlog::default();
             self.oldest = None;
         }
-        self.tree = Tree::new(runs, position.index);
+        self.tree = Tree::new(runs, position.index).with_checksum(checksum);
         self.treeless = false;
         self.state.log_only = true;
         self.start_over();
@@ -208,7 +207,7 @@ mod tests {
     #[test]
     fn losing_entries_that_the_log_has_already_dropped_changes_nothing() {
         let mut replica = Replica::default();
-        replica.install(Vec::new(), Position { epoch: 1, index: 9 });
+        replica.install(Vec::new(), Position { epoch: 1, index: 9 }, Checksum::default());
         let before = replica.manifest();
         replica.lose_entries(4);
         assert_eq!(replica.manifest(), before);

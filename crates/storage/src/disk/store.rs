@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::fragments::Fragments;
-use ebb_protocol::log::{Entry, Position, receipt_rank};
+use ebb_protocol::log::{Checksum, Entry, Position, receipt_rank};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
@@ -111,6 +111,14 @@ impl Store for DiskStore {
         assert!(from > replica.state.log.base.index, "entries are read above the log's base");
         let stored = replica.backlog.read(from, max_bytes).map_err(|bad| self.found_damage(shard, bad))?;
         Ok(stored.iter().map(StoredEntry::entry).collect())
+    }
+
+    fn kept_checksum(&self, shard: ShardId, index: u64) -> Checksum {
+        match self.replicas.get(&shard).map(|replica| &replica.tree) {
+            Some(tree) if tree.applied == index => tree.applied_checksum,
+            Some(tree) if tree.flushed == index => tree.flushed_checksum,
+            _ => Checksum::default(),
+        }
     }
 
     fn commit(&mut self, shard: ShardId, index: u64) {
@@ -258,13 +266,17 @@ impl Store for DiskStore {
         copy.position
     }
 
+    fn copy_checksum(copy: &DiskCopy) -> Checksum {
+        copy.checksum
+    }
+
     fn copy_has_holes(copy: &DiskCopy) -> bool {
         !copy.bad_tables.is_empty()
     }
 
     fn install(&mut self, shard: ShardId, copy: DiskCopy) {
         assert_eq!(shard, copy.shard, "a copy is installed as the shard that it was made of");
-        self.replica(shard).install(copy.runs, copy.position);
+        self.replica(shard).install(copy.runs, copy.position, copy.checksum);
         self.log_manifest(shard);
         copy.bad_tables.iter().for_each(|bad| self.suspect(bad));
         if self.last_unreadable_entry(shard) > copy.position.index {

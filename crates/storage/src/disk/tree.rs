@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use ebb_protocol::log::Checksum;
 use ebb_protocol::store::{KeyPage, Place, RowPage};
 use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
@@ -125,15 +126,21 @@ pub struct Tree {
     pub runs: Vec<Run>,
     /// The last entry in the runs.
     pub flushed: u64,
+    pub flushed_checksum: Checksum,
     /// The last entry in the runs or the memtables.
     pub applied: u64,
+    pub applied_checksum: Checksum,
     /// The ranks that the memtables are confined to, once they are.
     pub own: Option<Range<u64>>,
 }
 
 impl Tree {
     pub fn new(runs: Vec<Run>, flushed: u64) -> Self {
-        Self { memtables: Vec::new(), runs, flushed, applied: flushed, own: None }
+        Self { runs, flushed, applied: flushed, ..Self::default() }
+    }
+
+    pub fn with_checksum(self, checksum: Checksum) -> Self {
+        Self { flushed_checksum: checksum, applied_checksum: checksum, ..self }
     }
 
     /// Keeps out of the memtables what a flush would drop. Entries from before a split have other shards' rows, which
@@ -150,8 +157,15 @@ impl Tree {
         self.own = Some(own);
     }
 
-    /// Returns the entry's cost.
-    pub fn apply(&mut self, stored: &StoredEntry) -> u64 {
+    /// Returns their cost.
+    pub fn apply_all<'a>(&mut self, entries: impl Iterator<Item = &'a StoredEntry>) -> u64 {
+        let (cost, last) =
+            entries.fold((0, None), |(cost, _), entry| (cost + self.apply(entry), Some(entry)));
+        self.applied_checksum = last.map_or(self.applied_checksum, |last| last.entry().checksum());
+        cost
+    }
+
+    fn apply(&mut self, stored: &StoredEntry) -> u64 {
         let entry = stored.entry();
         assert_eq!(entry.position.index, self.applied + 1, "a tree takes each entry once, in order");
         self.applied += 1;

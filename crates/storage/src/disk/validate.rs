@@ -33,7 +33,7 @@ pub fn check_append(state: &ReplicaState, previous: Position, position: Position
     require(is_possible && state.log.contains(previous), "the order of the log")
 }
 
-pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> io::Result<()> {
+pub fn check_manifest(Manifest { state, flushed, runs, spills, .. }: &Manifest) -> io::Result<()> {
     let (base, last) = (state.log.base, state.log.last());
     let mut steps = std::iter::once(&base).chain(&state.log.ends).zip(&state.log.ends);
     let last_index = |spill: &TableMeta| spill.first_rank.saturating_add(spill.rows - 1);

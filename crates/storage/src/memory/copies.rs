@@ -3,7 +3,7 @@
 use std::io;
 
 use ebb_protocol::copy::CopyProgress;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::store::Store;
 use ebb_protocol::{DiskId, ShardId};
 
@@ -17,6 +17,7 @@ pub(super) type FilesName = (DiskId, u64);
 #[derive(Clone, Debug)]
 pub struct MemoryCopy {
     pub(super) position: Position,
+    pub(super) checksum: Checksum,
     pub(super) tree: Memtable,
     pub(super) holes: Holes,
     pub(super) padding_bytes: u64,
@@ -32,7 +33,15 @@ impl MemoryCopy {
 impl Replica {
     pub(super) fn copy(&self, position: Position, disk: DiskId) -> MemoryCopy {
         let (tree, holes) = (self.tree.clone(), self.holes.clone());
-        MemoryCopy { position, tree, holes, padding_bytes: self.padding_bytes, files: (disk, self.merges) }
+        let checksum = self.checksum(self.state.committed);
+        MemoryCopy {
+            position,
+            checksum,
+            tree,
+            holes,
+            padding_bytes: self.padding_bytes,
+            files: (disk, self.merges),
+        }
     }
 }
 

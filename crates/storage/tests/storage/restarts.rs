@@ -1,5 +1,6 @@
 //! What a start makes of the disk that it finds.
 
+use ebb_protocol::log::{Checksum, Effect, Entry};
 use ebb_protocol::store::Store;
 use ebb_protocol::{ClusterId, MemberId, ShardId};
 use ebb_storage::{DiskStore, Limits, Options};
@@ -216,4 +217,38 @@ fn an_earlier_releases_identity_is_taken_and_raised_so_that_it_refuses_the_volum
             assert_eq!(bytes, new, "a full disk has no room for a new file");
         }
     }
+}
+
+#[test]
+fn the_later_of_two_entries_at_one_position_counts_and_its_checksum_outlasts_a_trim_and_a_copy() {
+    let [first, second] = ["a", "b"].map(|key| {
+        Entry::after(
+            Checksum::default(),
+            at(1, 1),
+            &[Effect { key: key.into(), value: Some("v".into()) }],
+            None,
+            &[],
+        )
+    });
+    let (home, other) = (Home::new(), Home::new());
+    let mut running = home.open(TINY);
+    [first, second.clone()].into_iter().for_each(|entry| running.store.append(SHARD, &[entry]));
+    running.sync();
+    drop(running);
+
+    let mut running = home.open(TINY);
+    assert_eq!(running.store.entries(SHARD, 1, 1).unwrap()[0], second);
+    running.store.commit(SHARD, 1);
+    running.store.hold_log(SHARD, false);
+    running.flush(SHARD, 1);
+    running.sync();
+    drop(running);
+
+    let mut running = home.open(TINY);
+    assert!(running.store.state(SHARD).log.ends.is_empty());
+    assert_eq!(running.store.kept_checksum(SHARD, 1), second.checksum());
+    assert_eq!(
+        DiskStore::copy_checksum(&copy(&mut running, &mut other.open(TINY), SHARD)),
+        second.checksum()
+    );
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
 use ebb_protocol::{DiskId, EpochNumber, ShardId};
@@ -16,12 +16,14 @@ use crate::disk::tree::RunMeta;
 
 /// All that is known about a replica, apart from the contents of its recent entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest<Run = RunMeta> {
+pub struct Manifest<Run = RunMeta, Sum = Checksum> {
     /// Here `log_only` means that the tree is missing or damaged, never that it is catching up.
     #[serde(with = "StoredState")]
     pub state: ReplicaState,
     /// The last entry that `runs` cover.
     pub flushed: u64,
+    /// The log's, at that entry.
+    pub checksum: Sum,
     /// Newest first.
     pub runs: Vec<Run>,
     /// Committed entries that have left the log, oldest first.
@@ -30,24 +32,36 @@ pub struct Manifest<Run = RunMeta> {
 
 impl Default for Manifest {
     fn default() -> Self {
-        Self { state: ReplicaState::default(), flushed: 0, runs: Vec::new(), spills: Vec::new() }
+        Self {
+            state: ReplicaState::default(),
+            flushed: 0,
+            checksum: Checksum::default(),
+            runs: Vec::new(),
+            spills: Vec::new(),
+        }
     }
 }
 
 /// As the first release wrote it, whose shards never split.
-type ManifestV1 = Manifest<(Vec<TableMeta>, Shadow)>;
+type ManifestV1 = Manifest<(Vec<TableMeta>, Shadow), ()>;
 /// From before a run recorded its last entry.
-type ManifestV2 = Manifest<(Vec<TableMeta>, Shadow, Option<Clip>)>;
+type ManifestV2 = Manifest<(Vec<TableMeta>, Shadow, Option<Clip>), ()>;
+/// From before logs had checksums.
+type ManifestV3 = Manifest<RunMeta, ()>;
 
-fn upgrade_v1(Manifest { state, flushed, runs, spills }: ManifestV1) -> Manifest {
+fn upgrade_v1(Manifest { state, flushed, checksum, runs, spills }: ManifestV1) -> Manifest {
     let runs = runs.into_iter().map(|(tables, shadow)| (tables, shadow, None)).collect();
-    upgrade_v2(Manifest { state, flushed, runs, spills })
+    upgrade_v2(Manifest { state, flushed, checksum, runs, spills })
 }
 
-fn upgrade_v2(Manifest { state, flushed, runs, spills }: ManifestV2) -> Manifest {
+fn upgrade_v2(Manifest { state, flushed, checksum, runs, spills }: ManifestV2) -> Manifest {
     let mut newest = Some(flushed);
     let run = |(tables, shadow, clip)| RunMeta { tables, shadow, clip, last_entry: newest.take() };
-    Manifest { state, flushed, runs: runs.into_iter().map(run).collect(), spills }
+    upgrade_v3(Manifest { state, flushed, checksum, runs: runs.into_iter().map(run).collect(), spills })
+}
+
+fn upgrade_v3(Manifest { state, flushed, runs, spills, .. }: ManifestV3) -> Manifest {
+    Manifest { state, flushed, checksum: Checksum::default(), runs, spills }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,16 +79,15 @@ pub enum Record<'a> {
     /// The contents of an entry again, so that an older segment can go.
     Repeat(ShardId, #[serde(serialize_with = "in_one_piece")] &'a [u8]),
     Commit(ShardId, u64),
-    /// [`decode`] gives these four in their present forms.
+    /// [`decode`] gives the numbered ones in their present forms.
     ManifestV1(ShardId, ManifestV1),
     CheckpointV1(DiskId, Vec<(ShardId, ManifestV1)>),
     ManifestV2(ShardId, ManifestV2),
     CheckpointV2(DiskId, Sharding, Vec<(ShardId, ManifestV2)>),
     /// The manifests of the shards that it changes follow in the same frame. It is repeated before each later frame's local records.
     Split(Sharding),
-    Manifest(ShardId, Manifest),
-    /// Ends the first frame of every segment, and stands for all the records before it.
-    Checkpoint(DiskId, Sharding, Vec<(ShardId, Manifest)>),
+    ManifestV3(ShardId, ManifestV3),
+    CheckpointV3(DiskId, Sharding, Vec<(ShardId, ManifestV3)>),
     /// Comes before an `Append` that changes its log's epoch, or replaces entries.
     Follows {
         shard: ShardId,
@@ -87,6 +100,9 @@ pub enum Record<'a> {
         parent: ShardId,
         last_shared: EpochNumber,
     },
+    Manifest(ShardId, Manifest),
+    /// Ends the first frame of every segment, and stands for all the records before it.
+    Checkpoint(DiskId, Sharding, Vec<(ShardId, Manifest)>),
 }
 
 pub fn unreadable(error: postcard::Error) -> io::Error {
@@ -138,6 +154,11 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
                 Record::ManifestV2(shard, manifest) => Record::Manifest(shard, upgrade_v2(manifest)),
                 Record::CheckpointV2(disk, sharding, all) => {
                     let all = all.into_iter().map(|(shard, manifest)| (shard, upgrade_v2(manifest)));
+                    Record::Checkpoint(disk, sharding, all.collect())
+                }
+                Record::ManifestV3(shard, manifest) => Record::Manifest(shard, upgrade_v3(manifest)),
+                Record::CheckpointV3(disk, sharding, all) => {
+                    let all = all.into_iter().map(|(shard, manifest)| (shard, upgrade_v3(manifest)));
                     Record::Checkpoint(disk, sharding, all.collect())
                 }
                 record => record,
