@@ -14,7 +14,7 @@ A log that gives way is kept as `log.before-*`.
 
 **Cost.** After a recovery, epoch numbers and map versions are near 2^60. Tools that read JSON numbers as doubles round them.
 
-**What is left.** If nobody who answers knows of the last restart, the store is lost, and the clock has also been set back
+**What was left.** If nobody who answers knows of the last restart, the store is lost, and the clock has also been set back
 to before that restart, the earlier of the two prevails when they meet.
 
 Since [the fence](../fencing.md), two recoveries that each reach most members are ordered by one that both reach, whatever the
@@ -31,6 +31,16 @@ cover it. An independent test, by a model, worked out three more ways, and built
 | A leader that meets data of a lineage that it never knew stops every shard | It also stops where the clock is right, and is too late if its own side has served first |
 | No write until most keepers have saved the lineage | Recoveries that write are then ordered without a clock. But one on a few hosts needs `ebb forget` to write, and while unwritten it can still outrank a later one |
 | The same, and only a saved lineage keeps up with the clock | That closes it, unless forgotten hosts return. Then writes are lost with a right clock, where today none are |
+
+**The second fix** is the first of those. The map keeps the upper halves of all the epoch numbers that it has had or been shown. A member that shows another, after shards were decided, makes every
+shard wait, and the dry run says whose writes would be set aside. The objection that it stops where the clock is right was a bad one: there too the clock was choosing between two sets of acknowledged writes,
+and nothing can check it. The script now undoes none of 100, and goes on to keep the side that the clock had ranked lower.
+
+A first design kept only the range that the clock had skipped. That is forgotten by a later recovery from no log, which then misses a rival. A list of what is known fails the other way: a member that slept through two
+recoveries, the last from no log, can stop the shards needlessly. Two clocks that are both behind the last known lineage would have given both sides the same epoch numbers, so those get a random count.
+
+The other objection stands for any design. A side that was given up, and is started again apart from the rest with enough members to serve, does serve until it meets them. It sees just what it would if its `--switched-off` had been
+false, which [no system can tell](../fencing.md#what-no-system-can-tell-a-false-switched-off).
 
 **Test.** The simulator's `old_quorum` restarts twice, the second time on a member that missed the first. It fails without
 `LineageOnlyRises`.

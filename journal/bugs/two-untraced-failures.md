@@ -18,4 +18,4 @@ What added the last 6 s isn't known. The test is marked as expected to fail, wit
 
 `sim replay 3100674` ends with "at index 36, coordinators have (8, 25) and (11, 24)". It was the only failure among the 4,000 seeds from 3,100,000.
 
-Two `OldVoterBesideOldSeed` schemes overlap, and put old logs back on the same three coordinators 0.55 s apart. Together they may go past the fault model, in which case the schemes must not overlap. Until that is shown, it counts as a way to lose writes.
+Two `OldVoterBesideOldSeed` schemes overlap, and put old logs back on the same three coordinators 0.55 s apart. It was [traced later](two-old-coordinators.md).

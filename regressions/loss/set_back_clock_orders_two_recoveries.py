@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open, and journal/bugs/old-coordinator-wipes-recovered-quorum.md has what was tried.
 """Six hosts of nine are switched off, and the cluster is recovered on the rest. Then those are switched off, the store is lost, and the
 six start without their coordinators' logs, on clocks that are an hour behind. They are recovered too, and take writes. Then all
 hosts run again. Each `--switched-off` was true.
 
-Those writes may wait for a person, but must not be undone. Needs `cc`. With --control the clocks are right.
+Those writes may wait for a person, but must not be undone, and the person can then keep them. Needs `cc`. With --control the clocks are right.
 """
 
 from harness import *
@@ -63,3 +62,16 @@ with Lab() as lab:
     seen = collections.Counter(ask([("GET", key) for key in keys]))
     lab.figure = f"the reads gave {dict(seen)}"
     lab.expect(all(it == b"second" or isinstance(it, Refusal) for it in seen), "no write is undone")
+
+    signal.alarm(120)  # A third recovery follows.
+    plan = lab.ebb("recover", "db", "--dry-run").stdout
+    lab.expect("two recoveries that knew nothing of each other" in plan, "the dry run says why the shards wait")
+
+    lab.ebb("chaos", "down", *hosts(few))
+    time.sleep(7)
+    lab.recovery("--dry-run", give_up=few, switched_off=True)
+    lab.recovery(give_up=few, switched_off=True)
+    lab.expect(set(ask([("SET", f"{{{key}}}:later", "x") for key in keys])) == {"OK"}, "it takes writes again")
+    lab.ebb("chaos", "heal")
+    time.sleep(10)
+    lab.expect(set(ask([("GET", key) for key in keys])) == {b"second"}, "the chosen writes stay when the rest return")

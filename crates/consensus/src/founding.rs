@@ -52,9 +52,13 @@ impl<M: Machine> Quorum<M> {
         if lineage > self.node.lineage
             || self.has_idle_lineage() && ![0, self.node.lineage].contains(&lineage)
         {
-            let promises = Promises { node: self.draw_node_id(), lineage, ..Promises::default() };
-            self.start_over(now, Record { promises, ..Record::default() });
+            self.become_new_node(now, lineage);
         }
+    }
+
+    pub(crate) fn become_new_node(&mut self, now: Time, lineage: Lineage) {
+        let promises = Promises { node: self.draw_node_id(), lineage, ..Promises::default() };
+        self.start_over(now, Record { promises, ..Record::default() });
     }
 
     /// A new quorum is durable once its leader has committed an entry after the checkpoint that began it.

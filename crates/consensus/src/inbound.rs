@@ -75,6 +75,12 @@ impl<M: Machine> Quorum<M> {
         if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.floor().is_none()) {
             return rejoin.called_by(member_of(from));
         }
+        if self.is_contradicted_by(&message) {
+            tracing::error!(
+                "the leader lacks commits that this node has, so other logs were old copies; joining afresh"
+            );
+            return self.become_new_node(now, self.node.lineage);
+        }
         if !self.admit(now, &mut message) {
             return;
         }
@@ -91,6 +97,17 @@ impl<M: Machine> Quorum<M> {
         if let Some(leadership) = &mut self.leadership {
             leadership.heard_from(now, from);
         }
+    }
+
+    /// Raft never replaces a committed entry, so such a node would acknowledge entries that it lacks, and then stick.
+    fn is_contradicted_by(&self, message: &Message) -> bool {
+        let own = self.applied();
+        let entries = message.entries.iter().map(|entry| (entry.term, entry.index));
+        message.msg_type() == MessageType::MsgAppend
+            && message.term >= self.node.term()
+            && entries.chain([(message.log_term, message.index)]).any(|(term, index)| {
+                index <= own.index && term > own.term || index >= own.index && term < own.term
+            })
     }
 
     fn admit(&mut self, now: Time, message: &mut Message) -> bool {

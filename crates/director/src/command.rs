@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
+use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
 use ebb_protocol::recovery::Decision;
@@ -85,6 +86,8 @@ pub(crate) enum Step {
     Recorded(Vec<(ShardId, EpochNumber)>),
     /// These entries of the shards' logs are committed.
     Committed(Vec<(ShardId, EntryId)>),
+    /// A member's disk has epochs of this count, from a restart by force that the map doesn't know.
+    HeardOf(Count),
 }
 
 /// A shard that goes on without witnesses.

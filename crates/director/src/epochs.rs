@@ -144,7 +144,6 @@ impl Situation<'_> {
             && Guard::MostMembersAreHeard.holds()
             && self.active().is_some()
             && self.decision.is_none()
-            && !self.replicas().iter().any(|replica| self.roster.has_stayed(replica))
     }
 
     fn propose(&self, epoch: Epoch) -> ShardStep {

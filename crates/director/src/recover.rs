@@ -5,7 +5,7 @@ use ebb_protocol::control::Obstacle;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::Replica;
 use ebb_protocol::recovery::{Decision, Impasse, Impasses};
-use ebb_protocol::{EpochNumber, MemberId};
+use ebb_protocol::{EpochNumber, MemberId, lineage};
 
 use crate::facts::View;
 use crate::knowledge::Fault;
@@ -116,6 +116,15 @@ impl Situation<'_> {
                 }),
             };
         }
+        if let Some(rival) = self.map.rival.filter(|_| self.is_unrecovered()) {
+            let theirs =
+                self.known.holders.iter().filter(|(_, it)| lineage::count_of(it.last.epoch) == rival);
+            return Some(format!(
+                "two recoveries that knew nothing of each other have met, and only one's writes can stay. Those on {} \
+                 are set aside, unless the other recovery's members are switched off and given up",
+                list_members(&Vec::from_iter(theirs.map(|(member, _)| *member)))
+            ));
+        }
         if self.is_unrecovered() {
             return Some("the coordinators came back on old disks or were restarted by force, and can't prove the latest state".into());
         }
@@ -183,6 +192,7 @@ pub(crate) fn impasses(view: View) -> Result<Impasses, Refusal> {
         let is_damaged = situation.active().is_some_and(|epoch| situation.is_best_left(epoch.primary));
         Some(Impasse {
             is_only_damaged: reason.is_none(),
+            has_rival: view.map.rival.is_some() && situation.is_unrecovered(),
             reason: reason.or(is_damaged.then(|| "every current copy is damaged".into()))?,
             record: situation.record.clone(),
             once_held: (view.map.epoch_floor == 0).then(|| holders.map(|(id, _)| *id).collect()),

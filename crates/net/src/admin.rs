@@ -236,7 +236,8 @@ impl AdminClient {
         founder: MemberId,
         inventory: Inventory,
     ) -> Result<AdminReply, AdminError> {
-        let lineage = inventory.lineage.max(self.highest.get()).max(lineage::reached_by(SystemTime::now()));
+        let known = inventory.lineage.max(self.highest.get());
+        let lineage = lineage::to_pass(known, SystemTime::now(), rand::random());
         self.order(founder, DirectCall::ForceQuorum(Inventory { lineage, ..inventory })).await
     }
 

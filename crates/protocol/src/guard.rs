@@ -46,6 +46,7 @@ pub enum Guard {
     OldVoterIsDiscounted,
     LostVotersStopSeed,
     OldSeedIsDetected,
+    OldMapIsNoticed,
     ConfirmedLead,
     SaveInItsTerm,
     LoneReplicaWaits,
@@ -102,7 +103,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 96] = [
+    pub const ALL: [Guard; 97] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -146,6 +147,7 @@ impl Guard {
         Guard::OldVoterIsDiscounted,
         Guard::LostVotersStopSeed,
         Guard::OldSeedIsDetected,
+        Guard::OldMapIsNoticed,
         Guard::ConfirmedLead,
         Guard::SaveInItsTerm,
         Guard::LoneReplicaWaits,

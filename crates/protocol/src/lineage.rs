@@ -2,11 +2,15 @@
 //!
 //! The first is 0, and each restart of a lost quorum by force starts a higher one. Whoever has heard of a lineage
 //! never again follows, or serves for, a lower one. The upper half is a count. It keeps up with the clock, so that the
-//! later of two restarts that know nothing of each other prevails. The lower half is random, and breaks ties.
+//! later of two restarts that know nothing of each other usually prevails. No write rests on that: if both have data,
+//! a person chooses. The lower half is random, and breaks ties.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 pub type Lineage = u64;
+/// The upper half of a lineage or of an epoch's number.
+pub type Count = u64;
 
 const ONE: Lineage = 1 << 32;
 /// A lineage's epochs are numbered from it upward, and leap a few counts. They stay below the next lineage.
@@ -20,6 +24,15 @@ pub fn after(highest: Lineage, random: u32) -> Lineage {
     (highest / ONE + LEAST_STEP) * ONE + u64::from(random)
 }
 
+pub fn count_of(number: u64) -> Count {
+    number / ONE
+}
+
+/// Those that its epochs can have.
+pub fn counts_in(lineage: Lineage) -> Range<Count> {
+    count_of(lineage)..count_of(lineage) + LEAST_STEP
+}
+
 /// Whether the first two releases began it. Theirs started from 1 again after a restart from no log, so a later one can
 /// be the lower.
 pub fn is_unordered(lineage: Lineage) -> bool {
@@ -30,4 +43,10 @@ pub fn is_unordered(lineage: Lineage) -> bool {
 pub fn reached_by(now: SystemTime) -> Lineage {
     let age = now.duration_since(SystemTime::UNIX_EPOCH + CLOCK_START).unwrap_or_default();
     age.as_secs().min(LAST_SECOND) * ONE
+}
+
+/// What a cluster's next lineage must be above. Two restarts must not number their epochs alike, so chance parts
+/// those whose clocks are too far behind to do that.
+pub fn to_pass(known: Lineage, now: SystemTime, random: u16) -> Lineage {
+    Some(reached_by(now)).filter(|clock| *clock > known).unwrap_or(known + u64::from(random) * ONE)
 }

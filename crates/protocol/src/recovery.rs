@@ -122,6 +122,8 @@ pub struct Impasse {
     pub reason: String,
     /// It serves, and needs a person only if some keys can be read nowhere.
     pub is_only_damaged: bool,
+    /// Two recoveries have each given it a history.
+    pub has_rival: bool,
     /// Those of [`Impasses::members`] that ever held it. `None` once the quorum has been restarted by force.
     pub once_held: Option<BTreeSet<MemberId>>,
 }

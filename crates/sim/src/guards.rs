@@ -164,6 +164,11 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::DamagedMajorityWaits => vec![Fault::Scheme(Scheme::DamagedVoters)],
         Guard::OldVoterIsDiscounted => vec![Fault::Scheme(Scheme::OldVoterBesideLostLogs)],
         Guard::OldSeedIsDetected => vec![Fault::Scheme(Scheme::OldVoterBesideOldSeed)],
+        Guard::OldMapIsNoticed => vec![
+            Fault::Scheme(Scheme::TwoOldVoters),
+            Fault::Scheme(Scheme::TwoOldVoters),
+            Fault::Crash(Reach::Zone),
+        ],
         Guard::LostVotersStopSeed => vec![Fault::Scheme(Scheme::SeedBesideLostVoters)],
         Guard::ConfirmedLead | Guard::SaveInItsTerm | Guard::LoneReplicaWaits => {
             unreachable!("controllers run alone")

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use ebb_api::Stage;
 use ebb_coordinator::quorum::{Coordinator, Integrity, NodeId, member_of};
 use ebb_protocol::admin::Observation;
+use ebb_protocol::map::ShardRecord;
 use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_replication::Ticket;
 use tracing::info;
@@ -342,8 +343,9 @@ impl World {
         let seats = || self.members.values().filter_map(|member| member.awake()?.seat.as_ref());
         let is_led = seats().any(|seat| seat.core.serving_term().is_some());
         let is_rejoining = seats().any(|seat| seat.core.is_rejoining());
+        let is_disowned = |record: &ShardRecord| self.checks.has_lost_commits && record.active.is_none();
         match self.nemesis.losses.may_be_stuck {
-            true => !is_led || !self.checks.records.iter().all(|record| is_served(record.id)),
+            true => !is_led || !self.checks.records.iter().all(|it| is_served(it.id) && !is_disowned(it)),
             false if is_led => {
                 self.checks.records.iter().any(|it| !is_served(it.id) && self.has_too_few_witnesses(it))
             }

@@ -22,9 +22,11 @@ fn a_follower_hears_of_the_last_commit_though_its_answers_were_reordered() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn coordinators_agree_after_old_logs_are_put_back_twice_in_a_second() {
+fn no_write_is_lost_when_two_coordinators_come_back_on_old_logs() {
     assert_eq!(ebb_sim::run(3100674).err(), None);
+    (0..30)
+        .into_par_iter()
+        .for_each(|seed| assert_eq!(stress(Guard::OldMapIsNoticed, seed).err(), None, "seed {seed}"));
 }
 
 #[test]

@@ -36,8 +36,9 @@ impl Coordinator {
             }
             DirectCall::ForceQuorum(inventory) => {
                 tracing::warn!("restarting the coordinators from this member alone");
+                let parent = self.quorum.lineage();
                 self.quorum.restart_by_force(now, inventory.lineage, |Map(map), lineage| {
-                    map.restart(Inventory { lineage, ..inventory })
+                    map.restart(parent, Inventory { lineage, ..inventory })
                 });
                 return self.founders.push(id);
             }

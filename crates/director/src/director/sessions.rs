@@ -5,7 +5,7 @@ use std::time::Duration;
 use ebb_protocol::admin::Standing;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_protocol::{MemberId, ShardId, Time, lineage};
 
 use super::Director;
 use crate::command::{Start, Step};
@@ -80,11 +80,18 @@ impl Director {
     ) {
         let holding = registration.holdings.iter().find(|it| map.has_lost_track_of(member, it));
         let commit = registration.commits.iter().find(|(shard, it)| map.has_lost_epoch(*shard, it.epoch));
-        if holding.is_some() || commit.is_some() || self.has_heard_of_lost_commits(map, &registration) {
+        let is_newer =
+            holding.is_some() || commit.is_some() || self.has_heard_of_lost_commits(map, &registration);
+        if is_newer && Guard::OldMapIsNoticed.holds() {
             tracing::error!(%member, ?holding, ?commit, "the coordinators' logs are old copies, so every shard waits");
             self.proposer.push(Step::Disown);
             self.facts.roster.note_registration(self.facts.now, true);
             return self.refuse(session, "the map is older than this member's disk".into());
+        }
+        if let Some(holding) = registration.holdings.iter().find(|it| map.is_unheard_of(it.last.epoch)) {
+            self.proposer.push(Step::HeardOf(lineage::count_of(holding.last.epoch)));
+            self.facts.roster.note_registration(self.facts.now, true);
+            return self.refuse(session, "the map is taking in a recovery that it never knew of".into());
         }
         let Some(presence) = self.facts.roster.get(member).filter(|_| registration.member == member) else {
             let why =

@@ -3,6 +3,7 @@
 
 mod changes;
 mod recovery;
+mod rivals;
 mod shards;
 mod split;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::lease::Weights;
+use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::map::{Forced, ShardRecord};
 use ebb_protocol::read_back::Exclusion;
@@ -70,6 +72,10 @@ pub struct ClusterMap {
     recorded_epochs: BTreeMap<ShardId, EpochNumber>,
     /// Of those in `commits`.
     commit_checksums: BTreeMap<ShardId, Checksum>,
+    /// Of all the epochs that it has had or been shown. `None` until a restart by force.
+    known_counts: Option<BTreeSet<Count>>,
+    /// Of the epochs for which the shards were last blanked, if they were another recovery's.
+    pub(crate) rival: Option<Count>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,9 +129,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last fifteen fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 17 fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 15]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 17]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -306,6 +312,7 @@ impl ClusterMap {
                 self.switched_off.extend(known);
             }
             Step::Disown => self.disown_shards(outcome),
+            Step::HeardOf(count) => self.hear_of(count, outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
         }
         Ok(())
@@ -380,7 +387,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=14).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=17).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

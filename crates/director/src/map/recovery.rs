@@ -15,7 +15,7 @@ use ebb_protocol::map::{Forced, Proposal, Replica};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::recovery::{Decision, next_era};
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::{EpochNumber, MemberId, ShardId};
+use ebb_protocol::{EpochNumber, Lineage, MemberId, ShardId, lineage};
 
 use super::{ClusterMap, Member, Shard, Unwritten, shards};
 use crate::command::{ForcedEpoch, Outcome};
@@ -25,7 +25,8 @@ const LEAP: u64 = 1 << 32;
 
 impl ClusterMap {
     /// For a quorum that restarts from a log which may lack the last commits, or from no log at all.
-    pub fn restart(&mut self, inventory: Inventory) {
+    pub fn restart(&mut self, parent: Lineage, inventory: Inventory) {
+        self.note_ancestors(parent);
         // Past the lineage too, so that no earlier quorum has numbered an epoch as high, wherever its members are.
         self.leap(self.records().map(shards::latest_epoch).fold(inventory.lineage, u64::max));
         for spec in inventory.members.into_iter().filter(|spec| !self.forgotten.contains(&spec.id)) {
@@ -54,9 +55,12 @@ impl ClusterMap {
     /// Any record may be out of date, not only the one that showed it.
     pub(super) fn disown_shards(&mut self, outcome: &mut Outcome) {
         // Many members may show it at once.
-        if self.has_unrecovered_shards() {
-            return;
+        if !self.has_unrecovered_shards() {
+            self.forget_shards(outcome);
         }
+    }
+
+    pub(super) fn forget_shards(&mut self, outcome: &mut Outcome) {
         self.leap(self.records().map(shards::latest_epoch).max().unwrap_or(0));
         self.blank_shards(self.shards.len());
         outcome.members.extend(self.members.keys());
@@ -65,7 +69,7 @@ impl ClusterMap {
 
     fn blank_shards(&mut self, count: usize) {
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
-        self.plan_basis = 0;
+        (self.plan_basis, self.rival) = (0, None);
         self.unwritten.clear();
         self.given_up_ranks.clear();
     }
@@ -76,6 +80,9 @@ impl ClusterMap {
     fn leap(&mut self, past: EpochNumber) {
         self.epoch_floor = (self.version.max(self.epoch_floor).max(past) / LEAP + 2) * LEAP;
         self.version = self.epoch_floor;
+        if let Some(known) = &mut self.known_counts {
+            known.insert(lineage::count_of(self.epoch_floor));
+        }
     }
 
     pub fn standings(&self) -> Vec<(MemberSpec, Standing)> {
@@ -198,7 +205,7 @@ mod tests {
             |id| MemberSpec { id: MemberId(id), zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
         let mut map = ClusterMap::default();
         map.members.insert(MemberId(1), Member::new(spec(1)));
-        map.restart(Inventory { members: vec![spec(1), spec(2)], shards: 4, ..Inventory::default() });
+        map.restart(0, Inventory { members: vec![spec(1), spec(2)], shards: 4, ..Inventory::default() });
         assert_eq!([1, 2].map(|id| map.standing(MemberId(id))), [Some(Standing::Active); 2]);
     }
 
@@ -207,7 +214,7 @@ mod tests {
         let id = MemberId(1);
         let spec = MemberSpec { id, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
         let mut map = ClusterMap::default();
-        map.restart(Inventory { members: vec![spec], shards: 4, ..Inventory::default() });
+        map.restart(0, Inventory { members: vec![spec], shards: 4, ..Inventory::default() });
         map.members.get_mut(&id).unwrap().standing = Standing::Excluded;
         let epoch = Epoch { number: map.epoch_floor, primary: MemberId(2), replicas: Vec::new() };
         let activation = Activation { start: Default::default(), inherited: None };

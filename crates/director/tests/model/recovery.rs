@@ -17,7 +17,7 @@ const SHARDS: u32 = 16;
 
 fn restart_quorum(cluster: &mut Cluster, mut map: ClusterMap) {
     let members = cluster.members.values().map(|member| member.spec.clone()).collect();
-    map.restart(Inventory { members, shards: SHARDS, ..Inventory::default() });
+    map.restart(0, Inventory { members, shards: SHARDS, ..Inventory::default() });
     cluster.change_leader();
     cluster.map = map;
     cluster.change_leader();

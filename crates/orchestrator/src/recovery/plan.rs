@@ -496,7 +496,7 @@ impl ShardPlan {
     /// After a lost quorum every shard is at risk. Former replicas keep logs that agree, and the members that went on
     /// without them may have lost their disks. Only the latest map rules that out.
     fn reason(&self) -> String {
-        if let Some(impasse) = self.impasse.as_ref().filter(|it| it.record.active.is_some()) {
+        if let Some(impasse) = self.impasse.as_ref().filter(|it| it.record.active.is_some() || it.has_rival) {
             return impasse.reason.clone();
         }
         match self.logs_of_newest_epoch() {

@@ -196,7 +196,8 @@ fn damaged_everywhere() -> (Snapshot, Answers, Impasses) {
     }
     let record = answer_of(&mut answers, 9).map.take().unwrap().records.remove(0);
     let once_held = Some((1..=6).map(MemberId).collect());
-    let shards = vec![Impasse { record, reason: String::new(), is_only_damaged: true, once_held }];
+    let shards =
+        vec![Impasse { record, reason: String::new(), is_only_damaged: true, has_rival: false, once_held }];
     let members = ebb_orchestrator::recovery::inventory(&snapshot).members;
     let members = members.into_iter().map(|spec| (spec, Standing::Active)).collect();
     (snapshot, answers, Impasses { sharding: Sharding::even(1), members, shards, ..Impasses::default() })

@@ -56,6 +56,12 @@ pub struct Checks {
     pub are_waived: bool,
     /// The person has said that members are switched off, so a shard may go back to their history when they return.
     pub is_unfenced: bool,
+    /// Two voters' logs went back at once, which is more than Raft can bear. Every promise to clients still binds.
+    pub may_lose_commits: bool,
+    /// They did lose some. Until a recovery, `records` then says nothing of who holds what.
+    pub has_lost_commits: bool,
+    /// The first term after the last such loss.
+    least_term: u64,
     /// Of the coordinators that count.
     lineage: u64,
 }
@@ -85,12 +91,15 @@ impl Checks {
             volumes,
             are_waived: false,
             is_unfenced: false,
+            may_lose_commits: false,
+            has_lost_commits: false,
+            least_term: 0,
             lineage: 0,
         }
     }
 
     pub fn waive(&mut self) {
-        self.are_waived = true;
+        (self.are_waived, self.has_lost_commits) = (true, false);
         self.start_history_over();
     }
 
@@ -99,7 +108,7 @@ impl Checks {
     }
 
     pub fn follow_lineage(&mut self, lineage: u64) {
-        self.lineage = lineage;
+        (self.lineage, self.least_term) = (lineage, 0);
         self.applied.clear();
         self.leaders.clear();
     }
@@ -123,6 +132,7 @@ impl Checks {
             require!(
                 Saved,
                 !is_replica
+                    || self.has_lost_commits
                     || !self.logs.binds(shard, active.epoch.number)
                     || store.state(self.replica_with(shard, store.sharding())).log.last()
                         >= active.activation.start,
@@ -142,7 +152,21 @@ impl Checks {
         }
         if let Some(term) = core.serving_term() {
             let first = *self.leaders.entry(term).or_insert(id);
-            require!(Invariant, first == id, "members {first} and {id} both lead in term {term}");
+            // Votes go back with the logs.
+            require!(
+                Invariant,
+                first == id || self.may_lose_commits,
+                "members {first} and {id} both lead in term {term}"
+            );
+        }
+        let is_new_term = self.applied.last_key_value().is_some_and(|(_, last)| last.0 < core.applied().term);
+        if self.may_lose_commits && is_new_term && core.applied().index <= self.last_applied() {
+            info!("the coordinators have lost commits");
+            (self.has_lost_commits, self.least_term) = (true, core.applied().term);
+            self.applied.clear();
+        }
+        if core.applied().term < self.least_term {
+            return false;
         }
         let (at, is_first) = (core.applied(), core.applied().index > self.last_applied());
         let found = (at.term, core.map().version());
@@ -255,7 +279,7 @@ impl World {
             "{voters:?} span {zones} zones"
         );
         for &member in destroyed {
-            let is_needed = self.checks.is_in_use(member);
+            let is_needed = self.checks.is_in_use(member) && !self.checks.has_lost_commits;
             require!(DestroyedOnlyOnProof, !is_needed, "member {member} is in use after it was destroyed");
         }
         let moment = if *voters == voters_before { Moment::MapChanged } else { Moment::VotersChanged };

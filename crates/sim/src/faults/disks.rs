@@ -5,7 +5,7 @@
 //! prove the latest state. Ebb must then wait, so such a run need not converge. Some runs empty
 //! disks at any time instead, and never put an old one back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::slots::{first_rank, rank_of, slot_of};
@@ -49,6 +49,8 @@ pub struct Losses {
     pub flipped_back: bool,
     pub store_was_hit: bool,
     pub reads_fail_until: BTreeMap<MemberId, Time>,
+    /// Whose logs have gone back unnoticed since the cluster was last whole.
+    pub(super) old_voters: BTreeSet<MemberId>,
     pub(super) seed_logs: Option<super::voters::SeedLogs>,
 }
 
@@ -110,6 +112,9 @@ impl World {
         if self.checks.history.acknowledged == 0 || (must_wait && !is_healthy) {
             info!("held back: the cluster isn't whole");
             return false;
+        }
+        if is_healthy {
+            losses.old_voters.clear();
         }
         losses.last_at = Some(self.env.now);
         losses.may_be_stuck |= !is_healthy;

@@ -35,6 +35,8 @@ pub enum Scheme {
     OldVoterBesideLostLogs,
     /// The same, but if the seed is among that rest, it returns on a log from its time as sole voter.
     OldVoterBesideOldSeed,
+    /// The same majority, of which two come back on old logs, and the rest lose theirs. Raft then loses the commits.
+    TwoOldVoters,
     /// Every pod is deleted early in a deep shrink.
     BadRollout,
     /// A shard moves to new members. Then every coordinator's log is lost, but for one from before the move.
@@ -80,6 +82,7 @@ impl World {
             Scheme::ForgetfulVoter
             | Scheme::OldVoterBesideLostLogs
             | Scheme::OldVoterBesideOldSeed
+            | Scheme::TwoOldVoters
             | Scheme::FailedVoterSyncs
             | Scheme::DamagedVoters => {
                 let leader = self.find_leader(Site::Orchestrator, 0).map(|((leader, _), _)| leader);
@@ -131,8 +134,14 @@ impl World {
                 self.replace(cast[2]);
                 self.env.up_to(millis(1500))
             }
-            Scheme::ForgetfulVoter | Scheme::OldVoterBesideLostLogs | Scheme::OldVoterBesideOldSeed => {
+            Scheme::ForgetfulVoter
+            | Scheme::OldVoterBesideLostLogs
+            | Scheme::OldVoterBesideOldSeed
+            | Scheme::TwoOldVoters => {
                 let minority = cast.split_off(cast.len() / 2 + 1);
+                if scheme == Scheme::TwoOldVoters {
+                    self.members.entry(cast[0]).and_modify(|member| member.backup = Some(member.durable()));
+                }
                 self.isolate(&minority, millis(2000));
                 millis(1999)
             }
@@ -201,6 +210,10 @@ impl World {
             Scheme::OldVoterBesideOldSeed if self.may_lose_disks(false) => {
                 self.outvote_with_old_log(&cast);
                 self.put_back_seed_log_among(others);
+            }
+            Scheme::TwoOldVoters if self.may_lose_disks(false) => {
+                self.outvote_with_old_log(&cast[..1]);
+                self.outvote_with_old_log(&cast[1..]);
             }
             Scheme::OldAndEmptyWitnesses if self.quorum_survives(&cast[1..]) && self.may_lose_disks(true) => {
                 self.swap_disk(DiskFault::Old, last, soon);

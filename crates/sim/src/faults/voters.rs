@@ -65,6 +65,11 @@ impl World {
         let member = self.members.get_mut(&old).expect("it exists");
         let Some(backup) = &member.backup else { return };
         (member.disk.quorum_log, member.marks) = (backup.quorum_log.clone(), Marks::default());
+        let losses = &mut self.nemesis.losses;
+        losses.old_voters.insert(old);
+        if losses.old_voters.len() > 1 {
+            (losses.may_be_stuck, self.checks.may_lose_commits) = (true, true);
+        }
     }
 
     /// They have just been stopped.
