@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [kind, bytes @ ..] = input else { return };
     let check = KINDS[usize::from(*kind) % KINDS.len()];
     check(bytes);
-    check(&[&(bytes.len() as u32 + 1).to_le_bytes()[..], &[ebb_net::frame::FRAME_VERSION], bytes].concat());
+    check(&[&(bytes.len() as u32 + 1).to_le_bytes()[..], &[ebb_protocol::format::committed()], bytes].concat());
 });
 
 fn check<T: Serialize + DeserializeOwned>(bytes: &[u8]) {

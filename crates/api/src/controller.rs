@@ -64,6 +64,11 @@ impl ControllerPlace {
         let ip = if listen.ip().is_unspecified() { advertise } else { listen.ip() };
         ControllerPlace { address: SocketAddr::new(ip, listen.port()), endpoint_ip: advertise }
     }
+
+    pub fn in_home(home: &crate::Home, listen: SocketAddr) -> Self {
+        let advertised = std::fs::read_to_string(home.advertise_file()).ok().and_then(|ip| ip.parse().ok());
+        ControllerPlace::new(listen, advertised.unwrap_or(listen.ip()))
+    }
 }
 
 /// What a new controller needs besides the token file.
@@ -83,6 +88,7 @@ pub struct ControllerRow {
     pub leader: bool,
     /// It votes, and has caught up with the leader.
     pub ready: bool,
+    pub version: Option<String>,
 }
 
 impl ControllerRow {

@@ -30,6 +30,7 @@ use crate::{Error, ErrorKind, Result};
 ///     tls.pem             the API's certificate and key
 ///     lock  orchestrator.log
 /// controllers/N/          a home like this one for each further controller on this machine
+/// releases/               the programs of the latest upgrade
 /// hosts/NAME/             one agent's own folder: its volumes, pods and logs
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]

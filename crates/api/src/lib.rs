@@ -19,6 +19,7 @@ mod record;
 mod report;
 mod request;
 mod spec;
+mod upgrade;
 pub mod words;
 
 pub use client::{Client, Link, Touched, Watch};
@@ -36,3 +37,4 @@ pub use record::*;
 pub use report::*;
 pub use request::*;
 pub use spec::*;
+pub use upgrade::*;

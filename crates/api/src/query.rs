@@ -30,6 +30,9 @@ pub enum Query {
     Volumes,
     Clusters,
     Rollouts,
+    Upgrade,
+    /// From an agent, before it touches a volume.
+    CheckVersion(String),
     Select(crate::Selection),
     Changes {
         filter: Filter,
@@ -92,6 +95,8 @@ pub enum Filter {
     Host(String),
     /// For the endpoint: every cluster (trimmed likewise), secret and address.
     Endpoints,
+    /// Only the record of the latest upgrade, which hosts and endpoints get too.
+    Upgrade,
 }
 
 /// A point in the stream of changes.

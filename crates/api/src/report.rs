@@ -354,6 +354,7 @@ pub struct PodRow {
     pub volume: Option<String>,
     pub restarts: u32,
     pub last_exit: Option<String>,
+    pub version: Option<String>,
 }
 
 impl From<&Pod> for PodRow {
@@ -370,6 +371,7 @@ impl From<&Pod> for PodRow {
             volume: pod.cluster().map(|_| pod.metadata.name.clone()),
             restarts: pod.status.restarts,
             last_exit: pod.status.last_exit.as_ref().map(|exit| exit.message.clone()),
+            version: pod.status.version.clone(),
         }
     }
 }

@@ -62,6 +62,10 @@ pub enum Request {
     Operate(Batch),
     /// From the orchestrator itself, again and again while a rollout is open.
     AdvanceRollouts,
+    /// Likewise while an upgrade may yet be rolled back, and whenever somebody asks about it.
+    AdvanceUpgrade(Vec<crate::ControllerRow>),
+    /// From each controller, agent and gateway, once there has been an upgrade.
+    Daemon(Box<crate::DaemonReport>),
     /// From the orchestrator itself, before it shows that figure.
     NoteMoved {
         cluster: String,
@@ -96,6 +100,8 @@ pub enum Reply {
     MayDelete(bool),
     /// For a `Join` that is refused. With `must_stop`, another machine has the name, so no pod may run on this one.
     Contested { why: String, must_stop: bool },
+    /// For `AdvanceUpgrade`.
+    Upgrade(Option<crate::UpgradeRow>),
     /// For the rest: the store's version afterwards.
     Version(u64),
 }
@@ -190,6 +196,7 @@ pub enum Command {
         command: Box<Command>,
         pace: crate::RolloutPace,
     },
+    Upgrade(crate::UpgradeCommand),
     /// Without the checks for likely mistakes: undoing a scale, and maintenance in too many zones.
     Forced(Box<Command>),
 }
@@ -308,7 +315,7 @@ impl Join {
             zone: zone.into(),
             ip: std::net::Ipv4Addr::LOCALHOST.into(),
             pid: 1,
-            version: env!("CARGO_PKG_VERSION").into(),
+            version: ebb_protocol::format::build().version.into(),
             volume_root: format!("/{host}").into(),
             fingerprint: String::new(),
             vacated: BTreeSet::new(),

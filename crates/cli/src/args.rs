@@ -63,6 +63,10 @@ pub enum Role {
     Gateway,
     Tunnel,
     Reaper,
+    Fallback,
+    /// These two only answer a question of the release before.
+    Describe,
+    Inspect,
 }
 
 /// Commands that act on this machine's processes.
@@ -193,6 +197,8 @@ pub enum Change {
     Resume(Clusters),
     /// Hand off these hosts' primaries and clients, and hold back copies and replacement for a while
     Maintenance(crate::maintenance::Options),
+    /// Move the installation to another release while it serves, go back, or make that final
+    Upgrade(crate::upgrade::Options),
     /// Drop hosts that are gone for good; their members leave through the ledger
     Forget {
         #[arg(required = true, value_name = "HOST")]

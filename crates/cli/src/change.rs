@@ -70,6 +70,9 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Maintenance(options) => {
             return maintenance::roll(&Client::for_home(home)?, options, format).await;
         }
+        Change::Upgrade(options) => {
+            return crate::upgrade::run(&Client::for_home(home)?, options, format).await;
+        }
         Change::Forget { hosts, controller: true, .. } => {
             let [name] = &hosts[..] else {
                 return Err(Error::invalid("forget one controller at a time").into());
@@ -95,7 +98,11 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
     if asks && !dry_run && stdin().is_terminal() && stderr().is_terminal() {
         confirm(&client.command(command.clone(), true).await?)?;
     }
-    let outcome = client.command(command, dry_run).await?;
+    show(client.command(command, dry_run).await?, format)
+}
+
+/// Fails if the request isn't saved.
+pub fn show(outcome: Outcome, format: Format) -> Result<()> {
     outcome.warnings.iter().for_each(|warning| output::note(&format!("warning: {warning}")));
     for Preview { name, warnings, .. } in &outcome.clusters {
         warnings.iter().for_each(|warning| output::note(&format!("warning: {name}: {warning}")));

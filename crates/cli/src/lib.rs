@@ -13,6 +13,7 @@ pub mod output;
 mod read;
 mod role;
 mod selection;
+mod upgrade;
 pub mod view;
 mod wait;
 
@@ -27,7 +28,14 @@ use crate::output::Format;
 
 pub fn main() -> ExitCode {
     ebb_host::reserve_descriptors();
-    let Cli { home, output: format, action } = Cli::parse();
+    let Cli { home, output: format, action } = match Cli::try_parse() {
+        // Only now is the program's hash worth working out.
+        Err(asked) if asked.kind() == clap::error::ErrorKind::DisplayVersion => {
+            let shown = output::write(&format!("ebb {}\n", ebb_release::own()));
+            return shown.map_or_else(|error| report(&error), |()| ExitCode::SUCCESS);
+        }
+        parsed => parsed.unwrap_or_else(|error| error.exit()),
+    };
     let home = || Ok::<_, anyhow::Error>(Home::locate(home)?);
     let result = match action {
         Action::Internal { role, path } => return role::play(role, &path),

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::ExitCode;
 
+use ebb_host::{process, upgrade};
 use ebb_protocol::launch::CONTROL_NICENESS;
 use tracing::Level;
 
@@ -11,10 +12,21 @@ use crate::args::Role;
 /// Each role builds the runtime that it needs, so no thread is started before it.
 pub fn play(role: Role, path: &Path) -> ExitCode {
     abort_on_panic();
+    // It may have been started as `/proc/self/exe`.
+    let _ = rustix::thread::set_name(c"ebb");
     // The allocator would clear 2 MiB for each thread. Pods inherit this, and a member with data undoes it.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     set_priority(matches!(role, Role::Orchestrator | Role::Operator | Role::Agent));
+    if let Some(Err(error)) = part_of_a_home(role).map(|role| upgrade::enter(role, path)) {
+        return crate::report(&error);
+    }
     let run = match role {
+        Role::Describe => {
+            return crate::output::write(&ebb_release::describe())
+                .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+        }
+        Role::Inspect => ebb_host::run_inspection,
+        Role::Fallback => ebb_host::run_fallback,
         Role::Member => return ebb_member::run(path, start_logging),
         Role::Orchestrator => run_orchestrator,
         Role::Operator => ebb_operator::run,
@@ -28,9 +40,21 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
     run(path)
 }
 
+fn part_of_a_home(role: Role) -> Option<process::Role> {
+    match role {
+        Role::Orchestrator => Some(process::Role::Orchestrator),
+        Role::Operator => Some(process::Role::Operator),
+        Role::Member => Some(process::Role::Member),
+        Role::Agent => Some(process::Role::Agent),
+        Role::Endpoint => Some(process::Role::Endpoint),
+        Role::Gateway => Some(process::Role::Gateway),
+        Role::Tunnel | Role::Reaper | Role::Fallback | Role::Describe | Role::Inspect => None,
+    }
+}
+
 fn run_orchestrator(home: &Path) -> ExitCode {
     let bound = || ebb_host::files::keep_log_bounded(ebb_api::Home::new(home)?.orchestrator_log());
-    if let Err(error) = bound() {
+    if let Err(error) = bound().and_then(|()| upgrade::follow_as_controller(home)) {
         tracing::error!("{error:#}");
         return ExitCode::FAILURE;
     }
@@ -56,6 +80,7 @@ fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
+        upgrade::note_panic(panic.payload_as_str().unwrap_or_default());
         std::process::abort();
     }));
 }

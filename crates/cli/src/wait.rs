@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use ebb_api::{
     Client, Error, HostRow, Period, RolloutRow, RolloutState, RolloutSummary, Selection, Status, StepStage,
-    VolumeRow,
+    UpgradeRow, VolumeRow,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -85,6 +85,9 @@ impl Patience {
 pub async fn run(client: &Client, clusters: Selection, limit: Option<Period>, format: Format) -> Result<()> {
     let (started, mut patience) = (Instant::now(), Patience::new(limit.map(|limit| limit.0)));
     let mut progress = Progress::new();
+    if clusters == Selection::All {
+        follow_upgrade(client, &mut patience, &mut progress).await?;
+    }
     let names = follow_rollouts(client, &clusters, &mut patience, &mut progress).await?;
     let mut bests = vec![[0; 4]; names.len()];
     let statuses = loop {
@@ -176,6 +179,49 @@ async fn check_stopped_clusters(client: &Client) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Waits until every machine that is up runs what the latest upgrade says, or its rollout has halted.
+async fn follow_upgrade(client: &Client, patience: &mut Patience, progress: &mut Progress) -> Result<()> {
+    let (mut outage, mut last) = (Outage::default(), String::new());
+    loop {
+        let look = async { Ok((client.rollouts().await?, client.upgrade().await?)) };
+        let answer = timeout(patience.left().max(FIRST_LOOK), look).await;
+        let mut awaited = "the orchestrator doesn't answer; try `ebb up`".to_owned();
+        if let Some((mut rollouts, upgrade)) = answer.map_or(Ok(None), |answer| outage.ride_out(answer))? {
+            let Some(UpgradeRow { from, to, stage, rollout, waiting_on, failure, .. }) = upgrade else {
+                return Ok(());
+            };
+            rollouts.retain(|row| Some(&row.summary.name) == rollout.as_ref() && stage.is_advancing());
+            match failure {
+                Some(why) if stage.is_at_rest() && stage.is_undone() => {
+                    bail!("the upgrade to {to} was rolled back: {why}; `ebb upgrade --rollback` clears this")
+                }
+                Some(why) if stage.is_at_rest() => {
+                    bail!("{why}; give `ebb upgrade --to` again, or roll it back")
+                }
+                _ if stage.is_at_rest() && waiting_on.is_none() => return Ok(()),
+                _ if rollouts.iter().any(|row| row.summary.state == RolloutState::Halted) => return Ok(()),
+                _ => {}
+            }
+            awaited = if stage.is_undone() {
+                format!("going back to {from}")
+            } else {
+                format!("upgrading to {to}")
+            };
+            awaited.extend(waiting_on.map(|what| format!(": {what}")));
+            let is_soaking =
+                rollouts.iter().flat_map(|row| &row.clusters).any(|it| it.stage == StepStage::Soaking);
+            if std::mem::replace(&mut last, awaited.clone()) != awaited || is_soaking {
+                patience.renew();
+            }
+            progress.show(|| awaited.clone(), || format!("{awaited}\n"));
+        }
+        if patience.left().is_zero() {
+            bail!(TimedOut(format!("waited {}; {awaited}", patience.spent())));
+        }
+        sleep(REFRESH).await;
+    }
 }
 
 /// Waits until no rollout has work left on the selected clusters, and returns their names. A cluster that is named

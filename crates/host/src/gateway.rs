@@ -3,6 +3,9 @@
 //! It follows the orchestrator by itself, so it needs no agent once it runs. It keeps what it knows in a file, so it
 //! serves on, and starts again on the same ports, while the orchestrator is down.
 
+mod channel;
+mod succession;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
@@ -17,12 +20,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+use self::succession::Predecessor;
 use crate::host_dir::{HostDir, children};
 use crate::memory::Memory;
 use crate::ports::Ports;
 use crate::process::{self, Process};
 use crate::saver::Saver;
 use crate::seal::{self, Sealer};
+use crate::upgrade::{Follower, News, Unit};
 use crate::{FORMAT, Settings, Setup, files, off_thread};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -52,16 +57,15 @@ pub fn start(executable: &Path, role: process::Role, path: &Path, folder: &Path)
 }
 
 /// Every local agent does this for the endpoint too, which so comes back as long as any of them runs.
-pub(crate) async fn keep_running(executable: PathBuf, role: process::Role, path: PathBuf, folder: PathBuf) {
+pub(crate) async fn keep_running(role: process::Role, path: PathBuf, folder: PathBuf) {
     let wanted = path.clone();
     let running = off_thread(move || process::find(|found, at| found == role && at == wanted)).await;
     if running.is_ok_and(|running| running.is_empty()) {
         seal::note_host_restart(&folder);
     }
     loop {
-        let (began, executable, path, folder) =
-            (Instant::now(), executable.clone(), path.clone(), folder.clone());
-        match off_thread(move || start(&executable, role, &path, &folder)).await {
+        let (began, path, folder) = (Instant::now(), path.clone(), folder.clone());
+        match off_thread(move || start(ebb_release::own_file(), role, &path, &folder)).await {
             Ok(Some(process)) => drop(process.ended().await),
             Ok(None) => {}
             Err(error) => warn!("cannot start the {}: {error:#}", role.name()),
@@ -101,27 +105,35 @@ struct Front {
     meters: watch::Sender<BTreeMap<String, Meter>>,
     saver: Saver<Remembered>,
     sealer: Sealer,
+    /// Keeps a second one from starting.
+    lock: File,
+    news: News,
 }
 
 pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
     let home = Home::new(home)?;
     let setup = Setup::read(&home)?.context("this home has never been started; run `ebb up`")?;
     let ports = Ports { ip: setup.ip, range: setup.ports, memory: Memory::of_this_user() };
-    let (_lock, mut front) = Front::start(None, home.clone(), endpoint_folder(&home), ports)?;
-    front.follow(&Client::for_home(&home)?).await
+    let (mut follower, news) = Follower::new(Unit::new(process::Role::Endpoint, home.root())?);
+    let client = Client::for_home(&home)?;
+    let mut front = Front::start(None, home.clone(), endpoint_folder(&home), ports, news, &client).await?;
+    front.serve(&client, &mut follower).await;
+    Ok(())
 }
 
-/// Follows the orchestrator that the agent's settings name, with its connections open throughout. It ends only if the
-/// host is given another address, and the agent then starts it again.
+/// Follows the orchestrator that the agent's settings name, with its connections open throughout. It ends once it has a
+/// successor, or if the host is given another address, and the agent then starts it again.
 pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
     let mut settings: Settings = files::read_json(settings_file)?;
     let mut client = settings.client(settings_file)?;
     let ports = Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() };
     let home = Home::new(settings_file.ancestors().nth(3).context("the agent's file is not inside a home")?)?;
-    let (_lock, mut front) = Front::start(Some(&settings), home, folder_beside(settings_file), ports)?;
+    let (mut follower, news) = Follower::new(Unit::new(process::Role::Gateway, settings_file)?);
+    let mut front =
+        Front::start(Some(&settings), home, folder_beside(settings_file), ports, news, &client).await?;
     while settings.ip == front.ports.ip {
         (settings, client) = tokio::select! {
-            never = front.follow(&client) => never,
+            () = front.serve(&client, &mut follower) => break,
             changed = next_settings(settings_file, &settings) => changed,
         };
         info!("the agent's settings have changed");
@@ -195,14 +207,25 @@ pub(crate) fn ports_kept_for_others(home: &Home, owner: &Path) -> BTreeSet<u16> 
 }
 
 impl Front {
-    /// Also returns the lock that keeps a second one from starting.
-    fn start(host: Option<&Settings>, home: Home, folder: PathBuf, ports: Ports) -> Result<(File, Self)> {
+    async fn start(
+        host: Option<&Settings>,
+        home: Home,
+        folder: PathBuf,
+        ports: Ports,
+        news: News,
+        client: &Client,
+    ) -> Result<Self> {
         files::create_private_dir(&folder)?;
-        let lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
+        let (predecessor, lock) = match Predecessor::find()? {
+            Some((predecessor, lock)) => (Some(predecessor), lock),
+            None => (None, files::lock_soon(&folder.join("lock"))?.context("it is already running")?),
+        };
         files::keep_log_bounded(folder.join("log"))?;
         let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
-        let front = Self {
+        let mut front = Self {
+            lock,
+            news,
             sealer: Sealer::start(&folder),
             host: host.map(|host| host.name.clone()),
             has_peers: false,
@@ -215,7 +238,10 @@ impl Front {
             meters: watch::Sender::default(),
             saver: Saver::start()?,
         };
-        Ok((lock, front))
+        if let Some(predecessor) = predecessor {
+            front.succeed(predecessor, client).await?;
+        }
+        Ok(front)
     }
 
     async fn follow(&mut self, client: &Client) -> ! {
@@ -240,6 +266,7 @@ impl Front {
                 let touched = if opened.is_ok() { watch.next().await? } else { watch.refresh().await? };
                 self.has_peers = !client.known_controllers().is_empty();
                 self.learn(watch.objects(), &touched);
+                self.news.tell(&watch);
                 opened
             };
             let Err(error) = step.await else {
@@ -350,7 +377,10 @@ impl Front {
     }
 
     fn open(&mut self, cluster: &str) -> Result<()> {
-        let listener = self.listen(cluster)?;
+        self.open_on(cluster, self.listen(cluster)?)
+    }
+
+    fn open_on(&mut self, cluster: &str, listener: TcpListener) -> Result<()> {
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let served = self.clusters.get_mut(cluster).expect("it is served");

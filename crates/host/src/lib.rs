@@ -16,6 +16,7 @@ pub mod process;
 mod saver;
 mod seal;
 mod settings;
+pub mod upgrade;
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -40,6 +41,18 @@ pub fn run_endpoint(home: &Path) -> ExitCode {
 /// `ebb internal gateway FILE`, with the agent's file.
 pub fn run_gateway(settings: &Path) -> ExitCode {
     serve(gateway::run_on_host(settings))
+}
+
+/// `ebb internal fallback PATH`, with the path of the controller or the agent that it watches.
+pub fn run_fallback(path: &Path) -> ExitCode {
+    serve(upgrade::run_fallback(path))
+}
+
+/// `ebb internal inspect HOST`, which fails if this program can't read that host's volumes.
+pub fn run_inspection(host: &Path) -> ExitCode {
+    agent::inspect(host)
+        .inspect_err(|error| eprintln!("{error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
 /// Runs a role until it ends, and logs why if it fails.

@@ -23,9 +23,13 @@ use tokio::net::unix::pipe;
 /// How long a killed process may take to end.
 const DYING: Duration = Duration::from_secs(60);
 
+/// Set for a process that its predecessor has started with another program, on purpose.
+pub(crate) const CHOSEN_VARIABLE: &str = "EBB_SUCCESSOR";
+
 /// Those that start others come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
+    Fallback,
     Orchestrator,
     Agent,
     Endpoint,
@@ -37,7 +41,8 @@ pub enum Role {
 }
 
 impl Role {
-    const ALL: [Role; 8] = [
+    const ALL: [Role; 9] = [
+        Role::Fallback,
         Role::Orchestrator,
         Role::Agent,
         Role::Endpoint,
@@ -50,6 +55,7 @@ impl Role {
 
     pub fn name(self) -> &'static str {
         match self {
+            Role::Fallback => "fallback",
             Role::Orchestrator => "orchestrator",
             Role::Agent => "agent",
             Role::Endpoint => "endpoint",
@@ -64,6 +70,7 @@ impl Role {
     pub fn command(self, executable: &Path, path: &Path) -> Command {
         let mut command = Command::new(executable);
         command.arg0("ebb").args(["internal", self.name()]).arg(path);
+        command.env_remove(CHOSEN_VARIABLE).env(ebb_release::HASHES_VARIABLE, ebb_release::known_hashes());
         command
     }
 
@@ -111,7 +118,7 @@ impl std::fmt::Display for Exit {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Exit::Code(code) => write!(f, "exited with code {code}"),
-            Exit::Signal(signal) => write!(f, "was killed by signal {signal}"),
+            Exit::Signal(signal) => write!(f, "{} {signal}", ebb_api::Exit::SIGNALLED),
             Exit::Unknown => write!(f, "ended"),
         }
     }
@@ -130,6 +137,15 @@ impl Process {
     fn open(pid: u32) -> io::Result<Process> {
         let raw = Pid::from_raw(pid as i32).ok_or(Errno::SRCH)?;
         Ok(Process { pid, handle: rustix::process::pidfd_open(raw, PidfdFlags::empty())? })
+    }
+
+    /// From a handle that this process's parent has opened on itself.
+    pub(crate) fn parent(handle: OwnedFd) -> Process {
+        Process { pid: std::os::unix::process::parent_id(), handle }
+    }
+
+    pub(crate) fn program_hash(&self) -> io::Result<String> {
+        ebb_release::hash_of_file(format!("/proc/{}/exe", self.pid).as_ref())
     }
 
     pub fn pid(&self) -> u32 {

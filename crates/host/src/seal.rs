@@ -72,6 +72,11 @@ impl Sealer {
         self.known.borrow().seal.is_some()
     }
 
+    pub fn is_saved(&self) -> bool {
+        let known = self.known.borrow();
+        known.seal == known.saved
+    }
+
     pub fn obey(&self, stored: &HostGateway, services: &BTreeMap<String, Service>) {
         self.known.send_if_modified(|known| {
             let before = known.stored.replace(stored.clone());

@@ -13,6 +13,7 @@ mod up;
 
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitCode, Stdio};
 
@@ -48,6 +49,20 @@ impl Installation {
         Installation::new(home, std::env::current_exe().context("cannot find this program's own file")?)
     }
 
+    /// Once a home has had an upgrade, its files are for the programs of that upgrade to write. If this is neither, it
+    /// becomes the settled one, with the same arguments.
+    pub fn defer_to_its_own_program(&self) -> Result<()> {
+        let (programs, own) = (ebb_release::Programs::of(&self.home), ebb_release::own);
+        let Some(upgrade) = programs.upgrade().filter(|it| it.releases().all(|release| release != own()))
+        else {
+            return Ok(());
+        };
+        let Ok(program) = programs.executable(upgrade.settled()) else { return Ok(()) };
+        eprintln!("this home runs ebb {}, not {}; `ebb upgrade` changes that", upgrade.settled(), own());
+        let error = std::process::Command::new(&program).arg0("ebb").args(std::env::args_os().skip(1)).exec();
+        Err(error).with_context(|| format!("cannot run {}", program.display()))
+    }
+
     pub fn home(&self) -> &Home {
         &self.home
     }
@@ -61,9 +76,12 @@ impl Installation {
         limits::raise();
         let hosts = self.home.hosts_dir();
         let is_of_this_home = |role, path: &Path| match role {
-            Role::Orchestrator if path.parent() == Some(&self.home.controllers_dir()) => true,
+            Role::Orchestrator | Role::Fallback if path.parent() == Some(&self.home.controllers_dir()) => {
+                true
+            }
             Role::Orchestrator | Role::Endpoint | Role::Tunnel => path == self.home.root(),
             Role::Agent | Role::Gateway | Role::Operator | Role::Member => path.starts_with(&hosts),
+            Role::Fallback => path == self.home.root() || path.starts_with(&hosts),
             Role::Reaper => false,
         };
         // Acting as another user, even root, would miss the processes and leave files that their owner can't write.

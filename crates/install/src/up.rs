@@ -124,6 +124,21 @@ pub(super) fn take(running: &mut Vec<Found>, role: Role, path: &Path) -> Option<
 impl Installation {
     /// Blocks, so it must not be called from async code.
     pub fn up(&self, options: &UpOptions) -> Result<UpReport> {
+        let deadline = Instant::now() + PATIENCE / 6;
+        loop {
+            let outcome = self.up_once(options);
+            let kind =
+                outcome.as_ref().err().and_then(|it| it.downcast_ref::<ebb_api::Error>()).map(|it| it.kind);
+            // A controller that changes its program breaks its connections.
+            let is_upgrading = || ebb_release::Programs::of(&self.home).upgrade().is_some();
+            if kind != Some(ebb_api::ErrorKind::Unreachable) || !is_upgrading() || Instant::now() > deadline {
+                return outcome;
+            }
+            std::thread::sleep(25 * POLL);
+        }
+    }
+
+    fn up_once(&self, options: &UpOptions) -> Result<UpReport> {
         if options.join.is_none() {
             let wants_no_hosts = options.hosts.as_ref().is_some_and(|hosts| hosts.0.is_empty());
             if Setup::read(&self.home)?.is_none() && !self.joined_hosts()?.is_empty() && !wants_no_hosts {

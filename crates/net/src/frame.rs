@@ -1,13 +1,13 @@
-//! Frames: a little-endian `u32` that counts the rest, a version byte, then one postcard value.
+//! Frames: a little-endian `u32` that counts the rest, the format, then one postcard value.
 
 use bytes::{Buf, BytesMut};
+use ebb_protocol::format;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{Gate, NetError};
 
-pub const FRAME_VERSION: u8 = 1;
 /// Frames flow only after the handshake, and a buffer takes memory only as their bytes arrive. Any entry that a log
 /// can hold fits, since an earlier release wrote some of hundreds of megabytes.
 pub const MAX_FRAME_BYTES: usize = u32::MAX as usize - 1;
@@ -24,7 +24,7 @@ const SIZED_EXACTLY: std::ops::Range<usize> = KEPT_BUFFER..128 << 20;
 pub enum FrameError {
     #[error("a frame of {0} bytes is outside the limits of 1 to {MAX_FRAME_BYTES}")]
     Length(usize),
-    #[error("the peer speaks frame version {0}, and this build speaks {FRAME_VERSION}")]
+    #[error("the peer writes format {0}, which this build can't read")]
     Version(u8),
     #[error("a frame doesn't hold the expected message: {0}")]
     Malformed(#[from] postcard::Error),
@@ -35,7 +35,7 @@ pub enum FrameError {
 /// Appends one frame. On an error the buffer is left as it was.
 pub fn encode<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) -> Result<(), FrameError> {
     let start = buffer.len();
-    buffer.extend_from_slice(&[0, 0, 0, 0, FRAME_VERSION]);
+    buffer.extend_from_slice(&[0, 0, 0, 0, format::committed()]);
     let written = postcard::to_io(message, &mut *buffer).map(drop).map_err(FrameError::from);
     let length = buffer.len() - start - LENGTH_BYTES;
     if let Err(error) = written.and_then(|()| check_length(length)) {
@@ -51,7 +51,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>, F
     let Some((length, rest)) = bytes.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
     let length = u32::from_le_bytes(*length) as usize;
     check_length(length)?;
-    if let Some(&version) = rest.first().filter(|&&version| version != FRAME_VERSION) {
+    if let Some(&version) = rest.first().filter(|version| !format::build().formats.contains(version)) {
         return Err(FrameError::Version(version));
     }
     let Some(payload) = rest.get(1..length) else { return Ok(None) };

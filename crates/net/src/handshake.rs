@@ -7,14 +7,14 @@
 //!
 //! | Message | Fields, little-endian, with their bytes |
 //! | --- | --- |
-//! | Hello | [`MAGIC`] 1, version 1, channel 1, cluster 8, wanted member 4, own member 4, boot 8, nonce 16, tag 32 |
+//! | Hello | [`MAGIC`] 1, version 1, committed format 1, newest format 1, channel 1, cluster 8, wanted member 4, own member 4, boot 8, nonce 16, tag 32 |
 //! | Welcome | boot 8, nonce 16, tag 32 |
 //! | Confirmation | tag 32 |
 //!
 //! A tag covers the step's number and everything said so far. What follows is neither encrypted nor signed.
 
 use bytes::{Buf, BufMut};
-use ebb_protocol::{BootId, ClusterId, MemberId};
+use ebb_protocol::{BootId, ClusterId, MemberId, format};
 use ring::hmac;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -26,7 +26,7 @@ pub const MAGIC: u8 = 0xEB;
 const VERSION: u8 = 6;
 const NONCE_BYTES: usize = 16;
 const TAG_BYTES: usize = 32;
-const HELLO_BYTES: usize = 3 + 8 + 4 + 4 + 8 + NONCE_BYTES;
+const HELLO_BYTES: usize = 5 + 8 + 4 + 4 + 8 + NONCE_BYTES;
 const WELCOME_BYTES: usize = 8 + NONCE_BYTES;
 
 /// What a connection is for.
@@ -119,7 +119,8 @@ impl Identity {
         member: MemberId,
         channel: Channel,
     ) -> Result<(Handshake, Vec<u8>), NetError> {
-        let mut hello = vec![MAGIC, VERSION, channel as u8];
+        let mut hello =
+            vec![MAGIC, VERSION, format::committed(), *format::build().formats.end(), channel as u8];
         hello.put_u64_le(self.cluster.0);
         hello.put_u32_le(member.0);
         hello.put_u32_le(self.member.0);
@@ -151,6 +152,10 @@ impl Identity {
     fn check_hello(&self, mut hello: &[u8]) -> Result<Handshake, NetError> {
         if (hello.get_u8(), hello.get_u8()) != (MAGIC, VERSION) {
             return Err(NetError::Refused("the peer speaks another version"));
+        }
+        let (writes, reads) = (hello.get_u8(), hello.get_u8());
+        if !format::build().formats.contains(&writes) || reads < format::committed() {
+            return Err(NetError::Refused("one side has missed an upgrade that is final"));
         }
         let channel = Channel::ALL.get(usize::from(hello.get_u8()));
         let channel = *channel.ok_or(NetError::Refused("the peer asks for an unknown channel"))?;

@@ -194,6 +194,7 @@ impl View {
             Filter::All => true,
             Filter::Host(host) => logged.is_public || host_of(&logged.change) == Some(host),
             Filter::Endpoints => logged.is_public,
+            Filter::Upgrade => matches!(logged.change, Change::Request(RecordKey::Upgrade, _)),
         };
         let newest = recent.rev().filter(concerns).filter(|logged| match &logged.change {
             Change::Cluster(name, _) => sent.insert(name),
@@ -216,6 +217,12 @@ impl View {
         mut changes: Vec<Change>,
         changed: Option<BTreeSet<&RecordKey>>,
     ) -> Vec<Change> {
+        if let Filter::Endpoints | Filter::Upgrade = filter
+            && changed.as_ref().is_none_or(|keys| keys.contains(&RecordKey::Upgrade))
+            && let Some(record) = self.objects.records.get(&RecordKey::Upgrade)
+        {
+            changes.push(Change::Request(RecordKey::Upgrade, Some(record.clone().into())));
+        }
         let (Filter::Host(host), objects) = (filter, &self.objects) else { return changes };
         let labels = |key: &RecordKey| {
             let RecordKey::Cluster(id) = key else { return false };
@@ -276,6 +283,7 @@ fn filtered(objects: &Objects, filter: &Filter, change: &Change, removed: Option
             _ => host_of(removed.unwrap_or(change)) == Some(host),
         },
         Filter::Endpoints => false,
+        Filter::Upgrade => return None,
     };
     match change {
         _ if wanted => Some(change.clone()),

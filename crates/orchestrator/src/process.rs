@@ -32,7 +32,7 @@ pub fn run(home: &Path) -> ExitCode {
 }
 
 fn settings_from_environment() -> Result<Settings> {
-    let mut settings = Settings::default();
+    let mut settings = Settings { release: ebb_release::own().clone(), ..Settings::default() };
     for (variable, setting) in [
         ("EBB_TICKET_LIFETIME", &mut settings.ticket_lifetime),
         ("EBB_OPERATOR_TIMEOUT", &mut settings.operator_timeout),

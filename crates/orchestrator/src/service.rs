@@ -334,6 +334,7 @@ impl Service {
         };
         let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, self.feed.now());
         self.store_bytes_moved(&snapshot.cluster, &mut status).await;
+        status.warnings.extend(crate::upgrades::warning(&self.feed.read().objects));
         let lacking = self.lack_of_keepers();
         if status.converged { &mut status.warnings } else { &mut status.waiting_on }.extend(lacking);
         let silent = snapshot.cluster.endpoint.filter(|it| self.collector.endpoint_is_up(*it) == Some(false));

@@ -1,7 +1,10 @@
 //! Whether a change may spread: from one cluster of a rollout to the next, or from one zone of a cluster to the next.
 
+use std::collections::BTreeMap;
+
 use ebb_api::words::count;
-use ebb_api::{Drain, Snapshot, State};
+use ebb_api::{Drain, Exit, Pod, PodStatus, Release, Snapshot, State, Upgrade};
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::Observation;
 use jiff::Timestamp;
 
@@ -71,4 +74,62 @@ pub fn judge(
         _ => Verdict::Busy,
     };
     (verdict, status.drain)
+}
+
+/// Amends a verdict for an upgrade. The cluster needn't finish a change that it is in, nor wait for a host that is away.
+pub fn judge_for_upgrade(
+    verdict: Verdict,
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    upgrade: &Upgrade,
+    now: Timestamp,
+) -> Verdict {
+    let is_attended = |member: MemberId| snapshot.host_of(member).is_some_and(|host| host.ready);
+    let mut staying = snapshot.pods.iter().filter(|(member, _)| snapshot.stage(**member).is_none());
+    if let Some(why) = staying.find_map(|(_, pod)| crash_loop(pod, &upgrade.to, now)) {
+        return Verdict::Failed(why);
+    }
+    let down = Vec::from_iter(seen.iter().flat_map(|seen| &seen.members).filter(|member| !member.up));
+    let lacks_only_hosts = !down.is_empty() && !down.iter().any(|member| is_attended(member.spec.id));
+    let release = upgrade.release_of_cluster(snapshot.cluster.id);
+    let lags = snapshot
+        .pods
+        .iter()
+        .any(|(member, pod)| is_attended(*member) && pod.status.runs_another_than(release));
+    match verdict {
+        Verdict::Blocked(_) if !lacks_only_hosts => verdict,
+        Verdict::Failed(_) | Verdict::Troubled(_) => verdict,
+        _ if lags || seen.is_none() => Verdict::Busy,
+        _ => Verdict::Converged,
+    }
+}
+
+/// With how many exits in a row it ends. A pod's streak starts anew with each release.
+fn recent_exit<'a>(pod: &'a Pod, release: &Release, now: Timestamp) -> Option<(&'a Exit, u32)> {
+    let (exit, streak) = (pod.status.last_exit.as_ref()?, pod.status.streak?);
+    let is_recent = now.duration_since(exit.at).unsigned_abs() < PodStatus::STEADY;
+    (is_recent && pod.status.version == Some(release.to_string())).then_some((exit, streak.exits))
+}
+
+/// Says so if the pod keeps ending by itself with this release.
+pub fn crash_loop(pod: &Pod, release: &Release, now: Timestamp) -> Option<String> {
+    let (exit, _) =
+        recent_exit(pod, release, now).filter(|(exit, _)| exit.is_failure() || exit.is_crash())?;
+    pod.status.crash_loop().map(|_| format!("{} {}", pod.metadata.name, exit.message))
+}
+
+/// Says so if members keep crashing with this release in several zones, which no one machine explains.
+pub fn crashes_across_zones<'a>(
+    pods: impl Iterator<Item = &'a Pod>,
+    release: &Release,
+    now: Timestamp,
+) -> Option<String> {
+    let crash = |pod: &'a Pod| {
+        let (exit, _) =
+            recent_exit(pod, release, now).filter(|(exit, exits)| exit.is_crash() && *exits > 1)?;
+        Some((&pod.zone, (&pod.metadata.name, &exit.message)))
+    };
+    let zones = BTreeMap::from_iter(pods.filter_map(crash));
+    let (name, why) = zones.values().next().filter(|_| zones.len() > 1)?;
+    Some(format!("members keep crashing in {}; {name} {why}", count(zones.len(), "zone")))
 }

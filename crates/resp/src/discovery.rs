@@ -106,7 +106,7 @@ fn config(subcommand: &[u8], patterns: &[Bytes]) -> Reply {
 fn info(wanted: &[Bytes], server: &dyn Server) -> Reply {
     let identity = format!(
         "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:ebb\r\nebb_version:{}",
-        env!("CARGO_PKG_VERSION"),
+        ebb_protocol::format::build().version,
     );
     let sections = [
         ("Server", identity.as_str()),

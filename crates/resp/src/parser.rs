@@ -7,6 +7,7 @@ use std::mem;
 
 use bytes::{Buf, Bytes, BytesMut};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
+use serde::{Deserialize, Serialize};
 
 use crate::inline;
 
@@ -49,7 +50,8 @@ pub(crate) enum Sender {
     MayResend,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Parser {
     arguments: Vec<Bytes>,
     arguments_bytes: usize,
@@ -105,7 +107,7 @@ impl Skimmer {
 }
 
 /// Of a request or a transaction.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Size {
     arguments: usize,
     bytes: usize,

@@ -2,6 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
+use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::Server;
@@ -32,7 +33,9 @@ pub enum Step {
     Close(Bytes),
 }
 
-#[derive(Default)]
+/// A gateway passes it to its successor, so its fields' names and meanings are part of the format.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Session {
     id: u64,
     parser: Parser,

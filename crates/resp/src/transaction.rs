@@ -1,6 +1,9 @@
 //! The commands between `MULTI` and `EXEC`.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::command::Command;
 use crate::once::Once;
@@ -8,7 +11,8 @@ use crate::parser::{REQUEST_TOO_LARGE, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply};
 use crate::request::{Call, Work};
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Transaction {
     once: Option<Box<Once>>,
     calls: Vec<Call>,
@@ -16,7 +20,7 @@ pub(crate) struct Transaction {
     slot: Option<u16>,
     crosses_slots: bool,
     /// A command was refused, so `EXEC` will be too, with this error.
-    aborted: Option<&'static str>,
+    aborted: Option<Cow<'static, str>>,
 }
 
 impl Transaction {
@@ -55,7 +59,7 @@ impl Transaction {
     }
 
     pub fn abort(&mut self, error: &'static str) {
-        let (crosses_slots, aborted) = (self.crosses_slots, self.aborted.or(Some(error)));
+        let (crosses_slots, aborted) = (self.crosses_slots, self.aborted.take().or(Some(error.into())));
         *self = Self { aborted, crosses_slots, ..Self::default() };
     }
 

@@ -9,9 +9,10 @@ use crate::faults::{DiskFault, Fault, GatewayFault, Reach, Scheme, SplitFault, U
 use crate::scenario::{Plot, Scenario};
 use crate::{Broken, Summary, fleet, salvage};
 
-/// These take faults that random runs would hardly ever line up. The tests of `replication` and `director` do, with each
-/// guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 11] = [
+/// These take faults that random runs would hardly ever line up. The tests of `replication`, `director` and `orchestrator` do,
+/// with each guard on and off.
+pub const STAGED_ELSEWHERE: [Guard; 12] = [
+    Guard::FinalizeIsSavedFirst,
     Guard::PassesFollowTheExclusion,
     Guard::OnlyReplicasOnDiskVouch,
     Guard::EveryReplicaVouches,
@@ -186,7 +187,8 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
             unreachable!("a recovery beside a cut has a plot of its own")
         }
-        Guard::WitnessHasItsDisk
+        Guard::FinalizeIsSavedFirst
+        | Guard::WitnessHasItsDisk
         | Guard::WitnessesReachKnownCommit
         | Guard::LearnerAwaitsReplicas
         | Guard::PassesFollowTheExclusion

@@ -4,6 +4,7 @@
 mod clock;
 mod leader;
 mod link;
+mod programs;
 mod transport;
 mod watch;
 

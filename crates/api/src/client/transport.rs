@@ -23,6 +23,7 @@ pub(super) enum Repeat {
 #[derive(Clone)]
 pub(super) struct Transport {
     pub finder: Arc<Finder>,
+    credentials: Arc<Credentials>,
 }
 
 pub(super) struct Answer {
@@ -58,7 +59,11 @@ impl Transport {
     pub fn new(given: Vec<Location>, credentials: Credentials, file: Option<ControllerList>) -> Result<Self> {
         let given = given.into_iter().map(|location| Link::new(location, &credentials));
         let (given, credentials) = (given.collect::<Result<_>>()?, Arc::new(credentials));
-        Ok(Transport { finder: Arc::new(Finder::new(given, credentials, file)) })
+        Ok(Transport { finder: Arc::new(Finder::new(given, Arc::clone(&credentials), file)), credentials })
+    }
+
+    pub fn link_to(&self, controller: SocketAddr) -> Result<Link> {
+        Link::to(controller, &self.credentials)
     }
 
     pub async fn post<T: DeserializeOwned>(

@@ -94,6 +94,8 @@ pub enum StepChange {
     /// Leave these retiring hosts.
     Vacate(Vec<String>),
     Rebalance,
+    /// Restart the members with the program that the latest upgrade goes to.
+    Upgrade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

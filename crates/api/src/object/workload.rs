@@ -287,6 +287,9 @@ pub struct PodStatus {
     pub streak: Option<Streak>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kills: Option<Kills>,
+    /// Of its latest process.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
 }
 
 /// A pod's latest processes, if signals ended them all, each about as soon as those before.
@@ -357,6 +360,10 @@ impl PodStatus {
         (self.pid, self.restarts, self.last_exit) = (None, self.restarts + 1, Some(exit));
     }
 
+    pub fn runs_another_than(&self, release: &crate::Release) -> bool {
+        self.pid.is_some() && self.version != Some(release.to_string())
+    }
+
     /// Whether it is in a crash loop by the exits of processes alone.
     pub fn keeps_dying(&self) -> bool {
         self.streak.is_some_and(|streak| streak.exits >= streak.unstarted + Self::CRASH_LOOP)
@@ -381,10 +388,18 @@ pub struct Exit {
 impl Exit {
     /// How the message begins if there never was a process.
     pub const NOT_STARTED: &str = "could not start";
+    /// How it begins if a signal ended the process. The signal's number follows.
+    pub const SIGNALLED: &str = "was killed by signal";
 
     /// Whether it stopped by itself or never ran, rather than being killed.
     pub fn is_failure(&self) -> bool {
         self.code.is_some() || self.never_ran()
+    }
+
+    /// Whether it ended with a signal that a program brings on itself: SIGILL, SIGABRT, SIGBUS, SIGFPE or SIGSEGV.
+    pub fn is_crash(&self) -> bool {
+        let signal = self.message.strip_prefix(Self::SIGNALLED).and_then(|rest| rest.split(':').next());
+        matches!(signal.map(str::trim), Some("4" | "6" | "7" | "8" | "11"))
     }
 
     fn never_ran(&self) -> bool {

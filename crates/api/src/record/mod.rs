@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cluster, ClusterSpec, Config, Host, Layout, Metadata, Objects, Place, Requests, Rollout, Secret, Uid,
+    Upgrade,
 };
 
 /// Orders the copies of a [`RequestRecord`], without a clock.
@@ -55,6 +56,7 @@ pub enum Subject {
     Grave(Grave),
     Roster(ClusterId, Roster),
     Rollout(String, Option<Box<Rollout>>),
+    Upgrade(Box<Upgrade>),
 }
 
 /// In the order in which a store adopts them.
@@ -68,6 +70,7 @@ pub enum RecordKey {
     Cluster(ClusterId),
     Roster(ClusterId),
     Rollout(String),
+    Upgrade,
 }
 
 impl Subject {
@@ -81,6 +84,7 @@ impl Subject {
             Subject::Grave(grave) => RecordKey::Cluster(grave.id),
             Subject::Roster(cluster, _) => RecordKey::Roster(*cluster),
             Subject::Rollout(name, _) => RecordKey::Rollout(name.clone()),
+            Subject::Upgrade(_) => RecordKey::Upgrade,
         }
     }
 
@@ -222,10 +226,11 @@ impl Objects {
         self.keepers().is_some_and(|keepers| keepers.contains(host))
     }
 
-    /// A keeper keeps every record. Any other host keeps its own, and those that lead a new store to the keepers.
+    /// A keeper keeps every record. Any other host keeps its own, the upgrade, and those that lead a new store to the
+    /// keepers.
     pub fn keeps(&self, host: &str, key: &RecordKey) -> bool {
         match key {
-            RecordKey::Term | RecordKey::Keepers => true,
+            RecordKey::Term | RecordKey::Keepers | RecordKey::Upgrade => true,
             RecordKey::Host(name) | RecordKey::Machine(name) if name == host => true,
             _ => self.is_keeper(host),
         }

@@ -43,19 +43,35 @@ pub fn hosts(hosts: &[HostRow]) -> String {
 }
 
 pub fn controllers(controllers: &[ControllerRow]) -> String {
-    let rows = controllers
-        .iter()
-        .cloned()
-        .map(|it| [it.name, it.address.to_string(), or_dash(it.pid), yes_no(it.leader), yes_no(it.ready)]);
-    table(["NAME", "ADDRESS", "PID", "LEADER", "READY"], rows)
+    let rows = controllers.iter().cloned().map(|it| {
+        [
+            it.name,
+            it.address.to_string(),
+            or_dash(it.pid),
+            yes_no(it.leader),
+            yes_no(it.ready),
+            or_dash(it.version),
+        ]
+    });
+    table(["NAME", "ADDRESS", "PID", "LEADER", "READY", "VERSION"], rows)
 }
 
 pub fn pods(pods: &[PodRow]) -> String {
     let rows = pods.iter().cloned().map(|pod| {
         let (pid, address, restarts) = (or_dash(pod.pid), or_dash(pod.address), pod.restarts.to_string());
-        [pod.name, pod.role, pod.host, pod.zone, pid, address, restarts, or_dash(pod.last_exit)]
+        [
+            pod.name,
+            pod.role,
+            pod.host,
+            pod.zone,
+            pid,
+            address,
+            restarts,
+            or_dash(pod.version),
+            or_dash(pod.last_exit),
+        ]
     });
-    table(["NAME", "ROLE", "HOST", "ZONE", "PID", "ADDRESS", "RESTARTS", "LAST EXIT"], rows)
+    table(["NAME", "ROLE", "HOST", "ZONE", "PID", "ADDRESS", "RESTARTS", "VERSION", "LAST EXIT"], rows)
 }
 
 pub fn volumes(volumes: &[VolumeRow]) -> String {

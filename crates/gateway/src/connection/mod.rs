@@ -16,6 +16,7 @@ mod library;
 mod pauses;
 pub mod replies;
 mod requests;
+mod succession;
 mod surroundings;
 mod transfer;
 mod waits;
@@ -36,6 +37,7 @@ use self::input::Input;
 use self::library::Library;
 use self::pauses::Pauses;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
+pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
 use crate::forward::{PATIENCE, Patience, Tag};
 
@@ -87,6 +89,8 @@ pub struct Connection<S> {
     needs_bytes: bool,
     /// Nothing more will be read.
     is_ending: bool,
+    /// Nothing more will start before the gateway's successor has it.
+    is_moving: bool,
     /// Bytes of requests since it last read all its replies.
     taken: usize,
     has_been_answered: bool,
@@ -133,6 +137,7 @@ impl<S> Connection<S> {
             input: Input::default(),
             needs_bytes: true,
             is_ending: false,
+            is_moving: false,
             taken: 0,
             has_been_answered: false,
             ignores_redirects: false,
@@ -217,7 +222,7 @@ impl<S> Connection<S> {
 
     pub fn has_requests_to_start(&self) -> bool {
         let has_one = self.deferred.as_ref().map_or(!self.needs_bytes, |deferred| deferred.until.is_none());
-        has_one && self.has_room() && !self.is_gathering()
+        has_one && self.has_room() && !self.is_gathering() && !self.is_moving
     }
 
     pub fn has_bytes_to_write(&self) -> bool {

@@ -48,6 +48,11 @@ impl Threads {
         }
         Ok(Self { handles, logins_in_each: limits.of_one_loop().logged_in(), last_connection: 0.into() })
     }
+
+    /// Returns what it was.
+    pub fn raise_last_connection(&self, number: u64) -> u64 {
+        self.last_connection.fetch_max(number, SeqCst)
+    }
 }
 
 fn wake(waker: &Waker) {

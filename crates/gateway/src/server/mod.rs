@@ -19,6 +19,7 @@ mod pacer;
 mod probe;
 mod service;
 mod slot_map;
+mod succession;
 mod tcp;
 pub mod view;
 
@@ -37,6 +38,7 @@ use tokio::task::AbortHandle;
 pub use self::budget::Limits;
 use self::contacts::{Connection, Contacts, Dials};
 use self::loops::{Placement, Threads};
+pub use self::succession::Passed;
 use crate::hand_over::{Census, Plan};
 
 const ADOPTIONS_AT_ONCE: usize = 16;
@@ -114,6 +116,7 @@ enum Event {
     News,
     /// Every connection is to obey the plan.
     Census(Plan, oneshot::Sender<Census>),
+    Succession(succession::Step),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
     /// Every member that was asked has counted its keys, or is out of reach.

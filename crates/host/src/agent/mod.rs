@@ -13,19 +13,20 @@ mod pod;
 mod records;
 mod reporter;
 mod trash;
+mod version;
 mod volume;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_agent::{RESUME_AFTER, is_pod_name};
-use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply};
+use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply, Upgrade};
 use ebb_protocol::ClusterId;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -33,10 +34,12 @@ use self::host::Host;
 use self::reporter::Reporter;
 use self::trash::Trash;
 pub(crate) use self::trash::is_trash;
+pub(crate) use self::version::inspect;
 use crate::host_dir::{HostDir, TAKE_OVER};
 use crate::memory::Memory;
 use crate::ports::Ports;
 use crate::process::Role;
+use crate::upgrade::{Follower, News, Unit};
 use crate::{Settings, files, gateway, limits, off_thread};
 
 const RECONNECT: Duration = Duration::from_millis(100);
@@ -54,7 +57,9 @@ struct Agent {
     home: Home,
     dir: HostDir,
     place: Place,
-    executable: PathBuf,
+    news: News,
+    /// The latest whose programs this machine has.
+    upgrade: watch::Receiver<Option<Upgrade>>,
     ports: Ports,
     client: Client,
     labelling: Semaphore,
@@ -81,6 +86,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     }
 
     let client = settings.client(settings_file)?;
+    version::await_consent(&client, &home, &dir).await?;
     let origins = place::origins(&dir, &volume::labels(&dir))?;
     // A copy of a whole home has an orchestrator of its own, which can't know of the original.
     if let Some(original) = origins.in_use.first().filter(|_| settings.url.is_none()) {
@@ -89,10 +95,12 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
             original.display()
         );
     }
+    let (mut follower, news) = Follower::new(Unit::new(Role::Agent, settings_file)?);
     let agent = Arc::new(Agent {
         place: Place { ip: settings.ip, volume_root: dir.volumes(), fingerprint: place::fingerprint(&dir)? },
         ports: Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() },
-        executable: std::env::current_exe().context("cannot find this program's own file")?,
+        news,
+        upgrade: follower.usable.subscribe(),
         labelling: Semaphore::new(LABELS_AT_ONCE),
         saving_pods: Semaphore::new(PODS_SAVED_AT_ONCE),
         reporter: Reporter::default(),
@@ -107,7 +115,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
 
     if agent.settings.url.is_none() {
         let (root, folder) = (home.root().into(), gateway::endpoint_folder(&home));
-        tokio::spawn(gateway::keep_running(agent.executable.clone(), Role::Endpoint, root, folder));
+        tokio::spawn(gateway::keep_running(Role::Endpoint, root, folder));
     }
     tokio::spawn(keep_gateway(agent.clone()));
     tokio::spawn(disk::watch(agent.clone()));
@@ -119,6 +127,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     };
     tokio::select! {
         never = resume_pods => never,
+        never = follower.follow_in_place(&agent.client) => never,
         outcome = stay_joined(&agent, &host) => outcome,
     }
 }
@@ -127,7 +136,7 @@ async fn stay_joined(agent: &Arc<Agent>, host: &RefCell<Host>) -> Result<()> {
     let (mut last_error, mut ever_joined, mut lost) = (String::new(), false, Instant::now());
     loop {
         let (mut is_hopeless, mut meanwhile) = (false, "pods keep running meanwhile");
-        let error = match join(agent, host).await {
+        let error = match join(agent, host, ever_joined).await {
             Ok((Reply::Contested { why, must_stop }, has_volumes)) => {
                 if must_stop {
                     host.borrow_mut().stand_down();
@@ -159,7 +168,14 @@ async fn stay_joined(agent: &Arc<Agent>, host: &RefCell<Host>) -> Result<()> {
 }
 
 /// Also returns whether the host has any volume.
-async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Reply, bool)> {
+async fn join(agent: &Arc<Agent>, host: &RefCell<Host>, ever_joined: bool) -> ebb_api::Result<(Reply, bool)> {
+    let version = ebb_release::own().to_string();
+    // A program that an upgrade has brought needs no consent, and an old store may have to learn of it from this join.
+    if !ever_joined
+        && !agent.upgrade.borrow().iter().flat_map(Upgrade::releases).any(|it| it == ebb_release::own())
+    {
+        agent.client.check_version(&version).await?;
+    }
     let (dir, place) = (agent.dir.clone(), agent.place.clone());
     let look = move || {
         let (volumes, was_told) = (volume::labels(&dir), dir.0.join(TAKE_OVER).exists());
@@ -183,6 +199,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
         volume_root,
         fingerprint,
         pid: std::process::id(),
+        version,
         // The hosts in the orchestrator's own home go wherever it does.
         takes_over: (was_told || agent.settings.url.is_none()) && origins.in_use.is_empty(),
         vacated: origins.vacated,
@@ -219,6 +236,7 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
         loop {
             match watch.next().await {
                 Ok(touched) => {
+                    agent.news.tell(&watch);
                     agent.reporter.follow(watch.objects());
                     host.borrow_mut().sync(watch.objects(), &touched, watch.cursor());
                     if watch.objects().hosts.get(name).is_some_and(|it| it.gateway.seal.is_some()) {
@@ -258,7 +276,7 @@ async fn keep_gateway(agent: Arc<Agent>) {
     if !folder.exists() {
         agent.needs_gateway.notified().await;
     }
-    gateway::keep_running(agent.executable.clone(), Role::Gateway, agent.dir.settings(), folder).await;
+    gateway::keep_running(Role::Gateway, agent.dir.settings(), folder).await;
 }
 
 async fn tidy(dir: HostDir) {

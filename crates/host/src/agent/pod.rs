@@ -1,16 +1,18 @@
-//! Keeps one pod's process running until the pod is deleted.
+//! Keeps one pod's process running until the pod is deleted, with the program that the latest upgrade names.
 
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ebb_api::{Config, OperatorLaunch, Place, Pod, Secret, Volume};
+use ebb_api::{Config, OperatorLaunch, Place, Pod, Release, Secret, Volume};
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{LAUNCH_FORMAT, MemberLaunch};
+use ebb_release::{Programs, own};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -128,10 +130,11 @@ impl Runner {
                     backoff = (backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
                     backoff
                 }
-                None => FIRST_BACKOFF,
+                None => FIRST_BACKOFF.saturating_sub(began.elapsed()),
             };
             tokio::select! {
                 () = sleep(pause) => {}
+                () = self.outdated(), if self.plan.pod.status.streak.is_some() => backoff = Duration::ZERO,
                 () = deleted(&mut wanted) => {}
             }
         }
@@ -143,10 +146,44 @@ impl Runner {
         self.agent.reporter.forget(self.plan.pod.metadata.uid);
     }
 
-    /// `None` if the pod was deleted, or may not start yet.
+    /// A member goes with its cluster, and the operator with its agent.
+    fn release(&self) -> Release {
+        let upgrade = self.agent.upgrade.borrow();
+        upgrade
+            .as_ref()
+            .zip(self.plan.cluster())
+            .map_or(own(), |(it, cluster)| it.release_of_cluster(cluster))
+            .clone()
+    }
+
+    /// Returns once an upgrade names another program than that of its latest process.
+    async fn outdated(&self) {
+        let mut news = self.agent.upgrade.clone();
+        while news.borrow_and_update().is_none()
+            || self.plan.pod.status.version == Some(self.release().to_string())
+        {
+            if news.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// The agent before may have died between starting a process and saving its version.
+    fn check_version(&mut self, adopted: &Process) {
+        let Some(upgrade) = self.agent.upgrade.borrow().clone() else { return };
+        let hash = adopted.program_hash().unwrap_or_default();
+        self.plan.pod.status.version =
+            [&upgrade.from, &upgrade.to].into_iter().find(|it| it.hash == hash).map(Release::to_string);
+        self.agent.reporter.pod(&self.plan.pod);
+    }
+
+    /// `None` if the pod was deleted, is to change its program, or may not start yet.
     async fn live_once(&mut self, wanted: &mut watch::Receiver<()>) -> Option<Exit> {
         let process = match self.process.take() {
-            Some(adopted) => adopted,
+            Some(adopted) => {
+                self.check_version(&adopted);
+                adopted
+            }
             None => match self.start().await {
                 Ok(started) => started?,
                 Err(error) => {
@@ -158,28 +195,33 @@ impl Runner {
         if self.plan.member.is_some() {
             self.agent.needs_gateway.notify_one();
         }
-        tokio::select! {
+        let why = tokio::select! {
             exit = process.ended() => {
                 let last_words = files::last_line(&self.dir.log()).filter(|_| exit != Exit::Signal(9));
                 let message = last_words.map_or(exit.to_string(), |line| format!("{exit}: {line}"));
                 self.note_exit(if let Exit::Code(code) = exit { Some(code) } else { None }, message);
-                Some(exit)
+                return Some(exit);
             }
-            () = deleted(wanted) => {
-                if let Err(error) = process.signal(Signal::KILL) {
-                    warn!("cannot kill pod {}: {error}", self.dir.name());
-                }
-                process.ended().await;
-                info!("killed pod {}, which was deleted", self.dir.name());
-                None
-            }
+            () = deleted(wanted) => "was deleted",
+            () = self.outdated() => "is to run another program",
+        };
+        if let Err(error) = process.signal(Signal::KILL) {
+            warn!("cannot kill pod {}: {error}", self.dir.name());
         }
+        process.ended().await;
+        info!("killed pod {}, which {why}", self.dir.name());
+        None
     }
 
     async fn start(&mut self) -> Result<Option<Process>> {
         Ended::all(self.saving.take()).await;
+        let (release, status) = (self.release(), &mut self.plan.pod.status);
+        if status.version.replace(release.to_string()) != status.version {
+            (status.streak, status.kills) = (None, None);
+        }
         let (agent, dir, mut plan) = (self.agent.clone(), self.dir.clone(), self.plan.clone());
-        let (started, plan) = off_thread(move || Ok((start(&agent, &dir, &mut plan)?, plan))).await?;
+        let (started, plan) =
+            off_thread(move || Ok((start(&agent, &dir, &mut plan, &release)?, plan))).await?;
         if let Some(process) = &started {
             info!("started pod {} with pid {}", self.dir.name(), process.pid());
             self.plan = plan;
@@ -204,19 +246,20 @@ async fn deleted(wanted: &mut watch::Receiver<()>) {
 }
 
 /// `None` while `ebb chaos` holds the pod down.
-fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>> {
+fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan, release: &Release) -> Result<Option<Process>> {
     files::create_private_dir(&dir.0)?;
     let lock = files::try_lock(&dir.lock())?;
     if lock.is_none() || dir.0.join(HELD_DOWN).exists() {
         return Ok(None);
     }
+    let program = Programs::of(&agent.home).executable(release)?;
     let mut command = match &mut plan.member {
         Some(member) => {
-            let command = member_command(agent, dir, member)?;
+            let command = member_command(agent, dir, member, &program)?;
             plan.pod.status.address = Some(member.launch.address);
             command
         }
-        None => operator_command(agent, dir, &plan.pod)?,
+        None => operator_command(agent, dir, &plan.pod, &program)?,
     };
     if agent.settings.url.is_some() {
         // This agent runs in the foreground, and its Ctrl-C is not for its pods.
@@ -252,7 +295,7 @@ fn write_launch(dir: &PodDir, launch: &impl Serialize) -> Result<()> {
     write(&dir.launch(), launch)
 }
 
-fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
+fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod, program: &Path) -> Result<Command> {
     let launch = OperatorLaunch {
         format: LAUNCH_FORMAT,
         url: agent.client.urls()?.join(","),
@@ -260,10 +303,10 @@ fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
         pod_uid: pod.metadata.uid,
     };
     write_launch(dir, &launch)?;
-    Role::Operator.logging_to(&agent.executable, &dir.launch(), &dir.log())
+    Role::Operator.logging_to(program, &dir.launch(), &dir.log())
 }
 
-fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<Command> {
+fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan, program: &Path) -> Result<Command> {
     let on_disk = files::read_json::<MemberLaunch>(&dir.launch()).ok();
     // A restart runs what the host's file says, even if someone has edited it. The operator notices.
     if dir.record().exists()
@@ -279,7 +322,7 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
     write_launch(dir, &plan.launch)?;
 
-    let mut command = Role::Member.logging_to(&agent.executable, &dir.launch(), &dir.log())?;
+    let mut command = Role::Member.logging_to(program, &dir.launch(), &dir.log())?;
     command.stdin(OwnedFd::from(listener));
     Ok(command)
 }

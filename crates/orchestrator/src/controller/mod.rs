@@ -48,10 +48,10 @@ pub struct Standing {
 }
 
 pub struct Controller {
-    home: Home,
+    pub home: Home,
     place: ControllerPlace,
     credentials: Credentials,
-    settings: Settings,
+    pub settings: Settings,
     clock: crate::clock::WallClock,
     standing: watch::Sender<Standing>,
     /// They wait in the queue until there is a replica.
@@ -59,6 +59,8 @@ pub struct Controller {
     /// Until it stops being alone.
     leave_solitude: Mutex<Option<oneshot::Sender<Company>>>,
     links: Mutex<BTreeMap<SocketAddr, Link>>,
+    /// As each of the others last gave it.
+    versions: Mutex<BTreeMap<SocketAddr, String>>,
 }
 
 /// Why a controller stops being alone.
@@ -93,6 +95,7 @@ impl Controller {
             jobs,
             leave_solitude: Mutex::new(alone.is_some().then_some(leave)),
             links: Mutex::default(),
+            versions: Mutex::default(),
         });
         let this = controller.clone();
         let run = async move {
@@ -137,7 +140,14 @@ impl Controller {
             .map_err(|error| Store::explain(&self.home.store_file(), error))?;
         drop(rows);
         let (name, pid) = (name_of(1), Some(std::process::id()));
-        let row = ControllerRow { name, address: self.place.address, pid, leader: true, ready: true };
+        let row = ControllerRow {
+            name,
+            address: self.place.address,
+            pid,
+            leader: true,
+            ready: true,
+            version: None,
+        };
         self.standing.send_modify(|standing| (standing.term, standing.rows) = (Some(term), vec![row]));
         let company = tokio::select! {
             failure = duties => Err(failure),
@@ -217,8 +227,21 @@ impl Controller {
     pub async fn receive(&self, body: &[u8]) -> Result<()> {
         let envelope = peers::Envelope::decode(body)?;
         self.hear_of(vec![envelope.from]).await;
+        self.versions
+            .lock()
+            .expect("a panic ends the process")
+            .insert(envelope.from, envelope.version.clone());
         let _ = self.jobs.send(Job::Mail(envelope));
         Ok(())
+    }
+
+    pub fn rows(&self) -> Vec<ControllerRow> {
+        let versions = self.versions.lock().expect("a panic ends the process");
+        let with_version = |row: ControllerRow| {
+            let own = row.leader.then(|| self.settings.release.to_string());
+            ControllerRow { version: own.or_else(|| versions.get(&row.address).cloned()), ..row }
+        };
+        self.standing().rows.into_iter().map(with_version).collect()
     }
 
     pub fn standing(&self) -> Standing {

@@ -21,6 +21,7 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 pub(super) struct Envelope {
     pub from: SocketAddr,
     pub pid: u32,
+    pub version: String,
     /// The time of day, if the sender leads.
     pub now: Option<jiff::Timestamp>,
     pub messages: Vec<PeerMessage>,
@@ -54,7 +55,9 @@ pub(super) fn open(controller: Arc<Controller>, to: SocketAddr) -> mpsc::Sender<
 
 async fn post(controller: &Controller, to: SocketAddr, messages: Vec<PeerMessage>) -> Result<()> {
     let now = controller.standing.borrow().term.is_some().then(|| controller.clock.now());
-    let envelope = Envelope { from: controller.place.address, pid: std::process::id(), now, messages };
+    let version = controller.settings.release.to_string();
+    let envelope =
+        Envelope { from: controller.place.address, pid: std::process::id(), version, now, messages };
     let body = postcard::to_extend(&envelope, vec![VERSION]).expect("it has no map of unknown length");
     let limit = PATIENCE + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_SECOND);
     let link = controller.link_to(to)?;

@@ -135,7 +135,7 @@ impl Runner {
     fn take(&mut self, job: Job) -> Result<()> {
         let now = self.started.elapsed();
         match job {
-            Job::Mail(peers::Envelope { from, pid, now: time_of_day, messages }) => {
+            Job::Mail(peers::Envelope { from, pid, now: time_of_day, messages, .. }) => {
                 if let Some(leaders) =
                     time_of_day.filter(|_| self.controller.standing.borrow().term.is_none())
                 {

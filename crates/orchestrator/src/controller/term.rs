@@ -45,10 +45,12 @@ impl Term {
         let service = Arc::new(Service::new(feed, writer));
         let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });
         let (standing, own_ip) = (controller.standing.subscribe(), controller.place.endpoint_ip);
+        let controllers = standing.clone();
         let duties = async move {
             tokio::select! {
                 never = service.move_stalled_operators(operator_timeout) => never,
                 never = service.drive_rollouts() => never,
+                never = service.drive_upgrades(|| controllers.borrow().rows.clone()) => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,
                 error = failure => error.unwrap_or_else(|_| anyhow!("the store's thread ended")),
             }

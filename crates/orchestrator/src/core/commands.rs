@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use ebb_api::{
     Action, Cluster, Command, Effect, Error, Host, HostRequests, OPERATOR_POD, Objects, Outcome, Period,
-    PodSelection, Preview, Result, Subject, Volume,
+    PodSelection, Preview, Result, Subject, UpgradeCommand, Volume,
 };
 
 use ebb_protocol::{capacity::Claims, guard::Guard};
@@ -27,6 +27,7 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
             [cluster.clone()].into()
         }
         Command::Retire { hosts, .. } | Command::Forget { hosts } => clusters_near(objects, hosts),
+        Command::Upgrade(UpgradeCommand::Finalize) => objects.clusters.keys().cloned().collect(),
         _ => BTreeSet::new(),
     }
 }
@@ -90,6 +91,7 @@ impl Transaction<'_> {
         Ok(match command {
             Command::Forced(command) => self.obey(*command, dry_run, Asker { is_forced: true, ..asker })?,
             Command::Rollout { command, pace } => self.admit_rollout(*command, pace, asker)?,
+            Command::Upgrade(command) => self.obey_upgrade(command, dry_run, asker)?,
             Command::Each { clusters, action } => self.for_each(&clusters, &action, asker)?,
             Command::Apply { manifests, if_generation } => {
                 let applied =

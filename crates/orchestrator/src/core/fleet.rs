@@ -141,6 +141,7 @@ impl Transaction<'_> {
             StepChange::Apply(manifest) => self.apply((**manifest).clone(), None, asker),
             StepChange::Scale(resize) => self.scale_and_leave(name, resize, asker),
             StepChange::Rebalance => self.rebalance(name, asker),
+            StepChange::Upgrade => self.upgrade_cluster(name),
             StepChange::Vacate(hosts) => {
                 let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
                 cluster.requests.stays_on.retain(|host| !hosts.contains(host));
@@ -157,11 +158,22 @@ impl Transaction<'_> {
         pace: RolloutPace,
         asker: Asker,
     ) -> Result<Outcome> {
+        let mut outcome = Outcome::default();
+        let (what, changes) = self.changes_of(command, pace, asker, &mut outcome)?;
+        let Outcome { clusters, rollout, freed_hosts, .. } = self.admit_steps(what, changes, pace, asker)?;
+        Ok(Outcome { clusters, rollout, freed_hosts, ..outcome })
+    }
+
+    pub(super) fn admit_steps(
+        &mut self,
+        what: String,
+        changes: Vec<(String, StepChange)>,
+        pace: RolloutPace,
+        asker: Asker,
+    ) -> Result<Outcome> {
         if pace.at_once == 0 {
             return Err(Error::invalid("--at-once must be 1 or more"));
         }
-        let mut outcome = Outcome::default();
-        let (what, changes) = self.changes_of(command, pace, asker, &mut outcome)?;
         let (freed_hosts, previews) = self.rehearse(|rehearsal| {
             rehearsal.roll_through(&changes, pace.at_once, asker).map(|it| (rehearsal.freed_hosts(&it), it))
         })?;
@@ -221,7 +233,7 @@ impl Transaction<'_> {
         }
         let rollout =
             (!steps.is_empty()).then(|| self.create_rollout(what, pace, steps, &previews, asker.by).into());
-        Ok(Outcome { clusters: previews, rollout, freed_hosts, ..outcome })
+        Ok(Outcome { clusters: previews, rollout, freed_hosts, ..Outcome::default() })
     }
 
     /// What the command asks of each cluster. Hosts are marked as retiring at once, so that they get no new members.

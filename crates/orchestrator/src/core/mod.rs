@@ -32,6 +32,7 @@ mod shrinks;
 mod specs;
 mod steering;
 mod transaction;
+mod upgrade;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,7 +43,9 @@ pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub use commands::clusters_to_observe;
 pub use destroy::last_look;
-use ebb_api::{Cluster, Grave, Objects, Reply, Request, Result, Secret, Serial, Uid, highest_serial};
+use ebb_api::{
+    Cluster, Grave, Objects, Release, Reply, Request, Result, Secret, Serial, Uid, highest_serial,
+};
 use ebb_protocol::{ClusterId, Time, admin::Observation};
 pub use fleet::select;
 use jiff::Timestamp;
@@ -52,6 +55,7 @@ pub use saved::Entry;
 pub(crate) use saved::RECORDS;
 pub use specs::LAST_APPLIED;
 use transaction::Transaction;
+pub(crate) use upgrade::check_host_version;
 
 /// Fresh observations of the clusters that a command or a deletion concerns, by name. One that is down is absent.
 pub type Observations = BTreeMap<String, Observation>;
@@ -80,6 +84,8 @@ pub struct Settings {
     pub host_timeout: Duration,
     /// The operator is moved once it has shown no progress for this long.
     pub operator_timeout: Duration,
+    /// What this controller runs.
+    pub release: Release,
 }
 
 impl Default for Settings {
@@ -88,6 +94,7 @@ impl Default for Settings {
             ticket_lifetime: destroy::TICKET_LIFETIME,
             host_timeout: Duration::from_secs(5),
             operator_timeout: Duration::from_secs(4),
+            release: Release::of_this_build(String::new()),
         }
     }
 }
@@ -131,6 +138,7 @@ pub struct Core {
     tickets: BTreeMap<u64, destroy::IssuedTicket>,
     /// Of the clusters that rollouts are at.
     streaks: BTreeMap<String, rollouts::Streak>,
+    upgrade: upgrade::Progress,
 }
 
 impl Core {
@@ -160,6 +168,7 @@ impl Core {
             last_tick: now.monotonic,
             tickets: BTreeMap::new(),
             streaks: BTreeMap::new(),
+            upgrade: Default::default(),
         };
         for entry in saved {
             match entry {
@@ -264,6 +273,11 @@ impl Transaction<'_> {
             Request::Operate(batch) => self.operate(batch).map(|()| None)?,
             Request::NoteMoved { cluster, moved } => self.note_moved(cluster, moved).map(|()| None)?,
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
+            Request::AdvanceUpgrade(controllers) => Some(Reply::Upgrade(self.advance_upgrade(&controllers)?)),
+            Request::Daemon(report) => {
+                self.note_daemon(*report);
+                None
+            }
             Request::Destroy { cluster, members, ticket, proof } => self
                 .destroy_proved(&cluster, &members, &ticket, &proof, observed.get(&cluster))
                 .map(|()| None)?,

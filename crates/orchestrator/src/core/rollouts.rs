@@ -12,6 +12,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use ebb_api::{
     Cluster, Drain, Halt, Objects, Result, Rollout, RolloutState, RolloutStep, StepChange, StepStage,
+    UpgradeStage,
 };
 use ebb_plan::gate::{self, Verdict};
 use ebb_protocol::{Time, guard::Guard};
@@ -87,8 +88,10 @@ impl Transaction<'_> {
 
     /// Returns whether none of the steps under way is in trouble.
     fn follow_steps(&mut self, rollout: &mut Rollout, observed: &Observations) -> bool {
-        // A soak is for the sake of the clusters that come after.
-        let soak = if rollout.count(StepStage::Waiting) > 0 { rollout.pace.soak.0 } else { Duration::ZERO };
+        // A soak is for the sake of the clusters that come after, or of an upgrade that is undone if it does harm.
+        let needs_it =
+            |step: &RolloutStep| step.stage == StepStage::Waiting || step.change == StepChange::Upgrade;
+        let soak = if rollout.steps.iter().any(needs_it) { rollout.pace.soak.0 } else { Duration::ZERO };
         let mut is_well = true;
         for index in 0..rollout.steps.len() {
             if !rollout.steps[index].stage.is_active() {
@@ -131,7 +134,13 @@ impl Transaction<'_> {
             && places_taken(rollout) < rollout.pace.at_once as usize
             && let Some(index) = rollout.steps.iter().position(|step| step.stage == StepStage::Waiting)
         {
-            let RolloutStep { cluster, before, .. } = rollout.steps[index].clone();
+            let RolloutStep { cluster, before, change, .. } = rollout.steps[index].clone();
+            let has_machines_to_move = self.objects().upgrade().is_some_and(|upgrade| {
+                matches!(upgrade.stage, UpgradeStage::Sending | UpgradeStage::Machines)
+            });
+            if change == StepChange::Upgrade && has_machines_to_move {
+                return;
+            }
             if self.is_overtaken(&rollout.steps[index]) {
                 rollout.steps[index].stage = StepStage::Skipped;
                 let message = format!("left out of {}, because a later request stands", rollout.name());
@@ -179,13 +188,19 @@ impl Transaction<'_> {
 
     /// Passes a step's cluster through the gate, and halts the rollout if it has failed there.
     fn look(&mut self, rollout: &mut Rollout, index: usize, observed: &Observations) -> Look {
-        let RolloutStep { cluster, before, usual_micros, stage, .. } = &rollout.steps[index];
+        let RolloutStep { cluster, before, usual_micros, stage, change, .. } = &rollout.steps[index];
+        let upgrade = self.objects().upgrade().filter(|_| *change == StepChange::Upgrade);
         let is_waiting = *stage == StepStage::Waiting && Guard::RolloutSeesDataMove.holds();
         let (cluster, now) = (cluster.clone(), self.now.monotonic);
         let generation = before.as_ref().map_or(0, |before| before.generation);
         let (verdict, drain) = match self.objects().snapshot(&cluster) {
             Some(snapshot) => {
-                gate::judge(&snapshot, observed.get(&cluster), generation, *usual_micros, self.now.wall)
+                let (seen, now) = (observed.get(&cluster), self.now.wall);
+                let (verdict, drain) = gate::judge(&snapshot, seen, generation, *usual_micros, now);
+                match upgrade {
+                    Some(it) => (gate::judge_for_upgrade(verdict, &snapshot, seen, it, now), drain),
+                    None => (verdict, drain),
+                }
             }
             None => (Verdict::Failed("it has been destroyed".into()), Drain::default()),
         };

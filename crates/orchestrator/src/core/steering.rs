@@ -101,6 +101,11 @@ impl Transaction<'_> {
 
     /// Ends the rollout, and undoes the changes that it has under way.
     pub(super) fn cancel_rollout(&mut self, mut rollout: Rollout, asker: Asker) -> Result<Outcome> {
+        let upgrade = self.objects().upgrade().filter(|it| it.rollout.as_deref() == Some(rollout.name()));
+        if let Some(upgrade) = upgrade.filter(|it| it.stage.is_advancing()).cloned() {
+            let outcome = super::commands::said(format!("going back to {}", upgrade.from));
+            return self.roll_back(upgrade, None, asker.by).map(|()| outcome);
+        }
         let mut outcome = Outcome::default();
         for step in rollout.steps.iter_mut().filter(|step| step.stage.is_open()) {
             outcome.messages.extend(self.release(step, asker.by)?);
@@ -133,7 +138,11 @@ impl Transaction<'_> {
     }
 
     fn leave_out(&mut self, step: &mut RolloutStep, keeps_its_place: bool, rollout: &str) -> String {
+        if step.change == StepChange::Upgrade && step.stage.is_active() {
+            self.move_cluster(&step.cluster, false);
+        }
         step.stage = match step.stage {
+            _ if step.change == StepChange::Upgrade => StepStage::Dropped,
             StepStage::Soaking => StepStage::Done,
             StepStage::Changing if keeps_its_place => StepStage::Undoing,
             _ => StepStage::Dropped,
@@ -160,7 +169,7 @@ impl Transaction<'_> {
         warnings: &mut Vec<String>,
     ) -> Result<Option<Preview>> {
         let stayed = self.stay_on_hosts(step, asker)?;
-        if let StepChange::Vacate(_) = step.change {
+        if let StepChange::Vacate(_) | StepChange::Upgrade = step.change {
             return Ok(stayed);
         }
         let Some(cluster) = self.changing_cluster(step) else { return Ok(None) };
@@ -225,7 +234,7 @@ impl Transaction<'_> {
     /// warning if a waiting change gives way.
     pub(super) fn note_asked(&mut self, name: &str, keys: Option<&Resize>, asker: Asker) -> Option<String> {
         let give_way = |step: &mut RolloutStep| match (&mut step.change, keys) {
-            (StepChange::Vacate(_) | StepChange::Rebalance, _) => {}
+            (StepChange::Vacate(_) | StepChange::Rebalance | StepChange::Upgrade, _) => {}
             (StepChange::Scale(planned), Some(keys)) if planned.size().is_none() || keys.size().is_none() => {
                 planned.coordinator_zones.take_if(|_| keys.coordinator_zones.is_some());
                 planned.drain_rate.take_if(|_| keys.drain_rate.is_some());

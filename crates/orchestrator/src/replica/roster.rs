@@ -145,6 +145,7 @@ impl Roster {
                 pid,
                 leader,
                 ready,
+                version: None,
             }
         };
         enrolled.into_iter().map(row).collect()

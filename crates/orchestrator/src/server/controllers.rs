@@ -51,7 +51,7 @@ async fn answer(front: &Front, call: ControllerCall) -> Result<Response> {
             let lineage = controller.standing().log.lineage;
             json(controller.confirmed_term().await.map(|_| lineage)?)
         }
-        ControllerCall::List => json(controller.confirmed_term().await.map(|_| controller.standing().rows)?),
+        ControllerCall::List => json(controller.confirmed_term().await.map(|_| controller.rows())?),
         ControllerCall::Identity => json(&front.shared_identity),
         ControllerCall::Add(place) => json(controller.change(Amendment::Add(place)).await?),
         ControllerCall::Forget(name) => json(controller.change(Amendment::Forget(name)).await?),

@@ -6,6 +6,7 @@ mod kube;
 mod leader;
 mod listen;
 mod metrics;
+mod programs;
 mod rpc;
 mod unsent;
 mod viewer;
@@ -60,8 +61,7 @@ impl Port {
     }
 
     pub fn place(&self, home: &Home) -> ControllerPlace {
-        let advertised = std::fs::read_to_string(home.advertise_file()).ok().and_then(|ip| ip.parse().ok());
-        ControllerPlace::new(self.address, advertised.unwrap_or(self.address.ip()))
+        ControllerPlace::in_home(home, self.address)
     }
 
     pub fn credentials(&self) -> Credentials {
@@ -86,6 +86,7 @@ impl Port {
         let rpc = rpc::routes()
             .route_layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_refuse))
             .merge(controllers::routes(front.clone()))
+            .merge(programs::routes(ebb_release::Programs::of(&front.controller.home)))
             .route_layer(middleware::from_fn_with_state(front.clone(), leader::name_controllers));
         let api = rpc.merge(relayed(kube::routes())).layer(DefaultBodyLimit::max(LARGEST_BODY));
         let secure = viewer.clone().reset_fallback().merge(guarded(api, vec![token]));

@@ -51,6 +51,12 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             view().objects.clusters.values().filter(|cluster| !cluster.requests.deleted),
         ),
         Query::Rollouts => json(view().objects.rollout_rows()),
+        Query::Upgrade => json(service.advance_upgrade(app.controller.rows()).await?),
+        Query::CheckVersion(version) => json(crate::core::check_host_version(
+            &view().objects,
+            &app.controller.settings.release,
+            &version,
+        )?),
         Query::Select(clusters) => json(crate::select(&view().objects, &clusters)?),
         Query::Destroyed(clusters) => json(&clusters & &view().graves),
         Query::Ledger { cluster } => {

@@ -75,7 +75,7 @@ use self::replicas::Replicas;
 use self::summary::Summaries;
 use self::suspects::Suspects;
 use self::table::{Table, TableCache};
-pub use self::volume::{DISK_FAILURE_EXIT_CODE, origin_of, unshare};
+pub use self::volume::{DISK_FAILURE_EXIT_CODE, check_format, origin_of, unshare};
 use self::volume::{Kind, Volume, in_context};
 use self::warming::Temperature;
 pub use self::warming::Warming;

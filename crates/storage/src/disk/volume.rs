@@ -103,6 +103,18 @@ pub fn origin_of(dir: &Path, stamp: &Stamp) -> Origin {
     }
 }
 
+/// Fails if a later release has written the volume. One that is merely damaged is for its member to deal with.
+pub fn check_format(dir: &Path) -> io::Result<()> {
+    let format_of = |name| {
+        let bytes = fs::read(dir.join(name)).ok()?;
+        let format = u32::from_le_bytes(*bytes.first_chunk()?);
+        block::read_as::<()>(format, &mut &bytes[..]).ok().map(|()| format)
+    };
+    IDENTITY_FILES.into_iter().filter_map(format_of).find(|found| *found > FORMAT).map_or(Ok(()), |found| {
+        Err(block::invalid(format!("it is in storage format {found}, and this build reads up to {FORMAT}")))
+    })
+}
+
 /// Parts a folder's files from those that they were hard-linked to. Tables never change, so they stay shared.
 pub fn unshare(dir: &Path) -> io::Result<()> {
     fs::read_dir(dir)?.try_for_each(|file| match file?.path() {

@@ -170,14 +170,19 @@ impl EventLoop {
         self.sockets.review(key);
     }
 
-    pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
-        let mut client = self.sockets.clients.remove(key);
+    pub(super) fn remove_client(&mut self, key: usize) -> Client {
+        let client = self.sockets.clients.remove(key);
         self.admission.leave(key);
         self.sockets.budget.recharge(client.service, client.charge, Charge::default());
         self.sockets.budget.end_turn(key);
         if let Some(service) = self.services.get_mut(&client.service) {
             service.forget(key as ClientId, self.sockets.now);
         }
+        client
+    }
+
+    pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
+        let mut client = self.remove_client(key);
         if let Some(error) = farewell {
             client.connection.say_farewell(error);
             self.log(error, format_args!("closed a connection from {}", client.source));

@@ -9,6 +9,7 @@ mod clients;
 mod links;
 mod memory;
 mod sockets;
+mod succession;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -29,6 +30,7 @@ use super::budget::{Budget, steps_for_each};
 use super::loops::LoopId;
 use super::pacer::Pacer;
 use super::service::Service;
+use super::succession::Courier;
 use super::{Event, Limits, ServiceId};
 use crate::connection::PAUSE;
 use crate::forward::Submission;
@@ -67,6 +69,8 @@ pub struct EventLoop {
     admission: Admission,
     services: FxHashMap<ServiceId, Service>,
     sockets: Sockets,
+    /// For the services whose clients go to a successor, with when they are overdue.
+    couriers: FxHashMap<ServiceId, (Courier, Time)>,
     /// Services whose listeners may have more connections.
     accepting: Vec<ServiceId>,
     /// Clients that wait for their service's first map.
@@ -112,6 +116,7 @@ impl EventLoop {
             admission: Admission::new(limits.of_one_loop()),
             services: FxHashMap::default(),
             sockets,
+            couriers: FxHashMap::default(),
             accepting: Vec::new(),
             held: Vec::new(),
             put_off: Vec::new(),
@@ -156,6 +161,7 @@ impl EventLoop {
             self.drain(&mut keys, |sockets| &mut sockets.unsent_links, Self::write_link);
             self.drain(&mut keys, |sockets| &mut sockets.unsent_clients, Self::write_client);
             self.give_turns();
+            self.pass_clients_on();
         }
     }
 
@@ -258,6 +264,7 @@ impl EventLoop {
             }
             Event::Client(socket, peer, placement, _turn) => self.add_client(id, socket, peer, placement),
             Event::News => {}
+            Event::Succession(step) => self.take_step(id, step),
             Event::Dialled(member, None) => service.feed(now).link_closed(member),
             Event::Dialled(member, Some(connection)) => self.add_link(id, member, connection),
             Event::Redialled(member, connection) => {

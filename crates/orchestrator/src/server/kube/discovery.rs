@@ -13,7 +13,7 @@ pub fn routes() -> Router {
     });
     let budgets = resource("poddisruptionbudgets", "PodDisruptionBudget", &["pdb"], &[]);
     let no_budgets = json!({"kind": "PodDisruptionBudgetList", "apiVersion": "policy/v1", "items": []});
-    let version = concat!("v1.34.0+ebb.", env!("CARGO_PKG_VERSION"));
+    let version = format!("v1.34.0+ebb.{}", ebb_protocol::format::build().version);
     let documents = [
         ("/version", json!({"major": "1", "minor": "34", "gitVersion": version})),
         ("/api", json!({"kind": "APIVersions", "versions": ["v1"]})),

@@ -1,0 +1,115 @@
+//! A connection that moves, with its socket, to the gateway's successor.
+//!
+//! It moves only while no request of it is under way, and starts none until then. So each request runs under one
+//! gateway's session alone, after all those before it have been answered, and none can double or change its place.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use ebb_net::frame;
+use ebb_protocol::Time;
+use ebb_resp::Session;
+use serde::{Deserialize, Serialize};
+
+use super::Connection;
+use super::greeting::Greeting;
+use super::library::Library;
+
+/// It is sent as JSON, so that either gateway may have a field that the other lacks.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Snapshot {
+    session: Session,
+    /// Whether it waited for its greeting's reply, if it sent one.
+    awaited_greeting: Option<bool>,
+    has_run_requests: bool,
+    has_sent_a_write: bool,
+    has_been_answered: bool,
+    ignores_redirects: bool,
+    is_in_a_pipeline: bool,
+    /// Its timeout has run for this long already.
+    read_ago: Duration,
+    held_for: Option<Duration>,
+    #[serde(skip)]
+    unparsed: Bytes,
+    #[serde(skip)]
+    unsent: Bytes,
+}
+
+impl Snapshot {
+    pub fn encode(&self) -> Vec<u8> {
+        let (json, mut bytes) = (serde_json::to_string(self).expect("it has no map"), Vec::new());
+        frame::encode(&(json, &self.unparsed, &self.unsent), &mut bytes)
+            .expect("the budget is far below a frame");
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let frame = frame::decode::<(String, _, _)>(bytes).map_err(io::Error::other)?;
+        let ((json, unparsed, unsent), _) = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(Self { unparsed, unsent, ..serde_json::from_str(&json)? })
+    }
+}
+
+impl<S> Connection<S> {
+    /// Holds its further requests back, if that is safe now. Returns whether it can move.
+    ///
+    /// A hand-over, or the pipeline of a client that has one timeout for all of it, may end here unless it `is_overdue`.
+    pub fn prepare_to_move(&mut self, is_overdue: bool) -> bool {
+        let has_more = self.is_in_a_pipeline && (self.is_readable || !self.input.is_empty());
+        let had_better_stay =
+            self.departure.is_some() || self.gathering.is_some() || self.library.is_pooled && has_more;
+        let must_stay = self.deferred.is_some() || self.is_refusing() || self.is_ending || self.has_hung_up;
+        self.is_moving = !must_stay && (is_overdue || !had_better_stay);
+        self.is_moving && self.replies.awaits_none()
+    }
+
+    pub fn into_parts(mut self, now: Time) -> (S, Snapshot) {
+        assert!(self.replies.awaits_none(), "a request is under way");
+        let mut unparsed = BytesMut::new();
+        while !self.input.is_empty() {
+            unparsed.extend_from_slice(&self.input.front().split());
+        }
+        let is_greeted = self.greeting.is_awaited() || self.greeting.is_pipelined();
+        let snapshot = Snapshot {
+            has_run_requests: self.has_run_requests(),
+            session: self.session,
+            awaited_greeting: is_greeted.then(|| self.greeting.is_awaited()),
+            has_sent_a_write: self.has_sent_a_write,
+            has_been_answered: self.has_been_answered,
+            ignores_redirects: self.ignores_redirects,
+            is_in_a_pipeline: self.is_in_a_pipeline,
+            read_ago: now.saturating_sub(self.last_read),
+            held_for: self.hold.since.map(|since| now.saturating_sub(since)),
+            unparsed: unparsed.freeze(),
+            unsent: self.replies.output.freeze(),
+        };
+        (self.socket, snapshot)
+    }
+
+    /// For a new one, on the socket that came with the snapshot.
+    pub fn restore(&mut self, snapshot: Snapshot, now: Time) {
+        self.session = snapshot.session;
+        self.greeting = match snapshot.awaited_greeting {
+            Some(true) => Greeting::Awaited,
+            Some(false) => Greeting::Pipelined,
+            None => Greeting::default(),
+        };
+        (self.has_sent_a_write, self.has_been_answered) =
+            (snapshot.has_sent_a_write, snapshot.has_been_answered);
+        (self.ignores_redirects, self.is_in_a_pipeline) =
+            (snapshot.ignores_redirects, snapshot.is_in_a_pipeline);
+        self.library = Library::of(&self.session, &self.greeting, self.ignores_redirects);
+        self.last_read = now.saturating_sub(snapshot.read_ago);
+        snapshot.held_for.into_iter().for_each(|held| self.hold.note(now.saturating_sub(held)));
+        self.input.push(&snapshot.unparsed);
+        self.needs_bytes = snapshot.unparsed.is_empty();
+        if snapshot.has_run_requests {
+            // It stands for those, and adds nothing to the output.
+            let tag = *self.last_run.insert(self.replies.reserve(0, false, now));
+            self.replies.fill(tag, Bytes::new());
+        }
+        self.replies.push_unasked(&snapshot.unsent);
+    }
+}

@@ -1,0 +1,70 @@
+//! A service's part in passing its clients to another process, or in taking them from one.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use mio::net::TcpStream;
+use tokio::sync::oneshot;
+
+use super::loops::Placement;
+use super::{Event, Gateway, Service};
+use crate::connection::Snapshot;
+
+/// More connections than a gateway can accept while its successor starts.
+const SPARE_NUMBERS: u64 = 1 << 24;
+
+/// A client's connection, between two gateways.
+pub struct Passed {
+    pub socket: OwnedFd,
+    pub state: Vec<u8>,
+}
+
+pub(super) type Courier = Arc<dyn Fn(Passed) + Send + Sync>;
+
+pub(super) enum Step {
+    ShareListener(oneshot::Sender<Option<OwnedFd>>),
+    PassOn(Courier),
+    Inherit(TcpStream, Placement, Box<Snapshot>),
+}
+
+impl Gateway {
+    /// A successor that numbers its connections from here gives no `CLIENT ID` twice.
+    pub fn unreached_connection_number(&self) -> u64 {
+        self.threads.raise_last_connection(0) + SPARE_NUMBERS
+    }
+
+    pub fn number_connections_from(&self, first: u64) {
+        self.threads.raise_last_connection(first);
+    }
+}
+
+impl Service {
+    pub fn has_a_map(&self) -> bool {
+        !self.contacts.outlook.borrow().view.members.is_empty()
+    }
+
+    /// Whoever gets it accepts beside this service.
+    pub async fn share_listener(&self) -> Option<OwnedFd> {
+        let loops = &self.contacts.loops;
+        loops.ask(loops.all().take(1), |asker| Event::Succession(Step::ShareListener(asker))).await?.pop()?
+    }
+
+    /// Accepts no more, and gives each connection to `courier` as soon as it can move.
+    pub fn pass_on(&self, courier: impl Fn(Passed) + Send + Sync + 'static) {
+        let (loops, courier) = (&self.contacts.loops, Arc::new(courier));
+        loops.all().for_each(|id| loops.tell(id, Event::Succession(Step::PassOn(courier.clone()))));
+    }
+
+    /// Asking wakes the event loops, which is how they notice that a connection is overdue.
+    pub async fn has_passed_all(&self) -> bool {
+        self.contacts.loops.measure().await.is_none_or(|metrics| metrics.connections == 0)
+    }
+
+    pub fn inherit(&self, Passed { socket, state }: Passed) -> io::Result<()> {
+        let (snapshot, placement) = (Snapshot::decode(&state)?, self.contacts.loops.place());
+        let (id, socket) = (placement.in_loop, TcpStream::from(socket));
+        self.contacts.loops.tell(id, Event::Succession(Step::Inherit(socket, placement, snapshot.into())));
+        Ok(())
+    }
+}

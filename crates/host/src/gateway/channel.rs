@@ -1,0 +1,79 @@
+//! A Unix socket from a gateway to its successor. Each message is a descriptor, a cluster's name and some bytes, after
+//! a head with the format and the two lengths. All calls block.
+
+use std::io::{IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+
+use anyhow::{Context, Result, ensure};
+use bytes::{Buf, BufMut};
+use ebb_protocol::format;
+use rustix::io::retry_on_intr;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recvmsg, sendmsg,
+};
+
+const HEAD_BYTES: usize = 1 + 4 + 4;
+const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
+
+pub(super) struct Channel(UnixStream);
+
+impl From<OwnedFd> for Channel {
+    fn from(end: OwnedFd) -> Self {
+        Channel(end.into())
+    }
+}
+
+impl Channel {
+    pub fn pair() -> Result<(Channel, OwnedFd)> {
+        let (own, other) = UnixStream::pair()?;
+        Ok((Channel(own), other.into()))
+    }
+
+    pub fn send(&self, descriptor: &OwnedFd, cluster: &str, body: &[u8]) -> Result<()> {
+        let mut message = vec![format::committed()];
+        message.put_u32_le(cluster.len().try_into()?);
+        message.put_u32_le(body.len().try_into()?);
+        message.extend(cluster.as_bytes().iter().chain(body));
+
+        let (descriptors, mut space) = ([descriptor.as_fd()], [MaybeUninit::uninit(); CONTROL_BYTES]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        let sent =
+            retry_on_intr(|| sendmsg(&self.0, &[IoSlice::new(&message)], &mut control, SendFlags::NOSIGNAL))?;
+        Ok((&self.0).write_all(&message[sent..])?)
+    }
+
+    /// `None` once the sender has ended.
+    pub fn receive(&self) -> Result<Option<(OwnedFd, String, Vec<u8>)>> {
+        let (mut head, mut space) = ([0; HEAD_BYTES], [MaybeUninit::uninit(); CONTROL_BYTES]);
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let read =
+            || recvmsg(&self.0, &mut [IoSliceMut::new(&mut head)], &mut control, RecvFlags::CMSG_CLOEXEC);
+        let count = retry_on_intr(read)?.bytes;
+        if count == 0 {
+            return Ok(None);
+        }
+        let descriptor = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        });
+        (&self.0).read_exact(&mut head[count..])?;
+        let mut head = &head[..];
+        ensure!(format::build().formats.contains(&head.get_u8()), "the gateway before writes another format");
+        let [mut cluster, mut body] = [(); 2].map(|()| vec![0; head.get_u32_le() as usize]);
+        (&self.0).read_exact(&mut cluster)?;
+        (&self.0).read_exact(&mut body)?;
+        Ok(Some((descriptor.context("too many files are open")?, String::from_utf8(cluster)?, body)))
+    }
+
+    pub fn say_ready(&self) -> Result<()> {
+        Ok((&self.0).write_all(&[format::committed()])?)
+    }
+
+    pub fn await_ready(&self) -> Result<()> {
+        Ok((&self.0).read_exact(&mut [0])?)
+    }
+}

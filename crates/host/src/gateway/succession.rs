@@ -1,0 +1,218 @@
+//! A gateway passes its ports and its clients to a process of another program.
+//!
+//! 1. It starts the successor with one end of a Unix socket, and sends its lock, what it serves and its listeners.
+//! 2. The successor serves beside it, and says when it has the maps. If it fails by then, the gateway just goes on.
+//! 3. The gateway accepts no more, passes each connection on once no request of it is under way, and ends.
+//!
+//! Meanwhile both only follow the members' addresses. So no seal is obeyed, or vouched for, by one that lacks some of
+//! the connections.
+
+use std::fs::File;
+use std::io::stdin;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ebb_api::{Client, Filter};
+use ebb_gateway::server::{Meter, Passed};
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::channel::Channel;
+use super::{Front, LONGEST_RETRY, Remembered};
+use crate::process::{CHOSEN_VARIABLE, Process};
+use crate::upgrade::{Follower, Unit};
+use crate::{FORMAT, files, off_thread};
+
+const POLL: Duration = Duration::from_millis(10);
+/// A cluster that is down has no map to give.
+const MAPS_WITHIN: Duration = Duration::from_secs(2);
+const READY_WITHIN: Duration = Duration::from_secs(10);
+/// Longer than any request stays under way. The connections that are left by then are closed.
+const PASSED_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Opening {
+    served: Remembered,
+    /// This many follow.
+    listeners: usize,
+    /// The successor numbers its own connections from here.
+    first_connection: u64,
+}
+
+/// The gateway that started this process.
+pub(super) struct Predecessor {
+    channel: Channel,
+    opening: Opening,
+}
+
+impl Predecessor {
+    /// With the lock, which both hold.
+    pub fn find() -> Result<Option<(Predecessor, File)>> {
+        if std::env::var_os(CHOSEN_VARIABLE).is_none() {
+            return Ok(None);
+        }
+        let channel = Channel::from(stdin().as_fd().try_clone_to_owned()?);
+        let (lock, _, opening) = channel.receive()?.context("the gateway before has ended")?;
+        Ok(Some((Predecessor { channel, opening: serde_json::from_slice(&opening)? }, lock.into())))
+    }
+}
+
+impl Front {
+    /// Returns once the predecessor has ended.
+    pub(super) async fn succeed(&mut self, predecessor: Predecessor, client: &Client) -> Result<()> {
+        let Predecessor { channel, opening } = predecessor;
+        self.clusters = opening.served.clusters;
+        self.gateway.number_connections_from(opening.first_connection);
+        for _ in 0..opening.listeners {
+            let (listener, cluster, _) = channel.receive()?.context("the gateway before has ended")?;
+            self.open_on(&cluster, listener.into())?;
+        }
+        let inherit = async {
+            let deadline = Instant::now() + MAPS_WITHIN;
+            while Instant::now() < deadline && !self.services.values().all(|service| service.has_a_map()) {
+                sleep(POLL).await;
+            }
+            let (sender, mut arrivals) = mpsc::unbounded_channel();
+            tokio::task::spawn_blocking(move || {
+                channel.say_ready()?;
+                while let Some(arrival) = channel.receive()? {
+                    sender.send(arrival)?;
+                }
+                anyhow::Ok(())
+            });
+            while let Some((socket, cluster, state)) = arrivals.recv().await {
+                if let Some(Err(error)) =
+                    self.services.get(&cluster).map(|it| it.inherit(Passed { socket, state }))
+                {
+                    warn!("cannot take over a connection: {error}");
+                }
+            }
+        };
+        tokio::select! {
+            () = inherit => Ok(()),
+            never = self.follow_members(client) => never,
+        }
+    }
+
+    /// Serves until a successor has taken over.
+    pub(super) async fn serve(&mut self, client: &Client, follower: &mut Follower) {
+        loop {
+            let (sealer, meters) = (self.sealer.clone(), self.meters.subscribe());
+            let is_due = async {
+                loop {
+                    let next = follower.next_program(client).await;
+                    // A hand-over can't be passed on midway.
+                    if sealer.is_saved()
+                        && (!sealer.has_a_seal() || meters.borrow().values().all(Meter::is_sealed))
+                    {
+                        return next;
+                    }
+                    sleep(LONGEST_RETRY).await;
+                }
+            };
+            let next = tokio::select! {
+                never = self.follow(client) => never,
+                next = is_due => next,
+            };
+            let give_way = async {
+                let (has_let_go, outcome) = match self.start_successor(&follower.unit, &next.program).await {
+                    Ok(channel) => (true, self.pass_clients(channel).await),
+                    Err(error) => (false, Err(error)),
+                };
+                if let Err(error) = outcome {
+                    follower.note_failure(next, error).await;
+                }
+                has_let_go
+            };
+            tokio::select! {
+                has_let_go = give_way => if has_let_go { return },
+                never = self.follow_members(client) => never,
+            }
+        }
+    }
+
+    async fn follow_members(&self, client: &Client) -> ! {
+        let mut watch = client.watch(self.host.clone().map_or(Filter::Endpoints, Filter::Host));
+        loop {
+            sleep(if watch.next().await.is_ok() { Duration::ZERO } else { 10 * POLL }).await;
+            for (name, service) in &self.services {
+                let served =
+                    watch.objects().clusters.get(name).and_then(|it| self.describe(watch.objects(), it));
+                if let Some(served) = served.filter(|it| it.access == self.clusters[name].access) {
+                    service.set_members(served.members);
+                }
+            }
+        }
+    }
+
+    /// Returns once it is ready for the clients.
+    async fn start_successor(&self, unit: &Unit, program: &std::path::Path) -> Result<Channel> {
+        let mut listeners = Vec::new();
+        for (cluster, service) in &self.services {
+            listeners.push((
+                cluster.clone(),
+                service.share_listener().await.context("could not be given a port")?,
+            ));
+        }
+        let opening = serde_json::to_vec(&Opening {
+            served: Remembered { format: FORMAT, clusters: self.clusters.clone() },
+            listeners: listeners.len(),
+            first_connection: self.gateway.unreached_connection_number(),
+        })?;
+        let ((channel, other_end), lock) = (Channel::pair()?, OwnedFd::from(self.lock.try_clone()?));
+        let mut command = unit.role.daemon(program, &unit.path, &unit.log())?;
+        command.env(CHOSEN_VARIABLE, "1").stdin(other_end);
+        let successor = Process::spawn(command).context("could not start")?;
+        let open = off_thread(move || {
+            channel.send(&lock, "", &opening)?;
+            listeners.iter().try_for_each(|(cluster, listener)| channel.send(listener, cluster, &[]))?;
+            channel.await_ready().map(|()| channel)
+        });
+        let failure = match timeout(READY_WITHIN, open).await {
+            Ok(Ok(channel)) => return Ok(channel),
+            Ok(Err(_)) => anyhow!("ended with: {}", files::last_line(&unit.log()).unwrap_or_default()),
+            Err(_) => anyhow!("wasn't ready within {READY_WITHIN:?}"),
+        };
+        successor.signal(Signal::KILL)?;
+        successor.ended().await;
+        Err(failure)
+    }
+
+    async fn pass_clients(&self, channel: Channel) -> Result<()> {
+        let (sender, mut leaving) = mpsc::unbounded_channel();
+        for (cluster, service) in &self.services {
+            let (cluster, sender) = (cluster.clone(), sender.clone());
+            service.pass_on(move |passed| drop(sender.send(Some((cluster.clone(), passed)))));
+        }
+        let send = off_thread(move || {
+            let mut count = 0;
+            while let Some(Some((cluster, Passed { socket, state }))) = leaving.blocking_recv() {
+                channel.send(&socket, &cluster, &state).context("ended as it took the clients over")?;
+                count += 1;
+            }
+            Ok(count)
+        });
+        let began = Instant::now();
+        let empty = async {
+            for service in self.services.values() {
+                while !service.has_passed_all().await {
+                    ensure!(
+                        began.elapsed() < PASSED_WITHIN,
+                        "didn't get every client within {PASSED_WITHIN:?}"
+                    );
+                    sleep(POLL).await;
+                }
+            }
+            Ok(sender.send(None)?)
+        };
+        let passing = timeout(2 * PASSED_WITHIN, async { tokio::try_join!(send, empty) });
+        let (count, ()) = passing.await.context("hung as it took the clients over")??;
+        info!("passed {count} connections on in {:.1?}", began.elapsed());
+        Ok(())
+    }
+}

@@ -1,0 +1,45 @@
+//! The paths at which any controller takes programs, and gives them out.
+
+use axum::{
+    Router,
+    body::{Body, Bytes},
+    extract::{DefaultBodyLimit, Path, State},
+    http::Method,
+    response::Response,
+    routing::{get, put},
+};
+use bytes::BytesMut;
+use ebb_api::{Error, LARGEST_PROGRAM, PROGRAMS_PATH};
+use ebb_release::Programs;
+use tokio::io::AsyncReadExt;
+
+use super::rpc::{failure, json};
+
+/// Thousands of machines may be fetching at once.
+const CHUNK_BYTES: usize = 32 << 10;
+
+pub fn routes(programs: Programs) -> Router {
+    Router::new()
+        .route(PROGRAMS_PATH, put(take).post(take).layer(DefaultBodyLimit::max(LARGEST_PROGRAM)))
+        .route(&format!("{PROGRAMS_PATH}/{{hash}}"), get(give))
+        .with_state(programs)
+}
+
+/// A `POST` only checks it.
+async fn take(State(programs): State<Programs>, method: Method, program: Bytes) -> Response {
+    let explain =
+        |error: anyhow::Error| error.downcast().unwrap_or_else(|it| Error::failed(format!("{it:#}")));
+    programs.receive(program, method == Method::PUT).await.map_err(explain).map_or_else(failure, json)
+}
+
+async fn give(State(programs): State<Programs>, Path(hash): Path<String>) -> Response {
+    let open = move || std::fs::File::open(programs.file(&hash)?).ok();
+    let Ok(Some(file)) = tokio::task::spawn_blocking(open).await else {
+        return failure(Error::not_found("this controller doesn't have that program"));
+    };
+    let read = |mut file: tokio::fs::File| async move {
+        let mut chunk = BytesMut::with_capacity(CHUNK_BYTES);
+        std::io::Result::Ok((file.read_buf(&mut chunk).await? > 0).then(|| (chunk.freeze(), file)))
+    };
+    Response::new(Body::from_stream(futures::stream::try_unfold(file.into(), read)))
+}
