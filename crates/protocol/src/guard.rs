@@ -104,7 +104,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 97] = [
+    pub const ALL: [Guard; 98] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
