@@ -27,6 +27,8 @@ and has declared some library. Otherwise it refuses, which doubles nothing. A li
 
 ## Streams
 
+[Pilots and barriers](order-across-gateways.md) have since replaced these rules, and closed what this section calls open.
+
 Lone writes, pipelines and transactions were right in every run. Streams, which send a write each 4 ms and await none, were not. These count moves that reordered one:
 
 | Rule | ioredis | redis-rs |

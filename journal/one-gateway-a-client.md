@@ -76,7 +76,7 @@ That guess first went by a login in lower case, which stranded redis-rb. ioredis
 
 - All clients at one address, as behind a NAT, share one gateway, and `ebb rebalance` can't part them. A client whose address differs for each node is shown different maps.
 - A client that loads maps on a timer moves by itself, with no hand-over, when its gateway comes back or a cluster of under 15 members grows. A write that it hasn't awaited can then be overtaken.
-  Four such ioredis clients moved with none of 123,000 replies out of order. With their shard stalled just then, 7,579 and 6,519 were, in two runs (`reloading_client_moves_by_itself`). **This is open**, and new for ioredis,
+  Four such ioredis clients moved with none of 123,000 replies out of order. With their shard stalled just then, 7,579 and 6,519 were, in two runs (`reloading_client_moves_by_itself`). That [has since been fixed](order-across-gateways.md). It was new for ioredis,
   whose one gateway used to go on naming itself. The old gateway could introduce such an address to the new one, as in a hand-over, but it can't tell when the client will move, and so how long the new one must wait.
   Two ways round that were thought through, and not built. The new gateway does know when the client moves, so it could hold a connection's first request and ask the old one to finish what it has. Or a gateway could keep its clients, by telling
   their standbys all the time that it has them. That fails where two gateways have clients at one address.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One client's writes to a key keep their order while no connection breaks (docs/guarantees.md), also if it loads maps on a timer.
 
 An ioredis client with `slotsRefreshInterval` streams INCRs, and awaits none. Its gateway's host is in maintenance when it connects, and then

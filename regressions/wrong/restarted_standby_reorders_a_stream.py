@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Writes that redis-rs doesn't await keep their order in a hand-over, also if its standby has restarted since it connected.
 
 That is usual in a rolling maintenance. --control restarts nothing. Needs `cargo build --example busy_client`.

@@ -10,5 +10,7 @@
 pub mod connection;
 pub mod forward;
 pub mod hand_over;
+pub mod moves;
+pub mod ranking;
 pub mod server;
 pub mod wire;

@@ -86,6 +86,7 @@ pub enum Guard {
     SealAtPipelinesEnd,
     RedirectAfterAllSeals,
     SuccessorWaits,
+    OnlyPilotsAreRedirected,
     ShortEpochsCommitNothing,
     FirstEntryFirst,
     SplitFence,
@@ -104,7 +105,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 98] = [
+    pub const ALL: [Guard; 99] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -188,6 +189,7 @@ impl Guard {
         Guard::SealAtPipelinesEnd,
         Guard::RedirectAfterAllSeals,
         Guard::SuccessorWaits,
+        Guard::OnlyPilotsAreRedirected,
         Guard::ShortEpochsCommitNothing,
         Guard::FirstEntryFirst,
         Guard::SplitFence,

@@ -25,7 +25,7 @@ use std::net::SocketAddr;
 
 use ebb_protocol::sharding::Sharding;
 
-pub use hand_over::{Introduction, migration_notice};
+pub use hand_over::migration_notice;
 pub use old_receipts::old_receipt_key;
 pub use parser::Skimmer;
 pub use readiness::Readiness;
@@ -47,8 +47,8 @@ pub trait Server {
     fn readiness(&self) -> Readiness {
         Readiness::Ready
     }
-    /// Returns whether a gateway of the cluster has signed it.
-    fn introduce(&self, _introduction: Introduction, _signature: &[u8]) -> bool {
+    /// For `CLIENT LETTER`, by which gateways talk. Returns whether one of the cluster has signed it.
+    fn take_letter(&self, _text: &[u8], _signature: &[u8]) -> bool {
         false
     }
     /// The sections of `INFO` that the server fills in, each a name and its `field:value` lines.

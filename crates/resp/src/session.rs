@@ -8,7 +8,6 @@ use subtle::ConstantTimeEq;
 use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
-use crate::hand_over::Introduction;
 use crate::once::Once;
 use crate::parser::{self, Parsed, Parser, ProtocolError, Sender, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
@@ -365,12 +364,10 @@ impl Session {
                 OK
             }
             [_, ..] if is(subcommand, "maint_notifications") => OK,
-            [client, from, is_busy, signature] if is(subcommand, "introduce") => {
-                match Introduction::parse(client, from, is_busy) {
-                    Some(introduction) if server.introduce(introduction, signature) => OK,
-                    _ => Reply::error("ERR only a gateway of this cluster may introduce a client"),
-                }
-            }
+            [text, signature] if is(subcommand, "letter") => match server.take_letter(text, signature) {
+                true => OK,
+                false => Reply::error("ERR only a gateway of this cluster may send a letter"),
+            },
             [_] if is(subcommand, "no-evict") || is(subcommand, "no-touch") => OK,
             _ => unknown_subcommand("CLIENT", subcommand),
         })

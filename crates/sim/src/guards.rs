@@ -45,7 +45,10 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
             return crate::both_sides(seed);
         }
-        Guard::SealAtPipelinesEnd | Guard::RedirectAfterAllSeals | Guard::SuccessorWaits => {
+        Guard::SealAtPipelinesEnd
+        | Guard::RedirectAfterAllSeals
+        | Guard::SuccessorWaits
+        | Guard::OnlyPilotsAreRedirected => {
             return crate::connections::run(seed);
         }
         Guard::LaterRequestWins
@@ -120,7 +123,10 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             vec![Fault::Crash(Reach::Shard), Fault::Pause(Reach::Member)]
         }
         Guard::ShortEpochsCommitNothing => vec![Fault::PowerLoss(Reach::Shard), Fault::Crash(Reach::Shard)],
-        Guard::SealAtPipelinesEnd | Guard::RedirectAfterAllSeals | Guard::SuccessorWaits => {
+        Guard::SealAtPipelinesEnd
+        | Guard::RedirectAfterAllSeals
+        | Guard::SuccessorWaits
+        | Guard::OnlyPilotsAreRedirected => {
             unreachable!("connections run alone")
         }
         Guard::RedirectFence => vec![Fault::Gateway(GatewayFault::Flapping)],

@@ -15,12 +15,12 @@ use super::{Connection, Socket};
 
 /// A client that was told of its successor, and has sent nothing for this long, has gone there.
 const HAS_FOLLOWED: Duration = Duration::from_millis(300);
+/// A client that still sends requests this long after its pilot has loaded no map.
+const TO_LOAD_A_MAP: Duration = Duration::from_millis(500);
 /// A notice ends some clients' scans, so it waits this long for one to finish.
 const TO_END_A_SCAN: Duration = Duration::from_millis(650);
 /// A scan that asks for no page for this long has stopped, or goes on over another connection.
 const BETWEEN_PAGES: Duration = Duration::from_millis(200);
-/// A stream's first redirects wait this long for its next request.
-const TO_NEXT_REQUEST: Duration = Duration::from_millis(50);
 /// One that hasn't fallen silent after this long without replies isn't waiting for them.
 pub const STREAM_AFTER: Duration = Duration::from_millis(600);
 /// A stream is sealed just before a short send, or anywhere if none has come after this long.
@@ -54,6 +54,8 @@ pub struct Order {
     pub from: SocketAddr,
     /// `None` while no successor is known.
     pub to: Option<SocketAddr>,
+    /// For the pilot of a client whose connection to its successor may be dead.
+    pub detour: Option<SocketAddr>,
     /// The gateway is being sealed, and so its machine may go off.
     pub is_seal: bool,
 }
@@ -69,7 +71,7 @@ pub struct Outstanding {
     pub may_write: bool,
     /// Closing it could make its client send a request again that has run.
     pub is_unsettled: bool,
-    /// It is still scanning, or it has not been redirected, so that its client may not know that the gateway is going.
+    /// It is still scanning or following a redirect, or it has had none and may not know that the gateway is going.
     pub is_lingering: bool,
 }
 
@@ -88,44 +90,37 @@ pub(super) enum State {
     Serving,
     /// Since then. Requests run, and their replies are kept back.
     Draining(Time),
+    /// Its [pilot](crate::moves) is on its way, and later requests wait.
+    Piloting,
+    /// Its pilot ended then. Requests run, until the client has loaded a map.
+    Following(Time),
     /// Part of its pipeline may have run, and the rest can't.
     Refusing,
     Sealed,
 }
 
-/// A client that has seen one `MOVED` sends new requests to the successor, ahead of any that are still on their way here.
-/// So its first redirects leave together, just after a request has come, when the next is furthest off.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Burst {
-    Unready,
-    Ready(Time),
-    Sent,
-}
-
-/// A client may lose the order of redirected requests if it opens a connection for each, or has many to resend at once.
-/// So a stream's backlog goes ahead with `ASK`, which leaves its map alone: first one request, and then a few at a time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Asks {
-    Undecided,
-    Needless,
-    /// If it sends anything after byte `end`, and so shows that it awaits no reply.
-    Due {
-        end: u64,
-    },
-    Sending {
-        since: Time,
-        next_at: Time,
-        count: u64,
-    },
-    Sent(Time),
+#[derive(Default)]
+pub(super) struct Pilot {
+    pub digests: Vec<u64>,
+    /// Where its send ends among the connection's bytes.
+    pub end: Option<u64>,
+    /// The rest of its send is still to be parsed.
+    pub is_open: bool,
+    /// It is only the first request of its send.
+    pub is_cut_short: bool,
+    /// Its number, and when it was announced.
+    pub sent: Option<(u64, Time)>,
 }
 
 pub(super) struct Departure {
     pub order: Order,
     pub state: State,
     pub is_redirected: bool,
-    pub asks: Asks,
-    burst: Burst,
+    /// It went on sending while it got no replies.
+    pub is_a_stream: bool,
+    pub pilot: Pilot,
+    /// It had logged in when the hand-over came to it.
+    was_served: bool,
     pub ordered_at: Time,
     keeps_all_replies: bool,
     notified_at: Option<Time>,
@@ -150,8 +145,9 @@ impl<S: Socket> Connection<S> {
                     order,
                     state: State::Serving,
                     is_redirected: false,
-                    asks: Asks::Undecided,
-                    burst: Burst::Unready,
+                    is_a_stream: false,
+                    pilot: Pilot::default(),
+                    was_served: false,
                     ordered_at: now,
                     keeps_all_replies: true,
                     notified_at: None,
@@ -169,23 +165,6 @@ impl<S: Socket> Connection<S> {
         if let Some((page, _)) = self.replies.open_scan.filter(|(page, _)| self.replies.awaits(*page)) {
             self.replies.open_scan = Some((page, now));
         }
-        [self.review_burst(now), self.review_seal(now)].into_iter().flatten().min()
-    }
-
-    fn review_burst(&mut self, now: Time) -> Option<Time> {
-        // Redirects may be queued behind a page of a scan.
-        let has_caught_up =
-            self.replies.awaits_none() && !self.has_requests_to_start() && !self.has_bytes_to_read();
-        let departure = self.departure.as_mut().filter(|it| it.is_redirected && has_caught_up)?;
-        departure.burst = match departure.burst {
-            Burst::Unready => Burst::Ready(now),
-            Burst::Ready(at) if self.last_read <= at && now < at + TO_NEXT_REQUEST => Burst::Ready(at),
-            _ => Burst::Sent,
-        };
-        if let Burst::Ready(at) = departure.burst { Some(at + TO_NEXT_REQUEST) } else { None }
-    }
-
-    fn review_seal(&mut self, now: Time) -> Option<Time> {
         let mut departure = self.departure.take()?;
         if let Some(lifted_at) = departure.lifted_at {
             // The rest of a pipeline must not run ahead of the part that was sent away.
@@ -200,9 +179,20 @@ impl<S: Socket> Connection<S> {
         }
         self.notify(&mut departure, now);
         let stage = departure.order.stage;
-        if departure.state == State::Serving && stage >= Stage::Drain {
-            departure.state = if self.is_a_stranger() { State::Sealed } else { State::Draining(now) };
+        if departure.state == State::Serving
+            && (stage >= Stage::Drain || self.is_its_clients_only() && !self.takes_notices())
+        {
+            departure.was_served = !self.is_a_stranger();
+            departure.state = if departure.was_served { State::Draining(now) } else { State::Sealed };
         }
+        departure.state = match departure.state {
+            State::Following(since) if now >= since + TO_LOAD_A_MAP || stage == Stage::CutOff => {
+                State::Draining(now)
+            }
+            State::Piloting if stage == Stage::CutOff && self.has_no_backlog() => State::Sealed,
+            State::Piloting if stage == Stage::CutOff => State::Refusing,
+            state => state,
+        };
         let alarm = self.seal_at_pipelines_end(&mut departure, now);
         if let State::Draining(since) = departure.state {
             departure.keeps_all_replies = now < since + ALL_KEPT_FOR;
@@ -215,6 +205,8 @@ impl<S: Socket> Connection<S> {
             && self.replies.output.is_empty()
         {
             departure.delivered_at.get_or_insert(now);
+        } else if matches!(departure.state, State::Following(_)) {
+            departure.delivered_at = None;
         }
         self.departure = Some(departure);
         alarm
@@ -241,6 +233,7 @@ impl<S: Socket> Connection<S> {
                 Duration::ZERO
             }
             State::Draining(_) => self.pauses.closing_silence(),
+            State::Piloting | State::Following(_) => self.pauses.closing_silence().max(HAS_FOLLOWED),
             State::Refusing => self.pauses.closing_silence().max(LONGEST_QUIET),
         };
         if self.is_readable && !self.is_ending || !self.has_no_backlog() {
@@ -259,7 +252,7 @@ impl<S: Socket> Connection<S> {
                 return Some(now + needed - silence);
             }
         }
-        departure.state = State::Sealed;
+        (departure.state, departure.is_a_stream) = (State::Sealed, needed.is_zero());
         self.replies.release_refusal();
         None
     }
@@ -275,6 +268,26 @@ impl<S> Connection<S> {
     pub(super) fn may_be_a_stream(&self) -> bool {
         self.pauses.show_a_stream()
             && (self.session.library().is_some() || self.session.logs_in_in_lower_case())
+    }
+
+    /// A client that awaits its replies needs none, and one that has a notice is already on its way.
+    pub(super) fn may_send_a_pilot(&self, departure: &Departure) -> bool {
+        let Departure { order, was_served, is_redirected, notified_at, .. } = *departure;
+        let is_in_time = was_served && !is_redirected && order.stage < Stage::CutOff && order.to.is_some();
+        let needs_one = self.is_a_cluster_library() && !self.library.is_pooled && notified_at.is_none();
+        is_in_time && needs_one && Guard::OnlyPilotsAreRedirected.holds()
+    }
+
+    /// The libraries that never time out share one connection to a node, so a redirect makes them close no other.
+    pub(super) fn is_its_clients_only(&self) -> bool {
+        self.session.library().is_some() && !self.library.times_out
+    }
+
+    /// No more of its requests can start.
+    pub(super) fn is_shut(&self) -> bool {
+        self.departure.as_ref().is_some_and(|departure| {
+            matches!(departure.state, State::Refusing | State::Sealed) && !self.may_send_a_pilot(departure)
+        })
     }
 
     fn is_scanning(&self, now: Time) -> bool {
@@ -302,7 +315,8 @@ impl<S> Connection<S> {
             State::Draining(_) if self.session.is_in_a_transaction() && self.needs_bytes => 0,
             State::Draining(_) if departure.keeps_all_replies && all <= MOST_KEPT_BYTES => all,
             State::Draining(_) => all.min(1),
-            State::Sealed if departure.is_redirected && departure.burst != Burst::Sent => all,
+            // A pilot's redirects leave together, or a new request could come between them.
+            State::Piloting if departure.pilot.is_open && !self.needs_bytes => all,
             _ => 0,
         }
     }
@@ -311,17 +325,18 @@ impl<S> Connection<S> {
         let departure = self.departure.as_deref();
         let (notified_at, delivered_at) =
             departure.map_or((None, None), |departure| (departure.notified_at, departure.delivered_at));
-        let is_shut = departure.is_some_and(|it| matches!(it.state, State::Refusing | State::Sealed));
-        let may_write = !is_shut || self.has_requests_under_way();
+        let may_write = !self.is_shut() || self.has_requests_under_way();
         let is_read = |at| self.last_read > at || now >= at + TO_READ_REPLIES || !self.has_run_requests();
+        let (is_settled, is_redirected) =
+            (delivered_at.is_some_and(is_read), departure.is_some_and(|it| it.is_redirected));
         Outstanding {
             is_following: notified_at.map_or(self.takes_notices() && self.is_scanning(now), |at| {
                 now < at.max(self.last_read) + HAS_FOLLOWED
             }),
             may_be_overtaken: notified_at.is_some() && may_write,
             may_write,
-            is_unsettled: !delivered_at.is_some_and(is_read),
-            is_lingering: self.is_scanning(now) || !departure.is_some_and(|it| it.burst == Burst::Sent),
+            is_unsettled: !is_settled && !is_redirected,
+            is_lingering: self.is_scanning(now) || !(is_settled && is_redirected),
         }
     }
 

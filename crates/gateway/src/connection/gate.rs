@@ -1,5 +1,6 @@
-//! Whether a request may start while its client is being handed over, from this gateway or to it.
+//! Whether a request may start while its client is on the move, from this gateway or to it.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,24 +9,25 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
-use super::departure::{Asks, Departure, STREAM_AFTER, Stage, State};
+use super::arrival::{Standing, digest};
+use super::departure::{Departure, Order, Pilot, STREAM_AFTER, Stage, State};
 use super::{Backend, Connection};
+use crate::moves::PilotIs;
 
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
 const NO_SUCCESSOR: &[u8] =
     b"-UNCERTAIN not run: this gateway's host is retired or in maintenance; `ebb endpoint` names another\r\n";
+const OUT_OF_TURN: &[u8] =
+    b"-UNCERTAIN not run, though later requests may have: another gateway may still have earlier requests from this client\r\n";
 /// Less than any segment, so the network has not cut it from something longer.
 const WHOLE_SEND_BYTES: usize = 512;
-const TO_CONNECT: Duration = Duration::from_millis(200);
-const TO_FOLLOW_ASKS: Duration = Duration::from_millis(100);
-const ASKS_AT_ONCE: u64 = 12;
-/// A stream that is faster than that would never be caught up with.
-const LONGEST_PACING: Duration = Duration::from_secs(1);
-const LOOK_EVERY: Duration = Duration::from_millis(10);
-/// The end of a client's patience, which is kept for a redirect to reach it, or for its request to run.
-const TO_REDIRECT: Duration = Duration::from_millis(300);
-const TO_RUN: Duration = Duration::from_millis(1500);
+const LONGEST_PILOT: usize = 4096;
+/// A lone pilot that hasn't been sent again by then is part of a pipeline.
+const TO_RESEND: Duration = Duration::from_millis(300);
+const LOOKS: std::ops::Range<Duration> = Duration::from_millis(1)..Duration::from_millis(10);
+/// The end of a client's patience, which is kept for a reply to reach it.
+const TO_REPLY: Duration = Duration::from_millis(300);
 
 pub enum Gate {
     Open,
@@ -65,48 +67,141 @@ impl<S> Connection<S> {
                 is_latecomer && request.begins_a_scan() && self.takes_notices() && !self.has_run_requests();
             return if closes { Gate::Close } else { Gate::Open };
         }
-        let patience_ends = since + self.library.patience.usual;
-        let Some(mut departure) = self.departure.take() else {
-            let may_overtake = !self.has_run_requests() && self.takes_notices() && backend.is_awaited();
-            let waits = may_overtake && now + TO_RUN < patience_ends && Guard::SuccessorWaits.holds();
-            return if waits { Gate::Wait } else { Gate::Open };
-        };
-        let is_short_send = self.last_read_bytes <= WHOLE_SEND_BYTES && self.may_be_a_stream();
+        let may_wait = |this: &Self| now + TO_REPLY < since + this.current_library().patience.usual;
+        let is_being_sealed = self.departure.as_ref().is_some_and(|it| it.order.is_seal);
+        match if is_being_sealed { Standing::Clear } else { self.standing(request, backend, now) } {
+            Standing::Pilot => Gate::Open,
+            Standing::Behind if may_wait(self) => Gate::Wait,
+            Standing::Behind => {
+                self.stop_waiting();
+                backend.metrics().cluster_down += 1;
+                Gate::SendAway(Bytes::from_static(OUT_OF_TURN))
+            }
+            Standing::Clear => {
+                let Some(mut departure) = self.departure.take() else { return Gate::Open };
+                let gate =
+                    self.gate_out(&mut departure, request, (begins_a_send, may_wait(self)), backend, now);
+                self.departure = Some(departure);
+                gate
+            }
+        }
+    }
+
+    fn gate_out(
+        &self,
+        departure: &mut Departure,
+        request: &Request,
+        (begins_a_send, may_wait): (bool, bool),
+        backend: &mut impl Backend,
+        now: Time,
+    ) -> Gate {
         // Its other callers still wait for their replies, so this send has none of their pipelines.
         if matches!(departure.state, State::Draining(since) if now >= since + STREAM_AFTER)
-            && is_short_send
+            && self.last_read_bytes <= WHOLE_SEND_BYTES
+            && self.may_be_a_stream()
             && begins_a_send
         {
-            departure.state = State::Sealed;
+            (departure.state, departure.is_a_stream) = (State::Sealed, true);
         }
-        if (departure.state, departure.asks) == (State::Sealed, Asks::Undecided) {
-            departure.asks = if is_short_send { Asks::Due { end: self.bytes_read } } else { Asks::Needless };
+        if departure.state == State::Sealed {
+            let is_due = departure.order.stage >= Stage::Redirect
+                || departure.is_redirected
+                || (departure.is_a_stream || self.is_its_clients_only()) && self.may_send_a_pilot(departure)
+                || !Guard::RedirectAfterAllSeals.holds();
+            let sends_a_pilot = self.may_send_a_pilot(departure) && may_wait;
+            departure.pilot.end.get_or_insert(self.bytes_read);
+            if may_wait && !is_due || sends_a_pilot && !self.replies.awaits_none() {
+                return Gate::Wait;
+            } else if sends_a_pilot {
+                departure.state = State::Piloting;
+            }
+            departure.is_redirected = true;
         }
-        let gate = match departure.state {
-            State::Serving | State::Draining(_) => Gate::Open,
+        if departure.state == State::Piloting
+            && let Some(gate) = self.gate_behind_pilot(departure, request, backend, now)
+        {
+            return gate;
+        }
+        match departure.state {
+            State::Serving | State::Following(_) | State::Draining(_) => Gate::Open,
             State::Refusing => {
                 backend.metrics().cluster_down += 1;
                 Gate::Refuse
             }
-            State::Sealed => match (self.redirect(&mut departure, patience_ends, now), departure.order.to) {
-                (None, _) => Gate::Wait,
-                (Some(kind), Some(to)) if self.follows_redirects() => {
-                    backend.metrics().moved += 1;
-                    Gate::SendAway(format!("-{kind} {} {}:{}\r\n", request.slot(), to.ip(), to.port()).into())
+            State::Piloting | State::Sealed => {
+                redirect(request, departure.order.to.filter(|_| self.follows_redirects()), backend)
+            }
+        }
+    }
+
+    /// `None` once the pilot's fate is known.
+    fn gate_behind_pilot(
+        &self,
+        departure: &mut Departure,
+        request: &Request,
+        backend: &mut impl Backend,
+        now: Time,
+    ) -> Option<Gate> {
+        let Departure { pilot, order, state, .. } = departure;
+        if let Some((number, sent_at)) = pilot.sent.filter(|_| !pilot.is_open) {
+            match backend.moves(|moves, _| moves.pilots.state(number)) {
+                PilotIs::Awaited if pilot.is_cut_short && now >= sent_at + TO_RESEND => {}
+                PilotIs::Awaited | PilotIs::Running => return Some(Gate::Wait),
+                fate => {
+                    // A client that has closed the connection sends the rest again too.
+                    *state = if fate == PilotIs::Ended && !self.has_hung_up {
+                        State::Following(now)
+                    } else {
+                        State::Sealed
+                    };
+                    return None;
                 }
-                (Some(_), _) => {
-                    backend.metrics().cluster_down += 1;
-                    Gate::SendAway(Bytes::from_static(NO_SUCCESSOR))
-                }
-            },
-        };
-        self.departure = Some(departure);
-        gate
+            }
+        }
+        pilot.digests.push(digest(request));
+        let is_alone = self.library.resends_in_any_order && pilot.digests.len() == 1;
+        let parsed = Some(self.parsed_bytes());
+        if parsed > pilot.end {
+            pilot.end = Some(self.bytes_read);
+        }
+        (pilot.is_open, pilot.is_cut_short) = (true, is_alone && parsed < pilot.end);
+        let to = self.pilots_goal(*order);
+        if is_alone || parsed == pilot.end || pilot.digests.len() >= LONGEST_PILOT {
+            self.announce(departure, backend, now);
+        }
+        Some(redirect(request, to, backend))
+    }
+
+    /// Due after requests have been parsed. A pilot's send may end with a command that has no keys.
+    pub(super) fn end_pilot(&mut self, backend: &mut impl Backend, now: Time) {
+        let is_whole = self.has_no_backlog();
+        if let Some(mut departure) = self.departure.take_if(|it| it.pilot.is_open && is_whole) {
+            self.announce(&mut departure, backend, now);
+            self.departure = Some(departure);
+        }
+    }
+
+    fn pilots_goal(&self, order: Order) -> Option<SocketAddr> {
+        if self.library.resends_in_any_order { order.detour } else { order.to }
+    }
+
+    fn announce(
+        &self,
+        Departure { pilot, order, .. }: &mut Departure,
+        backend: &mut impl Backend,
+        now: Time,
+    ) {
+        let Pilot { digests, sent, is_open, .. } = pilot;
+        let (caller, shorter) = (self.caller(backend.source()), sent.map(|(number, _)| number));
+        let to = self.pilots_goal(*order).unwrap_or(order.from);
+        let number = backend.moves(|moves, now| moves.pilots.send(shorter, caller, digests.clone(), to, now));
+        (*sent, *is_open) = (Some((number, now)), false);
     }
 
     pub(super) fn defer(&mut self, request: Request, since: Time, now: Time) {
         self.hold.note(since);
-        self.deferred = Some(Box::new(Deferred { request, since, until: Some(now + LOOK_EVERY) }));
+        let until = now + (now.saturating_sub(since) / 8).clamp(LOOKS.start, LOOKS.end);
+        self.deferred = Some(Box::new(Deferred { request, since, until: Some(until) }));
     }
 
     /// Returns when to look again.
@@ -115,32 +210,13 @@ impl<S> Connection<S> {
         deferred.until.take_if(|until| *until <= now);
         deferred.until
     }
+}
 
-    /// The redirect that a sealed connection's request gets now, if any.
-    fn redirect(&self, departure: &mut Departure, patience_ends: Time, now: Time) -> Option<&'static str> {
-        let is_due = departure.order.stage >= Stage::Redirect || !Guard::RedirectAfterAllSeals.holds();
-        if !departure.is_redirected && now + TO_REDIRECT < patience_ends {
-            match departure.asks {
-                _ if !is_due => return None,
-                Asks::Due { end } if self.bytes_read > end || self.is_readable => {
-                    departure.asks = Asks::Sending { since: now, next_at: now + TO_CONNECT, count: 0 };
-                    return Some("ASK");
-                }
-                Asks::Sending { next_at, .. } if now < next_at => return None,
-                Asks::Sending { since, count, .. } => {
-                    let pauses = (count + 1) % ASKS_AT_ONCE == 0 && now < since + LONGEST_PACING;
-                    let next_at = if pauses { now + LOOK_EVERY } else { now };
-                    departure.asks = match self.has_no_backlog() && !self.is_readable {
-                        true => Asks::Sent(now),
-                        false => Asks::Sending { since, next_at, count: count + 1 },
-                    };
-                    return Some("ASK");
-                }
-                Asks::Sent(at) if now < at + TO_FOLLOW_ASKS => return None,
-                _ => {}
-            }
-        }
-        departure.is_redirected = true;
-        Some("MOVED")
-    }
+fn redirect(request: &Request, to: Option<SocketAddr>, backend: &mut impl Backend) -> Gate {
+    let Some(to) = to else {
+        backend.metrics().cluster_down += 1;
+        return Gate::SendAway(Bytes::from_static(NO_SUCCESSOR));
+    };
+    backend.metrics().moved += 1;
+    Gate::SendAway(format!("-MOVED {} {}:{}\r\n", request.slot(), to.ip(), to.port()).into())
 }

@@ -26,6 +26,9 @@ pub struct Library {
     pub is_read_ahead: bool,
     /// It may read no reply until it has sent a whole pipeline, and never times out, so only the budget bounds that.
     pub may_block_on_its_send: bool,
+    /// It opens a connection for each redirected request, and puts one back in its queue if a connection that it had
+    /// turns out to be dead. So its pilot is one request, and goes to a gateway that it doesn't know.
+    pub resends_in_any_order: bool,
     /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
     /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
     pub is_redirected: bool,
@@ -41,6 +44,7 @@ const PATIENT: Library = Library {
     is_pooled: false,
     is_read_ahead: false,
     may_block_on_its_send: false,
+    resends_in_any_order: false,
     is_redirected: false,
     heeds_notices: false,
 };
@@ -55,7 +59,7 @@ const POOLED: Library = Library {
 const KNOWN: [(&str, Library); 6] = [
     ("ioredis", PATIENT),
     ("node-redis", Library { is_read_ahead: true, ..PATIENT }),
-    ("redis-rs", Library { may_block_on_its_send: true, ..PATIENT }),
+    ("redis-rs", Library { may_block_on_its_send: true, resends_in_any_order: true, ..PATIENT }),
     ("redis-py", Library { sends_in_parts: true, ..POOLED }),
     // It has one deadline for all of a pipeline's replies.
     (

@@ -6,6 +6,7 @@
 //! Replies leave in the order of their requests. A stock client sends a request again if it times out or loses its
 //! connection, so most of what is here sees to it that neither happens to a request that has run.
 
+mod arrival;
 mod departure;
 mod gate;
 mod gathering;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_resp::Session;
 
+use self::arrival::Arrival;
 use self::departure::Departure;
 pub use self::departure::{Order, Outstanding, Stage};
 use self::gate::Deferred;
@@ -108,6 +110,7 @@ pub struct Connection<S> {
     /// Its latest request on keys that went to the forwarder. Scans don't count.
     last_run: Option<Tag>,
     deferred: Option<Box<Deferred>>,
+    arrival: Arrival,
     departure: Option<Box<Departure>>,
 }
 
@@ -148,6 +151,7 @@ impl<S> Connection<S> {
             found_empty_at: now,
             last_run: None,
             deferred: None,
+            arrival: Arrival::default(),
             departure: None,
         }
     }
@@ -156,6 +160,11 @@ impl<S> Connection<S> {
         let under_way = self.replies.awaited_bytes();
         let held = self.input.len() + self.session.held_bytes() + self.replies.held_bytes();
         Charge { total: under_way + held, under_way, requests: self.replies.open() }
+    }
+
+    /// `library` follows this after each burst.
+    fn current_library(&self) -> Library {
+        Library::of(&self.session, &self.greeting, self.ignores_redirects)
     }
 
     pub fn awaits_admission(&self) -> bool {

@@ -7,7 +7,6 @@ use ebb_resp::{Request, Step};
 use super::gate::{CUT_OFF, Gate};
 use super::hold::Hold;
 use super::input::Input;
-use super::library::Library;
 use super::replies::{BACKLOG_BYTES, NO_ROOM};
 use super::transfer::release;
 use super::{ALLOWANCE, Backend, Connection, Socket};
@@ -75,7 +74,8 @@ impl<S: Socket> Connection<S> {
         if self.input.is_empty() {
             release(self.input.front());
         }
-        self.library = Library::of(&self.session, &self.greeting, self.ignores_redirects);
+        self.end_pilot(backend, now);
+        self.library = self.current_library();
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
         self.is_in_a_pipeline = more_follows;
         if !(more_follows || self.is_refusing() && self.library.is_pooled) {

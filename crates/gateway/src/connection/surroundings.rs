@@ -1,6 +1,7 @@
 //! What a connection asks of the process around it.
 
 use std::io::{self, Read, Write};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -9,6 +10,7 @@ use ebb_resp::{Request, Server, Session};
 
 use super::greeting::KeptReplies;
 use crate::forward::{Patience, Submission, Tag};
+use crate::moves::Moves;
 
 /// A stream of bytes that never blocks.
 pub trait Socket: Read + Write {
@@ -28,8 +30,10 @@ pub trait Backend {
     fn front(&self, viewer: Self::Viewer) -> impl Server;
     /// Whether a client had better be sent to another gateway for the slot.
     fn is_elsewhere(&self, slot: u16) -> bool;
-    /// Whether requests from its address may still run at a gateway that is handing it over to this one.
-    fn is_awaited(&self) -> bool;
+    /// The client's address.
+    fn source(&self) -> IpAddr;
+    /// They have a clock of their own, since event loops share them.
+    fn moves<T>(&mut self, act: impl FnOnce(&mut Moves, Time) -> T) -> T;
     fn kept_replies(&self) -> &KeptReplies;
     fn metrics(&mut self) -> &mut GatewayMetrics;
     fn count_keys(&mut self, tag: Tag);

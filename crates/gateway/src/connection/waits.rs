@@ -24,6 +24,7 @@ impl<S: Socket> Connection<S> {
             self.review_notice(now),
             self.review_deferred(now),
             self.review_departure(now),
+            self.review_arrival(now),
         ];
         ends.into_iter().flatten().min()
     }

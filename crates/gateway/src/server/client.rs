@@ -13,6 +13,7 @@ use super::service::Service;
 use super::slot_map::Viewer;
 use crate::connection::{Backend, Charge, Connection, KeptReplies};
 use crate::forward::{ClientId, Patience, Submission, Tag};
+use crate::moves::Moves;
 
 pub struct Client {
     pub connection: Connection<TcpStream>,
@@ -86,8 +87,12 @@ impl Backend for Served<'_> {
         self.service.map.is_elsewhere(slot)
     }
 
-    fn is_awaited(&self) -> bool {
-        self.service.contacts.introductions.is_awaited(self.source)
+    fn source(&self) -> IpAddr {
+        self.source
+    }
+
+    fn moves<T>(&mut self, act: impl FnOnce(&mut Moves, Time) -> T) -> T {
+        self.service.contacts.post.moves(act)
     }
 
     fn kept_replies(&self) -> &KeptReplies {

@@ -16,12 +16,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::introductions::Introductions;
 use super::loops::{LoopId, Loops};
+use super::post::Post;
 use super::view::{Outlook, Question};
 use super::{Access, Event, Gateway, Limits, Members, Role};
 use crate::connection::KeptReplies;
 use crate::hand_over::{Census, Plan};
+use crate::moves::Moves;
 
 /// `DBSIZE` does without a member that takes longer.
 const COUNT_WITHIN: Duration = Duration::from_secs(1);
@@ -55,7 +56,7 @@ pub struct Contacts {
     pub members: watch::Receiver<Members>,
     pub is_leaving: watch::Sender<bool>,
     pub asked: watch::Sender<Asked>,
-    pub introductions: Introductions,
+    pub post: Post,
     pub dials: Arc<Dials>,
     pub loops: Arc<Loops>,
     pub outlook: watch::Sender<Outlook>,
@@ -110,12 +111,15 @@ impl Contacts {
         Self {
             role: gateway.role,
             endpoint: Endpoint::new(access.cluster, GATEWAY, BootId(rand::random()), &access.peer_key),
+            post: Post::new(
+                Moves::new(address, gateway.role == Role::Host, rand::random()),
+                &access.peer_key,
+            ),
             access,
             address,
             members,
             is_leaving: watch::Sender::new(false),
             asked: watch::Sender::default(),
-            introductions: Introductions::new(),
             dials: gateway.dials.clone(),
             loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
             outlook: watch::Sender::new(outlook),
@@ -129,7 +133,11 @@ impl Contacts {
 
     /// Changes the outlook. A loop that isn't told takes it in with its next connection.
     pub fn revise(&self, change: impl FnOnce(&mut Outlook)) {
-        self.outlook.send_modify(change);
+        self.outlook.send_modify(|outlook| {
+            change(outlook);
+            let (ranking, alive) = (outlook.ranking(self.address), outlook.gateways(self.address));
+            self.post.moves(|moves, now| moves.set_ranking(ranking, alive, now));
+        });
         self.loops.in_use().for_each(|id| self.loops.tell(id, Event::News));
     }
 

@@ -1,4 +1,4 @@
-//! Drives a service's [`HandOver`], and carries its introductions to other gateways.
+//! Drives a service's [`HandOver`] and its [`Moves`](crate::moves::Moves), and carries their letters to other gateways.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,26 +6,41 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_resp::Introduction;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tracing::info;
 
+use super::Event;
 use super::contacts::Contacts;
-use super::introductions::signature;
-use crate::hand_over::{HandOver, Letter, Plan, Purpose};
+use crate::hand_over::{HandOver, Plan, Purpose};
+use crate::moves::{Errands, Letter};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Once it is sealed, only latecomers wait for a step.
 const SEALED_STEP: Duration = Duration::from_millis(50);
+/// A hand-over waits no longer for a gateway to take its first introductions.
 const INTRODUCE_WITHIN: Duration = Duration::from_millis(300);
+const DELIVER_WITHIN: Duration = Duration::from_secs(2);
 const MOST_REPLY_BYTES: u64 = 1 << 20;
 
 pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = ()> + use<> {
     contacts.asked.send_modify(|asked| asked.is_to_seal = is_sealed);
-    run(contacts.clone(), is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO)))
+    let first = is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO));
+    join(run(contacts.clone(), first), run_errands(contacts.clone())).map(drop)
+}
+
+async fn run_errands(contacts: Arc<Contacts>) {
+    loop {
+        let Errands { letters, barriers } = contacts.post.next_errands().await;
+        if !barriers.is_empty() {
+            contacts.loops.in_use().for_each(|id| contacts.loops.tell(id, Event::Barriers(barriers.clone())));
+        }
+        post(&contacts, letters);
+    }
 }
 
 async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
@@ -46,6 +61,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         if purpose != current.as_ref().map(|(purpose, _)| *purpose) {
             let from = contacts.address;
             info!("hand-over at {from}: {purpose:?}");
+            contacts.post.moves(|moves, now| moves.set_handing_over(purpose.is_some(), now));
             contacts.set_leaving(asked.is_to_seal);
             current = purpose.map(|it| (it, HandOver::new(it, number(), from, started.elapsed())));
         }
@@ -60,7 +76,11 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         if is_sealed {
             contacts.asked.send_if_modified(|it| it.sealed.replace(asked.seals) != Some(asked.seals));
         }
-        post(&contacts, letters).await;
+        let is_awaited = letters.iter().any(|introduction| introduction.is_first);
+        let deliveries = post(&contacts, letters.into_iter().map(|introduction| introduction.letter));
+        if is_awaited {
+            let _ = timeout(INTRODUCE_WITHIN, join_all(deliveries)).await;
+        }
         let _ = timeout(if is_sealed { SEALED_STEP } else { STEP }, requests.changed()).await;
     }
 }
@@ -70,35 +90,27 @@ fn number() -> u32 {
     rand::random::<u32>() >> 1
 }
 
-async fn post(contacts: &Arc<Contacts>, letters: Vec<Letter>) {
-    let mut by_gateway = BTreeMap::<SocketAddr, (Vec<Introduction>, bool)>::new();
-    for Letter { to, introduction, is_first } in letters {
-        if to == contacts.address {
-            contacts.introductions.note_own(introduction);
-            continue;
-        }
-        let (introductions, is_awaited) = by_gateway.entry(to).or_default();
-        introductions.push(introduction);
-        *is_awaited |= is_first;
+fn post(contacts: &Arc<Contacts>, letters: impl IntoIterator<Item = Letter>) -> Vec<JoinHandle<()>> {
+    let mut by_gateway = BTreeMap::<SocketAddr, Vec<Letter>>::new();
+    letters.into_iter().for_each(|letter| by_gateway.entry(letter.to).or_default().push(letter));
+    for letter in by_gateway.remove(&contacts.address).unwrap_or_default() {
+        contacts.post.moves(|moves, now| moves.receive(letter, now));
     }
-    let awaited = by_gateway.into_iter().filter_map(|(to, (introductions, is_awaited))| {
-        let task = tokio::spawn(timeout(INTRODUCE_WITHIN, introduce(contacts.clone(), to, introductions)));
-        is_awaited.then_some(task)
-    });
-    join_all(awaited).await;
+    let send = |(to, letters)| {
+        let contacts = contacts.clone();
+        tokio::spawn(async move {
+            let outcome = timeout(DELIVER_WITHIN, deliver(&contacts, to, letters)).await;
+            if matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
+                contacts.post.moves(|moves, _| moves.note_death(to));
+            }
+        })
+    };
+    by_gateway.into_iter().map(send).collect()
 }
 
-async fn introduce(
-    contacts: Arc<Contacts>,
-    to: SocketAddr,
-    introductions: Vec<Introduction>,
-) -> io::Result<()> {
+async fn deliver(contacts: &Contacts, to: SocketAddr, letters: Vec<Letter>) -> io::Result<()> {
     let mut requests = ebb_resp::command(&["AUTH", &contacts.access.password]).to_vec();
-    for introduction in introductions {
-        let ([client, from, is_busy], signature) =
-            (introduction.words(), signature(&contacts.access.peer_key, introduction));
-        requests.extend(ebb_resp::command(&["CLIENT", "INTRODUCE", &client, &from, &is_busy, &signature]));
-    }
+    letters.iter().for_each(|letter| requests.extend(contacts.post.sign(letter)));
     requests.extend(ebb_resp::command(&["QUIT"]));
     let mut socket = TcpStream::connect(to).await?;
     socket.write_all(&requests).await?;

@@ -12,10 +12,10 @@ mod contacts;
 mod event_loop;
 mod feed;
 mod hand_over;
-mod introductions;
 mod link;
 mod loops;
 mod pacer;
+mod post;
 mod probe;
 mod service;
 mod slot_map;
@@ -40,6 +40,7 @@ use self::contacts::{Connection, Contacts, Dials};
 use self::loops::{Placement, Threads};
 pub use self::succession::Passed;
 use crate::hand_over::{Census, Plan};
+use crate::moves::Barrier;
 
 const ADOPTIONS_AT_ONCE: usize = 16;
 
@@ -117,6 +118,8 @@ enum Event {
     /// Every connection is to obey the plan.
     Census(Plan, oneshot::Sender<Census>),
     Succession(succession::Step),
+    /// For the connections of their callers.
+    Barriers(Vec<Barrier>),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
     /// Every member that was asked has counted its keys, or is out of reach.

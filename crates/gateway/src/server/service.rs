@@ -11,7 +11,7 @@ use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::{Outcome, Session};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{MemberId, Time};
-use ebb_resp::{Introduction, Protocol, Readiness, Request, Server, Topology};
+use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -179,16 +179,17 @@ impl Server for Front<'_> {
     fn topology(&self) -> Topology {
         let mut topology = self.service.map.topology(self.viewer);
         if self.viewer.may_know_spare_nodes() {
-            let mut predecessors = self.service.contacts.introductions.predecessors(self.viewer.source);
+            let known =
+                self.service.contacts.post.moves(|moves, now| moves.predecessors(self.viewer.source, now));
+            let mut predecessors = Vec::from_iter(known.into_keys());
             predecessors.retain(|it| *it != topology.primary && !topology.standbys.contains(it));
             topology.standbys.extend(predecessors);
         }
         topology
     }
 
-    fn introduce(&self, introduction: Introduction, signature: &[u8]) -> bool {
-        let contacts = &self.service.contacts;
-        contacts.introductions.note(&contacts.access.peer_key, introduction, signature)
+    fn take_letter(&self, text: &[u8], signature: &[u8]) -> bool {
+        self.service.contacts.post.receive(text, signature)
     }
 
     fn sharding(&self) -> Sharding {

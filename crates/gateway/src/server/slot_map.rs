@@ -3,10 +3,6 @@
 //! Every gateway carries every key, and scans and counts the whole cluster. So a client is shown one gateway with all
 //! the slots, and a map of any age gives it one order, each key once and one count. A standby is named too, from which
 //! the client can load another map.
-//!
-//! Libraries load their next map from any node that they know, and close their connections to those that it lacks. So
-//! all nodes must show a client the same map, and its address is all that its connections share. That address ranks
-//! the oldest members of each zone, whose hosts a shrink keeps, and the first whose gateway is alive gets the client.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
@@ -16,7 +12,8 @@ use ebb_protocol::{ClusterId, MemberId};
 use ebb_resp::{Session, Topology};
 
 use super::Role;
-use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, Presence, View};
+use super::view::{MemberView, Outlook, Presence};
+use crate::ranking::{Choice, Ranking};
 
 /// Who is shown a map.
 #[derive(Clone, Copy)]
@@ -66,10 +63,9 @@ pub struct SlotMap {
     sharding: Sharding,
     primaries: Vec<Option<MemberId>>,
     members: BTreeMap<MemberId, MemberView>,
-    endpoint: Option<SocketAddr>,
     unfit: BTreeSet<SocketAddr>,
-    /// The gateways to which clients are sent, each with the member that it is ranked as.
-    chosen: Vec<(MemberId, SocketAddr)>,
+    ranking: Ranking,
+    gateways: BTreeSet<SocketAddr>,
     is_leaving: bool,
     is_ready: bool,
 }
@@ -84,9 +80,9 @@ impl SlotMap {
             sharding: Sharding::default(),
             primaries: Vec::new(),
             members: BTreeMap::new(),
-            endpoint: None,
             unfit: BTreeSet::new(),
-            chosen: Vec::new(),
+            ranking: Ranking::default(),
+            gateways: BTreeSet::new(),
             is_leaving: false,
             is_ready: false,
         }
@@ -94,82 +90,45 @@ impl SlotMap {
 
     /// Returns whether a primary has changed.
     pub fn update(&mut self, outlook: &Outlook) -> bool {
-        let Outlook { ref view, ref unfit, is_ready, endpoint, is_leaving, .. } = *outlook;
+        let Outlook { ref view, ref unfit, is_ready, is_leaving, .. } = *outlook;
         let has_new_primary = self.primaries != view.primaries;
         (self.version, self.sharding) = (view.version, view.sharding);
-        (self.is_ready, self.endpoint, self.is_leaving) = (is_ready, endpoint, is_leaving);
+        (self.is_ready, self.is_leaving) = (is_ready, is_leaving);
         self.primaries.clone_from(&view.primaries);
         self.unfit.clone_from(unfit);
         self.members = view.members.iter().map(|member| (member.id, *member)).collect();
-        self.choose(view);
+        (self.ranking, self.gateways) = (outlook.ranking(self.myself), outlook.gateways(self.myself));
         has_new_primary
-    }
-
-    /// A member keeps its place while its gateway is away, so that only that gateway's clients move. The next members
-    /// come in only if that leaves no standby.
-    fn choose(&mut self, view: &View) {
-        let (staying, leaving) =
-            (view.by_seniority(), Vec::from_iter(view.members.iter().filter(|it| it.is_leaving)));
-        let mut chosen: Vec<(MemberId, SocketAddr)> = Vec::new();
-        for members in staying.chunks(CLIENT_GATEWAYS).chain([&leaving[..]]) {
-            if chosen.iter().all(|(_, gateway)| *gateway == chosen[0].1) {
-                chosen.extend(members.iter().filter_map(|it| Some((it.id, self.live_gateway(it)?))));
-            }
-        }
-        self.chosen = chosen;
-    }
-
-    fn live_gateway(&self, member: &MemberView) -> Option<SocketAddr> {
-        let Presence::At(gateway) = member.gateway else { return None };
-        let is_out = self.unfit.contains(&gateway) || gateway == self.myself && self.is_leaving;
-        (!is_out).then_some(gateway)
-    }
-
-    /// Each gateway with its zone, by rendezvous hashing. Gateways of two releases must agree on the order.
-    fn ranked_for(&self, source: IpAddr) -> Vec<(Option<u32>, SocketAddr)> {
-        let source = match source {
-            IpAddr::V4(source) => source.to_ipv6_mapped(),
-            IpAddr::V6(source) => source,
-        };
-        let hash = |member: MemberId| xxhash_rust::xxh3::xxh3_64_with_seed(&source.octets(), member.0.into());
-        let mut ranked = self.chosen.clone();
-        ranked.sort_by_cached_key(|(member, _)| (self.members[member].is_leaving, hash(*member)));
-        ranked.into_iter().map(|(member, gateway)| (self.members[&member].zone, gateway)).collect()
     }
 
     /// Where clients at this address belong. It is never this gateway while that is leaving.
     pub fn gateway_for(&self, source: IpAddr) -> Option<SocketAddr> {
-        Some(self.ranked_for(source).first()?.1)
+        self.ranking.choose(source).gateway
     }
 
     pub fn topology(&self, viewer: Viewer) -> Topology {
         let myself = self.myself;
-        let ranked = match viewer.fallback {
-            Fallback::Nothing => Vec::new(),
-            _ => self.ranked_for(viewer.source),
+        let Choice { gateway, standby, endpoint, .. } = match viewer.fallback {
+            Fallback::Nothing => Choice::default(),
+            _ => self.ranking.choose(viewer.source),
         };
-        let (zone, primary) = ranked.first().copied().unwrap_or((None, myself));
-        // Just one, because redis-rs and valkey-glide send a lost node's commands to any other that they know.
-        let others = ranked.iter().filter(|(_, gateway)| *gateway != primary);
-        let standby = others.min_by_key(|(other, _)| *other == zone).map(|(_, gateway)| *gateway);
+        let primary = gateway.unwrap_or(myself);
         let standbys = match viewer.fallback {
             Fallback::StandbyUnlessFromEndpoint if self.role == Role::Endpoint => [None, None],
-            Fallback::StandbyAndEndpoint => [standby, self.endpoint.filter(|&it| it != primary)],
+            Fallback::StandbyAndEndpoint => [standby, endpoint.filter(|&it| it != primary)],
             _ => [standby, None],
         };
         let standbys = standbys.into_iter().flatten().collect();
         Topology { cluster: self.cluster, version: self.version, myself, primary, standbys }
     }
 
-    /// Every node that a map for this address may name, its gateway first.
-    pub fn next_map(&self, source: IpAddr) -> Vec<SocketAddr> {
-        let shown = self.topology(Viewer { source, fallback: Fallback::StandbyAndEndpoint });
-        [shown.primary].into_iter().chain(shown.standbys).collect()
+    pub fn next_map(&self, source: IpAddr) -> Choice {
+        self.ranking.choose(source)
     }
 
     /// All from which a client can start.
     pub fn gateways(&self) -> BTreeSet<SocketAddr> {
-        self.members.values().filter_map(|member| self.live_gateway(member)).collect()
+        self.gateways.clone()
     }
 
     /// Whether there has been a map with every slot in it.
@@ -223,7 +182,7 @@ impl SlotMap {
     pub fn is_elsewhere(&self, slot: u16) -> bool {
         let Some(primary) = self.primary(slot).and_then(|id| self.members.get(&id)) else { return false };
         let serves_it = self.role == Role::Host || self.role == Role::Member(primary.id);
-        !serves_it && primary.is_up && !self.chosen.is_empty()
+        !serves_it && primary.is_up && !self.ranking.candidates.is_empty()
     }
 }
 

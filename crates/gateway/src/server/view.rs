@@ -9,6 +9,8 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{Lineage, MemberId};
 use serde::{Deserialize, Serialize};
 
+use crate::ranking::{Candidate, Ranking};
+
 /// The longest that a member keeps [`Question::Map`] waiting for a change.
 pub const LONGEST_POLL: Duration = Duration::from_millis(300);
 /// Clients are sent to the gateways of this many members, the first [by seniority](View::by_seniority).
@@ -57,6 +59,34 @@ impl Outlook {
             self.is_ready = self.is_ready || view.is_whole();
             self.view = view;
         }
+    }
+
+    /// The gateways of the oldest members of each zone, whose hosts a shrink keeps. A member keeps its place while its
+    /// gateway is away, so that only that gateway's clients move. The next members come in only if that leaves no standby.
+    pub fn ranking(&self, myself: SocketAddr) -> Ranking {
+        let leaving = Vec::from_iter(self.view.members.iter().filter(|it| it.is_leaving));
+        let candidate = |it: &&MemberView| {
+            let gateway = self.live_gateway(it, myself)?;
+            Some(Candidate { member: it.id, gateway, zone: it.zone, is_leaving: it.is_leaving })
+        };
+        let mut candidates: Vec<Candidate> = Vec::new();
+        for members in self.view.by_seniority().chunks(CLIENT_GATEWAYS).chain([&leaving[..]]) {
+            if candidates.iter().all(|it| it.gateway == candidates[0].gateway) {
+                candidates.extend(members.iter().filter_map(candidate));
+            }
+        }
+        Ranking { candidates, endpoint: self.endpoint }
+    }
+
+    /// All from which a client can start.
+    pub fn gateways(&self, myself: SocketAddr) -> BTreeSet<SocketAddr> {
+        self.view.members.iter().filter_map(|member| self.live_gateway(member, myself)).collect()
+    }
+
+    fn live_gateway(&self, member: &MemberView, myself: SocketAddr) -> Option<SocketAddr> {
+        let Presence::At(gateway) = member.gateway else { return None };
+        let is_out = self.unfit.contains(&gateway) || gateway == myself && self.is_leaving;
+        (!is_out).then_some(gateway)
     }
 }
 

@@ -30,6 +30,8 @@ enum Habit {
     Stream,
     /// It never waits, and goes to the successor as soon as it has a notice.
     NoticedStream,
+    /// A stream whose client also loads a map each second.
+    ReloadingStream,
 }
 
 pub struct Client {
@@ -59,6 +61,8 @@ struct Worker {
     /// Each write's place in the order of sending, and the count that it got.
     counts: Vec<(u64, u64)>,
     last_place: u64,
+    /// Of a stream's redirected writes, which it sends again before any new one.
+    redirected: VecDeque<u64>,
 }
 
 struct Line {
@@ -110,6 +114,8 @@ impl Client {
             (SlowPipelines, "redis-rs", 60_000),
             (Transactions, "redis-rs", 60_000),
             (Stream, "ioredis", 60_000),
+            (Stream, "redis-rs", 60_000),
+            (ReloadingStream, "ioredis", 60_000),
             (NoticedStream, "node-redis", 60_000),
         ];
         let &(habit, library, timeout) = kinds.choose(random).expect("there are some");
@@ -152,8 +158,8 @@ impl Client {
         random: &mut Random,
         now: Time,
     ) {
-        let is_stream = matches!(self.habit, Habit::Stream | Habit::NoticedStream);
-        let mut reloads = false;
+        let is_stream = matches!(self.habit, Habit::Stream | Habit::NoticedStream | Habit::ReloadingStream);
+        let mut reloads = self.habit == Habit::ReloadingStream && now.subsec_millis() == 0;
         for worker in &mut self.workers {
             reloads |= worker.receive(is_stream, self.timeout, self.habit, now);
         }
@@ -210,9 +216,12 @@ impl Client {
             }
             let words: &[&str] =
                 if std::mem::take(&mut worker.is_in_a_transaction) { &["EXEC"] } else { &increment };
-            let places = (worker.last_place + 1..).take(worker.wanted - worker.sent);
+            let places = (worker.sent..worker.wanted).map(|_| {
+                worker.last_place += 1;
+                worker.redirected.pop_front().unwrap_or(worker.last_place)
+            });
             line.send(&Vec::from_iter(places.map(|place| (words, Some(place)))), now);
-            worker.last_place += (worker.wanted - std::mem::replace(&mut worker.sent, worker.wanted)) as u64;
+            worker.sent = worker.wanted;
         }
     }
 
@@ -227,8 +236,7 @@ impl Client {
             );
             let mut counts = counts.clone();
             counts.sort_unstable();
-            // A request that is on its way when the first `MOVED` leaves can be overtaken.
-            let is_in_order = habit == Habit::Stream || counts.is_sorted_by_key(|(_, count)| count);
+            let is_in_order = counts.is_sorted_by_key(|(_, count)| count);
             require!(Linearizable, is_in_order, "{habit:?}: the writes of {key} lost their order");
         }
         self.workers.iter().map(|worker| worker.acknowledged).sum()
@@ -253,7 +261,8 @@ impl Worker {
                 if let Some(count) = reply.strip_prefix(':') {
                     (self.ran, self.acknowledged) = (self.ran + 1, self.acknowledged + 1);
                     self.counts.push((place, count.trim().parse().expect("it is a number")));
-                } else if (reply.starts_with("-MOVED") || reply.starts_with("-ASK")) && is_stream {
+                } else if reply.starts_with("-MOVED") && is_stream {
+                    self.redirected.push_back(place);
                     self.sent -= 1;
                 } else if reply.starts_with("-MOVED") {
                     self.moved += 1;

@@ -1,26 +1,30 @@
 //! Stand-ins for an event loop, and for the forwarder and the shards behind it.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
+use std::rc::Rc;
 
 use ebb_gateway::connection::{Backend, Connection, KeptReplies};
 use ebb_gateway::forward::{PATIENCE, Patience, Submission, Tag};
-use ebb_gateway::hand_over::{Arrivals, Census, Plan};
+use ebb_gateway::hand_over::{Census, Plan};
+use ebb_gateway::moves::{Errands, Letter, Moves};
+use ebb_gateway::ranking::{Candidate, Ranking};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::{ClusterId, Time};
+use ebb_protocol::{ClusterId, MemberId, Time};
 use ebb_resp::{Request, Server, Session, Topology};
 
 use super::wire::End;
-use super::{NEW, address};
+use super::{NEW, OLD, address};
 
 /// Every write raises the counter of its slot.
 pub type Store = BTreeMap<u16, u64>;
 
 pub struct Gateway {
     number: usize,
-    pub arrivals: Arrivals,
+    pub moves: Rc<RefCell<Moves>>,
     clients: Vec<(IpAddr, Connection<End>, Forwarded)>,
     scratch: Vec<u8>,
 }
@@ -30,26 +34,58 @@ struct Forwarded {
     patience: Patience,
     metrics: GatewayMetrics,
     kept_replies: KeptReplies,
-    is_awaited: bool,
+    source: IpAddr,
+    moves: Rc<RefCell<Moves>>,
     gateway: usize,
+}
+
+fn ranking(mapped: usize) -> Ranking {
+    let only = Candidate { member: MemberId(1), gateway: address(mapped), zone: None, is_leaving: false };
+    Ranking { candidates: vec![only], ..Ranking::default() }
 }
 
 impl Gateway {
     pub fn new(number: usize) -> Self {
-        Self { number, arrivals: Arrivals::default(), clients: Vec::new(), scratch: vec![0; 16 << 10] }
+        let moves = Rc::new(RefCell::new(Moves::new(address(number), true, 0)));
+        let gateway = Self { number, moves, clients: Vec::new(), scratch: vec![0; 16 << 10] };
+        gateway.hear_of(OLD, Time::ZERO);
+        gateway
+    }
+
+    /// Every client now belongs at that gateway.
+    pub fn hear_of(&self, mapped: usize, now: Time) {
+        self.moves.borrow_mut().set_ranking(ranking(mapped), [OLD, NEW].map(address).into(), now);
+    }
+
+    pub fn run_errands(&mut self, now: Time) -> Vec<Letter> {
+        let Errands { letters, barriers } = self.moves.borrow_mut().step(now);
+        for barrier in &barriers {
+            for (source, connection, _) in &mut self.clients {
+                connection.put_behind(barrier, *source);
+            }
+        }
+        letters
     }
 
     pub fn accept(&mut self, source: IpAddr, socket: End, now: Time) {
-        let (requests, metrics, kept_replies, is_awaited) = Default::default();
+        let (requests, metrics, kept_replies) = Default::default();
         let (patience, gateway) = (Patience::of(PATIENCE), self.number);
-        let forwarded = Forwarded { requests, patience, metrics, kept_replies, is_awaited, gateway };
+        let forwarded = Forwarded {
+            requests,
+            patience,
+            metrics,
+            kept_replies,
+            source,
+            moves: self.moves.clone(),
+            gateway,
+        };
         self.clients.push((source, Connection::new(socket, 1, now), forwarded));
     }
 
     /// Returns whether a write ran.
     pub fn step(&mut self, store: &mut Store, is_stalled: bool, now: Time) -> bool {
         let mut has_written = false;
-        self.clients.retain_mut(|(source, connection, forwarded)| {
+        self.clients.retain_mut(|(_, connection, forwarded)| {
             connection.is_readable |= connection.socket.has_bytes();
             if connection.socket.has_ended() {
                 connection.note_hang_up(false, now);
@@ -71,7 +107,6 @@ impl Gateway {
                     if is_stalled { "-UNCERTAIN stalled\r\n".into() } else { format!(":{count}\r\n") };
                 connection.replies.fill(request.tag, reply.into());
             }
-            forwarded.is_awaited = self.arrivals.is_awaited(*source, now);
             connection.review_waits(true, now);
             if connection.has_bytes_to_read() {
                 connection.read(&mut self.scratch, true, now).expect("a wire doesn't fail");
@@ -90,7 +125,7 @@ impl Gateway {
     pub fn census(&mut self, plan: &Plan, now: Time) -> Census {
         let mut census = Census::default();
         self.clients.retain_mut(|(source, connection, _)| {
-            census.count(plan, *source, connection, || vec![address(NEW)], now);
+            census.count(plan, *source, connection, || ranking(NEW).choose(*source), now);
             !connection.has_departed(now)
         });
         census
@@ -110,8 +145,12 @@ impl Backend for Forwarded {
         false
     }
 
-    fn is_awaited(&self) -> bool {
-        self.is_awaited
+    fn source(&self) -> IpAddr {
+        self.source
+    }
+
+    fn moves<T>(&mut self, act: impl FnOnce(&mut Moves, Time) -> T) -> T {
+        act(&mut self.moves.borrow_mut(), crate::trace::now())
     }
 
     fn kept_replies(&self) -> &KeptReplies {

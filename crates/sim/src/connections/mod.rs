@@ -2,6 +2,7 @@
 //!
 //! The connections, the hand-over and the protocol are the code that ships. Behind them is a toy store of counters,
 //! which stalls at times. The first gateway hands its clients over, and is switched off as soon as it is sealed.
+//! Or it only drops out of the maps, and those clients move that load one.
 
 mod client;
 mod gateway;
@@ -10,6 +11,7 @@ mod wire;
 use std::net::SocketAddr;
 
 use ebb_gateway::hand_over::{HandOver, Purpose};
+use ebb_gateway::moves::Letter;
 use ebb_protocol::Time;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -37,6 +39,7 @@ fn play(random: &mut Random) -> Summary {
     let mut clients =
         Vec::from_iter((0..random.random_range(1..6)).map(|number| Client::new(number, random)));
     let purpose = if random.random_bool(0.8) { Purpose::Seal } else { Purpose::Spread };
+    let hands_over = random.random_bool(0.85);
     // First a stall that may outlast any timeout. Then a short one in the hand-over, as when primaries move.
     let outage = millis(200)..millis(200 + random.random_range(0..2) * random.random_range(0..7000));
     let asked = outage.end + millis(random.random_range(1500..2000));
@@ -48,17 +51,35 @@ fn play(random: &mut Random) -> Summary {
     let (last_call, end) = (asked + millis(6000), asked + millis(20_000));
 
     let (mut now, mut hand_over, mut is_complete) = (Time::ZERO, None, false);
+    let hears_at = [OLD, NEW]
+        .map(|it| asked + millis(random.random_range(0..if it == OLD && hands_over { 1 } else { 200 })));
+    let mut post = Vec::<Letter>::new();
     while now < last_call || clients.iter().any(Client::is_busy) {
         now += millis(1);
         crate::trace::enter(now, None);
         require!(Convergence, now < end, "a client is stuck");
-        require!(Convergence, is_complete || now < asked + millis(5000), "the hand-over takes over 5 s");
+        require!(
+            Convergence,
+            is_complete || !hands_over || now < asked + millis(5000),
+            "the hand-over takes over 5 s"
+        );
         let mapped = if now < asked { OLD } else { NEW };
         clients
             .iter_mut()
             .for_each(|client| client.step(&mut gateways, mapped, now < last_call, random, now));
         gateways[NEW].step(&mut store, outage.contains(&now), now);
-        if now == asked {
+        for (number, gateway) in gateways.iter_mut().enumerate() {
+            if now == hears_at[number] {
+                gateway.hear_of(NEW, now);
+            }
+            if number == NEW || !pause.contains(&now) {
+                let letters = post.extract_if(.., |letter| letter.to == address(number));
+                letters.for_each(|letter| gateway.moves.borrow_mut().receive(letter, now));
+                post.extend(gateway.run_errands(now));
+            }
+        }
+        if now == asked && hands_over {
+            gateways[OLD].moves.borrow_mut().set_handing_over(true, now);
             hand_over = Some(HandOver::new(purpose, 1, address(OLD), now));
         }
         if pause.contains(&now) {
@@ -68,11 +89,8 @@ fn play(random: &mut Random) -> Summary {
         let is_sealed = is_complete && purpose == Purpose::Seal;
         require!(TrueReports, !(is_sealed && has_written), "a write ran through a sealed gateway");
         let Some(work) = hand_over.as_mut().filter(|_| now.as_millis() % 10 == 0) else { continue };
-        for letter in work.advance(gateways[OLD].census(&work.plan(), now), now) {
-            gateways[if letter.to == address(OLD) { OLD } else { NEW }]
-                .arrivals
-                .note(letter.introduction, now);
-        }
+        let introductions = work.advance(gateways[OLD].census(&work.plan(), now), now);
+        post.extend(introductions.into_iter().map(|introduction| introduction.letter));
         if work.is_complete() && !std::mem::replace(&mut is_complete, true) {
             if purpose == Purpose::Seal {
                 clients.iter_mut().for_each(|client| client.lose(OLD));

@@ -1,12 +1,22 @@
-//! One step of a hand-over, for this event loop's connections.
+//! What a hand-over or another gateway asks of this event loop's connections.
 
 use super::EventLoop;
 use crate::connection::Stage;
 use crate::forward::ClientId;
 use crate::hand_over::{Census, Plan};
+use crate::moves::Barrier;
 use crate::server::ServiceId;
 
 impl EventLoop {
+    pub(super) fn put_up(&mut self, id: ServiceId, barriers: &[Barrier]) {
+        let clients = self.sockets.clients.iter_mut().filter(|(_, client)| client.service == id);
+        let concerned = clients.filter_map(|(key, client)| {
+            let kept = barriers.iter().filter(|barrier| client.connection.put_behind(barrier, client.source));
+            (kept.count() > 0).then_some(key)
+        });
+        Vec::from_iter(concerned).into_iter().for_each(|key| self.sockets.review(key));
+    }
+
     pub(super) fn take_census(&mut self, id: ServiceId, plan: Plan) -> Census {
         let (now, service) = (self.sockets.now, self.services.get_mut(&id).expect("it had the event"));
         let (is_in_maps, is_needed) = (!service.map.is_withdrawn(), service.is_the_last_gateway());

@@ -279,6 +279,7 @@ impl EventLoop {
                 self.redial_stray_links(id);
             }
             Event::Census(plan, asker) => drop(asker.send(self.take_census(id, plan))),
+            Event::Barriers(barriers) => self.put_up(id, &barriers),
             Event::Counted => {
                 service
                     .finish_count()

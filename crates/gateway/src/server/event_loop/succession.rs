@@ -43,7 +43,8 @@ impl EventLoop {
             let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);
             let Some((courier, overdue_at)) = self.couriers.get(&client.service).cloned() else { continue };
             // Only this gateway knows that another is still handing the client over.
-            let is_awaited = self.services[&client.service].contacts.introductions.is_awaited(client.source);
+            let post = &self.services[&client.service].contacts.post;
+            let is_awaited = post.moves(|moves, now| moves.is_being_handed_over(client.source, now));
             if !client.connection.prepare_to_move(now >= overdue_at) || is_awaited && now < overdue_at {
                 self.sockets.review(key);
                 continue;

@@ -4,23 +4,21 @@
 //! of old ones. It also closes its other connections to a node once one is redirected. So all the connections from one
 //! address go through the [`Stage`]s together, and none is redirected until all are sealed and have had their replies.
 //!
-//! This gateway and those of the client's next map are first given an [`Introduction`]. They then keep the old gateway in that
-//! map as a replica, so that a scan can end there, and let no request overtake those that are still at the old one.
+//! This gateway and those of the client's next map are first given an introduction. They then keep the old gateway in that
+//! map as a replica, so that a scan can end there, and [let no request overtake](crate::moves) those that are still at the old one.
 //!
 //! The caller repeats three steps: it has every connection obey the [`Plan`], takes a [`Census`] as it does so, and
 //! passes that to [`HandOver::advance`]. Nothing here goes by a library's name.
-
-mod arrivals;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use ebb_protocol::Time;
-use ebb_resp::Introduction;
 
-pub use self::arrivals::Arrivals;
 use crate::connection::{Connection, Order, Outstanding, Socket, Stage};
+use crate::moves::{INTRODUCE_EVERY, Letter, Message, Tie};
+use crate::ranking::Choice;
 
 /// For other gateways' maps to follow this one's, and for those that are leaving with it to drop out of it.
 const TO_SPREAD_NEWS: Duration = Duration::from_millis(250);
@@ -29,7 +27,6 @@ const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
 const LONGEST_NOTICE: Duration = Duration::from_millis(1000);
 /// With the withdrawal, this leaves a second of the five that a seal may take.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
-const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -68,8 +65,7 @@ pub struct Census {
 /// Of the connections from one address.
 #[derive(Debug, Default)]
 pub struct Tally {
-    /// The gateways of its next map. The first gets its requests.
-    pub next_map: Vec<SocketAddr>,
+    pub next_map: Choice,
     pub outstanding: Outstanding,
 }
 
@@ -80,7 +76,7 @@ impl Census {
         plan: &Plan,
         client: IpAddr,
         connection: &mut Connection<S>,
-        next_map: impl FnOnce() -> Vec<SocketAddr>,
+        next_map: impl FnOnce() -> Choice,
         now: Time,
     ) {
         // A proxy's client stays for as long as the gateway does.
@@ -107,18 +103,17 @@ impl Census {
 }
 
 /// To be sent before the next [`HandOver::plan`] is obeyed.
-pub struct Letter {
-    pub to: SocketAddr,
-    pub introduction: Introduction,
+pub struct Introduction {
+    pub letter: Letter,
     /// The plan depends on it, so it is worth a short wait.
     pub is_first: bool,
 }
 
 struct Progress {
     stage: Stage,
-    next_map: Vec<SocketAddr>,
-    /// When it was last introduced, and whether as still busy here.
-    introduced: (Time, bool),
+    next_map: Choice,
+    /// When it was last introduced, and as what.
+    introduced: (Time, Tie),
 }
 
 pub struct HandOver {
@@ -161,16 +156,23 @@ impl HandOver {
 
     pub fn plan(&self) -> Plan {
         let is_seal = self.purpose == Purpose::Seal;
-        let order = |stage, to| Order { number: self.number, stage, from: self.from, to, is_seal };
-        let of_client = |progress: &Progress| order(progress.stage, progress.next_map.first().copied());
+        let order = |stage, Choice { gateway: to, last: detour, .. }| Order {
+            number: self.number,
+            stage,
+            from: self.from,
+            to,
+            detour,
+            is_seal,
+        };
+        let of_client = |progress: &Progress| order(progress.stage, progress.next_map);
         Plan {
             orders: self.clients.iter().map(|(client, progress)| (*client, of_client(progress))).collect(),
-            others: (is_seal && self.has_begun).then(|| order(Stage::Drain, None)),
+            others: (is_seal && self.has_begun).then(|| order(Stage::Drain, Choice::default())),
         }
     }
 
     /// The census must have been taken under the latest plan.
-    pub fn advance(&mut self, mut census: Census, now: Time) -> Vec<Letter> {
+    pub fn advance(&mut self, mut census: Census, now: Time) -> Vec<Introduction> {
         let is_beginning = !self.has_begun;
         if is_beginning && !self.begin(&census, now) {
             return Vec::new();
@@ -178,13 +180,15 @@ impl HandOver {
         if self.purpose == Purpose::Spread {
             census.clients.retain(|client, tally| {
                 (is_beginning || self.clients.contains_key(client))
-                    && tally.next_map.first().is_some_and(|to| *to != self.from)
+                    && tally.next_map.gateway.is_some_and(|to| to != self.from)
             });
         }
-        self.clients.retain(|client, progress| census.clients.contains_key(client) || progress.introduced.1);
+        self.clients.retain(|client, progress| {
+            census.clients.contains_key(client) || progress.introduced.1 != Tie::Done
+        });
         for (client, progress) in &self.clients {
             // It has closed its connections, and its successor still waits for word of that.
-            let gone = || Tally { next_map: progress.next_map.clone(), ..Tally::default() };
+            let gone = || Tally { next_map: progress.next_map, ..Tally::default() };
             census.clients.entry(*client).or_insert_with(gone);
         }
         let (mut letters, mut all) = (Vec::new(), Outstanding::default());
@@ -221,18 +225,21 @@ impl HandOver {
         }
     }
 
-    fn record(&mut self, client: IpAddr, stage: Stage, tally: Tally, now: Time) -> Vec<Letter> {
-        let Tally { mut next_map, outstanding } = tally;
-        next_map.retain(|gateway| *gateway != self.from);
-        let is_busy = stage == Stage::Notify || outstanding.may_be_overtaken;
+    fn record(&mut self, client: IpAddr, stage: Stage, tally: Tally, now: Time) -> Vec<Introduction> {
+        let (Tally { mut next_map, outstanding }, from) = (tally, self.from);
+        next_map.gateway.take_if(|gateway| *gateway == from);
+        next_map.last = next_map.last.filter(|last| *last != from).or(next_map.gateway);
+        let tie = match outstanding {
+            _ if stage == Stage::Notify || outstanding.may_be_overtaken => Tie::Notifying,
+            Outstanding { may_write: true, .. } => Tie::Redirecting,
+            _ => Tie::Done,
+        };
         let known =
             self.clients.get(&client).filter(|known| known.next_map == next_map).map(|it| it.introduced);
-        let current = known.filter(|&(at, was_busy)| was_busy == is_busy && now < at + INTRODUCE_EVERY);
-        let introduction = Introduction { client, from: self.from, is_busy };
-        let letters = next_map.iter().chain([&self.from]).filter(|_| current.is_none());
-        let letters = letters.map(|&to| Letter { to, introduction, is_first: known.is_none() }).collect();
-        self.clients
-            .insert(client, Progress { stage, next_map, introduced: current.unwrap_or((now, is_busy)) });
-        letters
+        let current = known.filter(|&(at, was)| was == tie && now < at + INTRODUCE_EVERY);
+        self.clients.insert(client, Progress { stage, next_map, introduced: current.unwrap_or((now, tie)) });
+        let nodes = next_map.nodes().into_iter().chain([from]).filter(|_| current.is_none());
+        let letters = nodes.map(|to| Letter { from, to, message: Message::Introduction { client, tie } });
+        letters.map(|letter| Introduction { letter, is_first: known.is_none() }).collect()
     }
 }

@@ -1,0 +1,165 @@
+//! One connection's part in [keeping the order](crate::moves) of a client that changes its gateway.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_protocol::guard::Guard;
+use ebb_resp::Request;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Backend, Connection};
+use crate::forward::Tag;
+use crate::moves::{Barrier, Caller, InUse, Match, PilotRun, Tie};
+
+/// A connection that has started nothing for this long may have been left for another, and taken up again.
+const MAY_HAVE_LEFT: Duration = Duration::from_millis(500);
+const UNUSED_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Arrival {
+    /// With when it last started a request.
+    in_use: Option<(InUse, Time)>,
+    /// Until its client is known to have no earlier requests elsewhere.
+    wait: Option<Box<Wait>>,
+    /// Other gateways', each with the last request before it once that is known.
+    barriers: Vec<(Barrier, Option<Tag>)>,
+}
+
+#[derive(Default)]
+struct Wait {
+    /// The barrier that it waits at, and how many of its bytes had been read before.
+    asked: Option<(u64, u64)>,
+    cleared_bytes: u64,
+    pilot: Option<PilotRun>,
+    /// A request has started that wasn't part of a pilot.
+    is_past_pilots: bool,
+}
+
+pub(super) enum Standing {
+    /// Another gateway may have earlier requests of its client.
+    Behind,
+    /// Another gateway waits for it to run.
+    Pilot,
+    Clear,
+}
+
+pub(super) fn digest(request: &Request) -> u64 {
+    let mut bytes = Vec::new();
+    ebb_net::frame::encode(request, &mut bytes).expect("a request is smaller than a frame");
+    xxh3_64(&bytes)
+}
+
+impl<S> Connection<S> {
+    /// Scripts and the libraries that give no name await each reply, and a proxy's client never moves.
+    pub(super) fn is_a_cluster_library(&self) -> bool {
+        self.follows_redirects() && (self.session.library().is_some() || self.session.logs_in_in_lower_case())
+    }
+
+    pub(super) fn parsed_bytes(&self) -> u64 {
+        self.bytes_read - self.input.len() as u64
+    }
+
+    pub(super) fn caller(&self, address: IpAddr) -> Caller {
+        Caller { address, library: xxh3_64(self.session.library().unwrap_or_default()) }
+    }
+
+    /// Of the request that was just parsed.
+    pub(super) fn standing(&mut self, request: &Request, backend: &mut impl Backend, now: Time) -> Standing {
+        if !self.is_a_cluster_library() {
+            return Standing::Clear;
+        }
+        match &mut self.arrival.in_use {
+            Some((_, at)) if now < *at + MAY_HAVE_LEFT => *at = now,
+            in_use => {
+                let source = backend.source();
+                *in_use = Some((backend.moves(|moves, now| moves.note_use(source, now)), now));
+                self.arrival.wait.get_or_insert_default().is_past_pilots = false;
+            }
+        }
+        let Some(mut wait) = self.arrival.wait.take() else { return Standing::Clear };
+        let (caller, parsed_bytes) = (self.caller(backend.source()), self.parsed_bytes());
+        let is_pooled = self.current_library().is_pooled;
+        let (standing, is_over) = backend.moves(|moves, now| {
+            let mut sources = moves.sources(caller.address, !self.has_run_requests(), now);
+            // A pool's connection is free again only once it has all its replies.
+            sources.retain(|_, tie| Guard::SuccessorWaits.holds() && (!is_pooled || *tie == Tie::Notifying));
+            if !wait.is_past_pilots {
+                match moves.pilots.look_up(caller, || digest(request), wait.pilot.as_ref()) {
+                    Match::None => {}
+                    Match::Early => return (Standing::Behind, false),
+                    Match::Next(run) => {
+                        (wait.pilot, wait.asked) = (Some(run), None);
+                        return (Standing::Pilot, false);
+                    }
+                }
+            }
+            // The earlier part of a split pipeline may not have been sent yet.
+            if self.takes_notices()
+                && !self.has_run_requests()
+                && sources.values().any(|tie| *tie == Tie::Notifying)
+            {
+                return (Standing::Behind, false);
+            }
+            if parsed_bytes > wait.cleared_bytes {
+                let (number, bytes) =
+                    *wait.asked.get_or_insert((moves.barriers.next_number(), self.bytes_read));
+                let open = sources.keys().filter(|at| !moves.barriers.has_passed(caller, **at, number, now));
+                if open.count() > 0 {
+                    return (Standing::Behind, false);
+                }
+                (wait.asked, wait.cleared_bytes) = (None, bytes);
+            }
+            (wait.pilot, wait.is_past_pilots) = (None, true);
+            (Standing::Clear, sources.values().all(|tie| *tie == Tie::Serving))
+        });
+        self.arrival.wait = (!is_over).then_some(wait);
+        standing
+    }
+
+    /// The request that waited is refused, so the next needs a barrier of its own.
+    pub(super) fn stop_waiting(&mut self) {
+        self.arrival.wait.iter_mut().for_each(|wait| wait.asked = None);
+    }
+
+    /// Returns whether the barrier concerns it. It then keeps that until the requests that have arrived have ended.
+    pub fn put_behind(&mut self, barrier: &Barrier, address: IpAddr) -> bool {
+        let is_concerned = self.is_a_cluster_library() && self.caller(address) == barrier.caller;
+        if is_concerned {
+            self.arrival.barriers.push((barrier.clone(), None));
+            // Only a read shows that nothing more has arrived.
+            self.is_readable = true;
+        }
+        is_concerned
+    }
+
+    /// Returns when to look again.
+    pub(super) fn review_arrival(&mut self, now: Time) -> Option<Time> {
+        let is_at_work = self.has_requests_under_way();
+        if !self.arrival.barriers.is_empty() {
+            self.review_barriers();
+        }
+        if is_at_work {
+            return None;
+        }
+        self.arrival.wait.iter_mut().for_each(|wait| wait.pilot = None);
+        self.arrival.in_use.take_if(|(_, at)| now >= *at + UNUSED_AFTER);
+        // On a fixed beat, so that a busy connection sets few alarms.
+        let beat = Time::from_secs((now.as_secs() + 1).next_multiple_of(UNUSED_AFTER.as_secs()));
+        self.arrival.in_use.as_ref().map(|_| beat)
+    }
+
+    fn review_barriers(&mut self) {
+        let is_parsed =
+            self.input.is_empty() && self.session.is_between_requests() && self.deferred.is_none();
+        let has_started_all = is_parsed && (!self.is_readable || self.is_ending) || self.is_shut();
+        let is_waiting = self.arrival.wait.as_ref().is_some_and(|wait| wait.asked.is_some());
+        self.arrival.barriers.retain_mut(|(barrier, last)| {
+            if last.is_none() && (has_started_all || barrier.skips_waiters && is_waiting) {
+                let Some(tag) = self.last_run else { return false };
+                *last = Some(tag);
+            }
+            last.is_none_or(|tag| self.replies.awaits(tag))
+        });
+    }
+}

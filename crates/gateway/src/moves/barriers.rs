@@ -1,0 +1,109 @@
+//! How a gateway learns that another has ended the requests that it had from a caller.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use super::letter::{Caller, Message};
+
+pub const REPEAT_EVERY: Duration = Duration::from_millis(200);
+/// A waiting request looks far more often, so nobody waits for the answer any more.
+const UNWANTED_AFTER: Duration = Duration::from_secs(1);
+
+/// Each of the caller's connections keeps a copy until its requests so far have ended.
+#[derive(Clone)]
+pub struct Barrier {
+    pub caller: Caller,
+    /// It passes a connection that waits at a barrier itself. The asker isn't the caller's gateway, and the two
+    /// could wait for each other.
+    pub skips_waiters: bool,
+    _count: Arc<()>,
+}
+
+#[derive(Default)]
+struct Asked {
+    /// The lowest number that would let every waiting request go, and when one last looked.
+    wanted: (u64, Time),
+    /// The one that has no answer yet, and when it was last sent.
+    open: Option<(u64, Time)>,
+    passed: u64,
+}
+
+pub struct Barriers {
+    next_number: u64,
+    asked: BTreeMap<(Caller, SocketAddr), Asked>,
+    raised: BTreeMap<(Caller, SocketAddr, u64, bool), Weak<()>>,
+    /// Those that the connections have yet to be given.
+    pub fresh: Vec<Barrier>,
+}
+
+impl Barriers {
+    pub fn new(first_number: u64) -> Self {
+        Self {
+            next_number: first_number + 1,
+            asked: BTreeMap::new(),
+            raised: BTreeMap::new(),
+            fresh: Vec::new(),
+        }
+    }
+
+    /// A barrier with this number or a higher one is asked for later than now.
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    /// If not, one will be asked for.
+    pub fn has_passed(&mut self, caller: Caller, at: SocketAddr, number: u64, now: Time) -> bool {
+        let asked = self.asked.entry((caller, at)).or_default();
+        asked.wanted = (asked.wanted.0.max(number), now);
+        asked.passed >= number
+    }
+
+    pub fn note_passed(&mut self, caller: Caller, at: SocketAddr, number: u64) {
+        if let Some(asked) = self.asked.get_mut(&(caller, at))
+            && asked.open.take_if(|(open, _)| *open == number).is_some()
+        {
+            asked.passed = number;
+        }
+    }
+
+    pub fn raise(&mut self, caller: Caller, asker: SocketAddr, number: u64, skips_waiters: bool) {
+        self.raised.entry((caller, asker, number, skips_waiters)).or_insert_with(|| {
+            let count = Arc::new(());
+            self.fresh.push(Barrier { caller, skips_waiters, _count: count.clone() });
+            Arc::downgrade(&count)
+        });
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.raised.is_empty() || self.asked.values().any(|asked| asked.passed < asked.wanted.0)
+    }
+
+    /// `is_held` names the callers that have requests on their way from here to another gateway.
+    pub fn step(
+        &mut self,
+        belongs_here: impl Fn(Caller) -> bool,
+        is_held: impl Fn(Caller) -> bool,
+        send: &mut impl FnMut(SocketAddr, Message),
+        now: Time,
+    ) {
+        self.asked.retain(|_, asked| now < asked.wanted.1 + UNWANTED_AFTER);
+        for (&(caller, at), asked) in &mut self.asked {
+            let number = match asked.open {
+                Some((number, sent)) if now >= sent + REPEAT_EVERY => number,
+                None if asked.passed < asked.wanted.0 => {
+                    self.next_number += 1;
+                    self.next_number - 1
+                }
+                _ => continue,
+            };
+            asked.open = Some((number, now));
+            send(at, Message::Barrier { caller, number, skips_waiters: !belongs_here(caller) });
+        }
+        let passed = self.raised.extract_if(.., |key, count| count.strong_count() == 0 && !is_held(key.0));
+        passed.for_each(|((caller, asker, number, _), _)| send(asker, Message::Passed { caller, number }));
+    }
+}

@@ -1,0 +1,176 @@
+//! Keeps a client's requests in order when it changes its gateway, whether it is handed over or moves by itself.
+//!
+//! The rule is that **a request waits until the gateways from which its client may have come have ended what they had
+//! from that client**. Each gateway introduces the addresses that it serves and that belong elsewhere, so in a cluster
+//! whose clients are all where they belong, nothing is sent and nothing waits.
+
+mod barriers;
+mod letter;
+mod pilots;
+mod predecessors;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+pub use self::barriers::Barrier;
+use self::barriers::Barriers;
+pub use self::letter::{Caller, Letter, Message, Tie};
+use self::pilots::Pilots;
+pub(crate) use self::pilots::{Match, PilotIs, PilotRun};
+pub(crate) use self::predecessors::INTRODUCE_EVERY;
+use self::predecessors::Predecessors;
+use crate::ranking::Ranking;
+
+/// While requests wait.
+const STEP: Duration = Duration::from_millis(1);
+
+/// A connection keeps it while it is in use, which has its address introduced if that belongs elsewhere.
+#[derive(Clone, Default)]
+pub struct InUse(Arc<()>);
+
+/// One for each cluster at a gateway.
+pub struct Moves {
+    myself: SocketAddr,
+    /// Maps can name this gateway.
+    is_a_hosts: bool,
+    ranking: Ranking,
+    predecessors: Predecessors,
+    pub(crate) barriers: Barriers,
+    pub(crate) pilots: Pilots,
+    /// Each with when it is next to be introduced.
+    in_use: BTreeMap<IpAddr, (InUse, Time)>,
+    introduce_at: Option<Time>,
+    /// A hand-over makes its own introductions.
+    is_handing_over: bool,
+}
+
+/// What is to be done now. The barriers are for this gateway's connections.
+pub struct Errands {
+    pub letters: Vec<Letter>,
+    pub barriers: Vec<Barrier>,
+}
+
+impl Moves {
+    /// `first_number` must be random.
+    pub fn new(myself: SocketAddr, is_a_hosts: bool, first_number: u32) -> Self {
+        Self {
+            myself,
+            is_a_hosts,
+            ranking: Ranking::default(),
+            predecessors: Predecessors::default(),
+            barriers: Barriers::new(first_number.into()),
+            pilots: Pilots::new(first_number.into()),
+            in_use: BTreeMap::new(),
+            introduce_at: None,
+            is_handing_over: false,
+        }
+    }
+
+    pub fn set_ranking(&mut self, ranking: Ranking, alive: BTreeSet<SocketAddr>, now: Time) {
+        let old = std::mem::replace(&mut self.ranking, ranking);
+        // One that has just started takes it that it was away.
+        let old = if old.candidates.is_empty() { self.ranking.clone().without(self.myself) } else { old };
+        let has_changed = old.candidates != self.ranking.candidates;
+        self.predecessors.note_change(has_changed.then_some(old), alive, now);
+        if has_changed {
+            self.introduce_all(now);
+        }
+    }
+
+    pub fn set_handing_over(&mut self, is_handing_over: bool, now: Time) {
+        self.is_handing_over = is_handing_over;
+        self.introduce_all(now);
+    }
+
+    fn introduce_all(&mut self, now: Time) {
+        self.in_use.values_mut().for_each(|(_, due)| *due = now);
+        self.introduce_at = (!self.in_use.is_empty()).then_some(now);
+    }
+
+    pub(crate) fn note_use(&mut self, client: IpAddr, now: Time) -> InUse {
+        let new = || {
+            self.introduce_at = Some(now);
+            (InUse::default(), now)
+        };
+        self.in_use.entry(client).or_insert_with(new).0.clone()
+    }
+
+    pub fn predecessors(&self, client: IpAddr, now: Time) -> BTreeMap<SocketAddr, Tie> {
+        self.predecessors.of(client, now)
+    }
+
+    pub fn is_being_handed_over(&self, client: IpAddr, now: Time) -> bool {
+        self.predecessors(client, now).values().any(|tie| matches!(tie, Tie::Notifying | Tie::Redirecting))
+    }
+
+    /// The gateways that may have earlier requests of the client. If a connection `is_new` and belongs elsewhere, it may
+    /// have a later map than this gateway.
+    pub(crate) fn sources(&self, client: IpAddr, is_new: bool, now: Time) -> BTreeMap<SocketAddr, Tie> {
+        if !self.is_a_hosts {
+            return BTreeMap::new();
+        }
+        let mut sources = self.predecessors(client, now);
+        if is_new && let Some(gateway) = self.ranking.choose(client).gateway {
+            sources.entry(gateway).or_insert(Tie::Serving);
+        }
+        sources.retain(|gateway, tie| *gateway != self.myself && *tie != Tie::Done);
+        sources
+    }
+
+    pub fn receive(&mut self, Letter { from, message, .. }: Letter, now: Time) {
+        match message {
+            Message::Introduction { client, tie } => {
+                self.predecessors.note_introduction(client, from, tie, now)
+            }
+            Message::Barrier { caller, number, skips_waiters } => {
+                self.barriers.raise(caller, from, number, skips_waiters);
+            }
+            Message::Passed { caller, number } => self.barriers.note_passed(caller, from, number),
+            Message::Pilot { caller, number, digests } => {
+                self.pilots.expect(from, number, caller, digests, now)
+            }
+            Message::PilotCame { number, has_ended } => self.pilots.note_report(number, has_ended, now),
+        }
+    }
+
+    /// Nothing listens at its address.
+    pub fn note_death(&mut self, gateway: SocketAddr) {
+        self.predecessors.note_death(gateway);
+        self.ranking = std::mem::take(&mut self.ranking).without(gateway);
+    }
+
+    /// How soon the next step is due.
+    pub fn next_step(&self, now: Time) -> Option<Duration> {
+        let is_busy = self.barriers.is_busy() || self.pilots.is_busy();
+        is_busy.then_some(STEP).or(self.introduce_at.map(|at| at.saturating_sub(now)))
+    }
+
+    pub fn step(&mut self, now: Time) -> Errands {
+        let Self { myself: from, ref ranking, .. } = *self;
+        let mut letters = Vec::new();
+        let send = &mut |to, message| letters.push(Letter { from, to, message });
+        self.pilots.step(send, now);
+        let belongs_here = |caller: Caller| ranking.choose(caller.address).gateway == Some(from);
+        self.barriers.step(belongs_here, |caller| self.pilots.is_any_open(caller), send, now);
+        if self.introduce_at.is_some_and(|at| at <= now) {
+            self.in_use.retain(|_, (in_use, _)| Arc::strong_count(&in_use.0) > 1);
+            // Those that are nearly due go along, so that many addresses take few steps.
+            for (&client, (_, due)) in
+                self.in_use.iter_mut().filter(|(_, it)| it.1 <= now + INTRODUCE_EVERY / 2)
+            {
+                let choice = ranking.choose(client);
+                *due = now + INTRODUCE_EVERY;
+                if self.is_a_hosts && !self.is_handing_over && choice.gateway.is_some_and(|it| it != from) {
+                    let nodes = choice.nodes().into_iter().chain([from]);
+                    nodes.for_each(|to| send(to, Message::Introduction { client, tie: Tie::Serving }));
+                }
+            }
+            self.introduce_at = self.in_use.values().map(|(_, due)| *due).min();
+        }
+        Errands { letters, barriers: std::mem::take(&mut self.barriers.fresh) }
+    }
+}

@@ -1,0 +1,60 @@
+//! The other gateways from which a client may have come.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use super::letter::Tie;
+use crate::ranking::Ranking;
+
+pub const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
+/// An introduction is repeated while it holds, so one that is older is from a gateway that is done or dead.
+const LASTS: Duration = Duration::from_secs(5);
+/// For all gateways to hear of a change in the ranking, and to introduce the clients that it moves.
+const TO_SETTLE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Predecessors {
+    introduced: BTreeMap<IpAddr, BTreeMap<SocketAddr, (Tie, Time)>>,
+    swept_at: Time,
+    /// Each with when it was replaced.
+    earlier: VecDeque<(Ranking, Time)>,
+    alive: BTreeSet<SocketAddr>,
+}
+
+impl Predecessors {
+    pub fn note_introduction(&mut self, client: IpAddr, from: SocketAddr, tie: Tie, now: Time) {
+        if now >= self.swept_at + LASTS {
+            self.introduced.retain(|_, known| {
+                known.retain(|_, (_, at)| now < *at + LASTS);
+                !known.is_empty()
+            });
+            self.swept_at = now;
+        }
+        self.introduced.entry(client).or_default().insert(from, (tie, now));
+    }
+
+    pub fn note_change(&mut self, replaced: Option<Ranking>, alive: BTreeSet<SocketAddr>, now: Time) {
+        self.earlier.retain(|(_, at)| now < *at + TO_SETTLE);
+        self.earlier.extend(replaced.map(|ranking| (ranking, now)));
+        self.alive = alive;
+    }
+
+    /// Its requests have died with it.
+    pub fn note_death(&mut self, gateway: SocketAddr) {
+        self.alive.remove(&gateway);
+        self.introduced.values_mut().for_each(|known| known.retain(|from, _| *from != gateway));
+    }
+
+    /// Those that have introduced it, and those that had it a moment ago and may not have heard of the change.
+    pub fn of(&self, client: IpAddr, now: Time) -> BTreeMap<SocketAddr, Tie> {
+        let recent = self.earlier.iter().filter(|(_, at)| now < *at + TO_SETTLE);
+        let ranked = recent.filter_map(|(ranking, _)| ranking.choose(client).gateway);
+        let ranked = ranked.filter(|it| self.alive.contains(it)).map(|it| (it, Tie::Serving));
+        let introduced = self.introduced.get(&client).into_iter().flatten();
+        let current = introduced.filter(|(_, (_, at))| now < *at + LASTS);
+        ranked.chain(current.map(|(from, (tie, _))| (*from, *tie))).collect()
+    }
+}

@@ -1,0 +1,60 @@
+# Keeping a client's order when it changes its gateway
+
+This replaces the rules for streams in [hand-over.md](hand-over.md).
+
+## The problem
+
+Three scripts showed writes out of order with every connection sound. All need a client that sends a key's next write before the last is answered.
+
+| Script | Cause | Before | After |
+| --- | --- | --- | --- |
+| `reloading_client_moves_by_itself` | The client loads a map, and its new gateway runs writes while the old one still has earlier ones | 7,579 of 123,000 replies wrong | 0 of 124,680 |
+| `restarted_standby_reorders_a_stream` | redis-rs follows a redirect over a dead connection, and puts that request to sleep | 4 of 4 clients | 0 of 4 |
+| `generators/hand_overs` | A request is on its way to the old gateway when the first `MOVED` leaves, and the next goes straight to the new one | 2 of 52 moves of redis-rs | See [the counts](hand-over.md#counts) |
+
+Seven earlier rules for pacing `ASK` and `MOVED` had narrowed the third race, and could not close it. In the simulator, streams were excused from the check of order. They no longer are.
+
+## One rule
+
+**A request waits until the gateways from which its client may have come have ended what they had from it.** The new gateway asks for a *barrier*. The old one reads each of that client's sockets dry, waits for
+those requests, and answers. A client is an address and a library's name, which is all that its connections share.
+
+| Whom to ask | Verdict |
+| --- | --- |
+| All 15 gateways, at each connection's first write | Rejected on paper: one frozen gateway would hold up every new connection in the cluster |
+| Nobody: a gateway keeps its clients in all maps | Rejected on paper: it fails where two gateways have clients at one address |
+| Those that say that they serve an address which belongs elsewhere | Right, except while a change is still spreading |
+| **Those, and for 3 s after a change the address's former gateway** | Kept. Where all clients are at their own gateways, nothing is sent |
+
+A connection asks at its first request, after half a second of silence, and for each read during a hand-over, since ioredis then moves one slot at a time. A request that is still behind at the end of its
+patience gets `UNCERTAIN not run`. A gateway counts as dead if it refuses a connection, or has said nothing for 5 s.
+
+## Redirect only one send
+
+The barrier can't help a request that was redirected, since that reaches the new gateway behind a later one. So the hand-over now makes the client move by itself: it redirects one send, the *pilot*, at which the client loads a map.
+The new gateway knows the pilot by its digests, and runs it at once. The old one then runs everything else that it is sent. That the pilot came also proves that it was no part of a longer pipeline. If it doesn't come within a second, the rest is redirected, as before.
+
+| Option | Verdict |
+| --- | --- |
+| Redirect all, and have the new gateway sort them by their digests | Two equal `INCR`s can't be told apart, so their replies could still change places |
+| Run the pilot at the old gateway, and pass its reply on | `MOVED` would no longer mean that nothing ran |
+| `MOVED` to the same gateway | Right for redis-rs, by its source. ioredis 6.2 closes the connection |
+
+All three were rejected on paper. redis-rs needed one new fact about a library: its pilot is a single request, and goes to the last gateway of its ranking, to which it has no connection that could be dead. That replaces the paced `ASK`s and the timed burst.
+
+## What went wrong on the way
+
+- In the simulator, 13 of 100 seeds doubled a slow pipeline. That client resends everything at the first `MOVED`, so its pilot came, and the old gateway ran the rest too. Nothing now runs behind a pilot once the client has closed the connection.
+- `ebb rebalance` reordered 7 of 20 moves of redis-rs. A trace of the letters showed that the gateway which got the pilot was being rebalanced too, and sent it on. A pilot now runs at any gateway that isn't being sealed.
+- One ioredis pilot in 45 never ended. It had grown by a second read while it waited for earlier replies, and its second request never came next. A pilot now ends with its own read.
+
+## What is left
+
+- A request that is still in the network, or in a gateway that has been frozen for over 5 s, can be overtaken. To the new gateway that looks exactly like a client which sent nothing, or a gateway which died.
+- A client that takes over a second to follow its pilot gets plain redirects.
+- node-redis ties a scan to its node, and fails it when that node leaves its map. No reply avoids that but a false last page, which would make another library miss keys silently.
+
+## Cost
+
+A library's request costs one more comparison of times. Its first, and any after a silence, take a lock and rank 15 gateways. Nameless clients pay one branch. None of that was timed.
+With a load of 60 on 32 cores, a host with six busy clients was safe to stop in 2.1 to 2.5 s, where the paced redirects had taken 3.6 to 3.8 s.
