@@ -3,6 +3,8 @@
 //! A link is ordered and lossless while it lasts, and carries the requests of many clients. The member starts the
 //! requests of one slot in the order of their arrival, and answers each once, whenever it is done.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ebb_protocol::operation::{Serials, Stamp};
 use ebb_protocol::{MemberId, Time};
@@ -19,6 +21,10 @@ pub struct CopyId {
 pub struct Forward<O> {
     pub id: CopyId,
     pub stamp: Stamp,
+    /// Since its client began to wait.
+    pub age_micros: u32,
+    /// For a copy that has no turn, what [`Lifetime::sent`](ebb_protocol::operation::Lifetime::sent) is to the others.
+    pub sent: Option<Time>,
     /// `None` only lets the shard drop the session's receipts that the stamp says are no longer needed.
     pub operation: Option<O>,
 }
@@ -31,6 +37,8 @@ pub struct Answer {
     pub clock: Time,
     /// For the next copy of this request on this link.
     pub serials: Serials,
+    /// How long the copy waited to start: unread, for the disk, or behind other requests.
+    pub queued: Duration,
 }
 
 /// Unless it is `Done`, `AsPreviewed` or `Uncertain`, this copy has had no effect and never will. Other copies may.

@@ -66,8 +66,8 @@ impl Shell<Op> for Outside {
 
     fn hang_up(&mut self, _: MemberId) {}
 
-    fn send(&mut self, member: MemberId, &Forward { id, stamp, operation }: &Forward<&Op>) {
-        self.sent.push((member, Forward { id, stamp, operation: operation.copied() }));
+    fn send(&mut self, member: MemberId, &Forward { id, stamp, age_micros, sent, operation }: &Forward<&Op>) {
+        self.sent.push((member, Forward { id, stamp, age_micros, sent, operation: operation.copied() }));
     }
 
     fn reply(&mut self, _: ClientId, _: Tag, reply: Reply) {
@@ -78,7 +78,7 @@ impl Shell<Op> for Outside {
 /// With serials that rise with the request's number.
 fn answer_to(forward: &Forward<Op>, verdict: Verdict, now: Time) -> Answer {
     let serials = Serials { arrived: 10 * forward.id.request, wanted: 10 * forward.id.request + 1 };
-    Answer { id: forward.id, verdict, clock: now + AHEAD, serials }
+    Answer { id: forward.id, verdict, clock: now + AHEAD, serials, queued: Duration::ZERO }
 }
 
 struct Gateway {
@@ -102,11 +102,9 @@ impl Gateway {
     /// `elsewhere` lists the slots that belong to another gateway.
     fn submit(&mut self, client: ClientId, ops: impl IntoIterator<Item = Op>, elsewhere: &[u16]) {
         let submission = |op: Op| Submission {
-            tag: 0,
-            operation: op,
-            since: self.now,
             is_elsewhere: elsewhere.contains(&op.slot()),
             is_redirectable: client != UNWILLING,
+            ..Submission::new(0, op, self.now)
         };
         self.core.submit(client, &mut ops.into_iter().map(submission).collect());
         self.flush();

@@ -71,7 +71,15 @@ async fn serve(
                 true => Verdict::Done(format!(":{}\r\n", myself.port()).into()),
                 false => Verdict::Unavailable("another process is running as this member".into()),
             };
-            writer.send(&Answer { id, verdict, clock: Duration::ZERO, serials: Default::default() }).await?;
+            writer
+                .send(&Answer {
+                    id,
+                    verdict,
+                    clock: Duration::ZERO,
+                    serials: Default::default(),
+                    queued: Duration::ZERO,
+                })
+                .await?;
         }
     }
 }

@@ -199,7 +199,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
         let since = start.elapsed();
         gateway.set_time(since);
         for (client, operation) in cluster.idle_clients.drain(..).zip(&mut writes) {
-            burst.push(Submission { tag: 0, operation, since, is_elsewhere: false, is_redirectable: true });
+            burst.push(Submission::new(0, operation, since));
             gateway.submit(client, &mut burst);
         }
         gateway.flush(&mut cluster);

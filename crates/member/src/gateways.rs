@@ -9,6 +9,7 @@ use std::time::Duration;
 use ebb_gateway::wire::{Answer, Forward};
 use ebb_net::{FrameReader, LinkSocket, NetError, frame};
 use ebb_resp::Request;
+use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -79,8 +80,13 @@ async fn read_requests(
 ) -> Result<Infallible, NetError> {
     let gateways = &member.gateways;
     let mut frames = FrameReader::new(socket);
+    let mut busy_since = member.now();
     loop {
-        let mut next: Option<Forward<Request>> = Some(frames.next().await?);
+        let mut next: Option<Forward<Request>> = frames.next().now_or_never().transpose()?;
+        if next.is_none() {
+            next = Some(frames.next().await?);
+            busy_since = member.now();
+        }
         while !member.node.borrow().has_room_for(link) {
             gateways.flushed.notified().await;
         }
@@ -92,12 +98,14 @@ async fn read_requests(
             let (slot, id) = (forward.stamp.slot, forward.id);
             gateways.received_bytes.update(|bytes| bytes + request.map_or(0, Request::bytes) as u64);
             gateways.turns.note_request(core.now());
+            let unread_for = core.now().saturating_sub(busy_since);
+            core.note_unread_for(unread_for);
             core.take(link, forward, warming.is_some());
             if let Some(warming) = warming {
                 let member = member.clone();
                 spawn_local(async move {
-                    let _ = warming.await;
-                    member.feed().warmed(link, slot, id);
+                    let was_read = warming.await.is_err();
+                    member.feed().warmed(link, slot, id, was_read);
                 });
             }
             next = if gateways.turns.is_over() { None } else { frames.buffered()? };

@@ -7,11 +7,11 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ebb_protocol::Time;
-use ebb_protocol::operation::{Keys, Operation};
+use ebb_protocol::operation::{HOLD, Keys, Operation};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage};
 use ebb_protocol::token::Token;
@@ -29,9 +29,17 @@ const CHEAP_BURST: u32 = 64;
 /// A request reads any more on the event loop.
 const KEYS_OF_A_REQUEST: usize = 256;
 
-/// Ends when its request's last warming has been dropped.
-pub type Warmed = oneshot::Receiver<()>;
-type Job = (Warming, Arc<oneshot::Sender<()>>);
+/// Closes when its request's last warming has been dropped, unless one was skipped.
+pub type Warmed = oneshot::Receiver<Skipped>;
+type Job = (Warming, Arc<Waiter>);
+
+/// It was queued for so long that nobody may await it.
+pub struct Skipped;
+
+struct Waiter {
+    since: Instant,
+    done: Mutex<Option<oneshot::Sender<Skipped>>>,
+}
 
 #[derive(Default)]
 pub struct Warmers {
@@ -77,7 +85,7 @@ impl Warmers {
 
     fn start(&self, warmings: Vec<Warming>) -> Warmed {
         let (done, warmed) = oneshot::channel();
-        let done = Arc::new(done);
+        let done = Arc::new(Waiter { since: Instant::now(), done: Mutex::new(Some(done)) });
         for warming in warmings {
             let mut queue = self.pool.queue();
             queue.warmings.push_back((warming, done.clone()));
@@ -102,8 +110,12 @@ impl Warmers {
 
 impl Pool {
     fn work(&self) {
-        while let Some((warming, _done)) = self.next() {
-            warming.run();
+        while let Some((warming, waiter)) = self.next() {
+            if waiter.since.elapsed() < HOLD {
+                warming.run();
+            } else if let Some(done) = waiter.done.lock().unwrap_or_else(PoisonError::into_inner).take() {
+                let _ = done.send(Skipped);
+            }
         }
     }
 

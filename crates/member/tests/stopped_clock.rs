@@ -139,7 +139,13 @@ impl Cluster {
         let stamp = Stamp { slot: op.slot, session: Session { generation: 1, id: gateway }, after, turn };
         self.members[0].take(
             link,
-            Forward { id: CopyId { request: 0, copy: 0 }, stamp, operation: Some(op) },
+            Forward {
+                id: CopyId { request: 0, copy: 0 },
+                stamp,
+                age_micros: 0,
+                sent: None,
+                operation: Some(op),
+            },
             false,
         );
     }

@@ -74,6 +74,12 @@ impl Request {
     pub(crate) fn forward(self, now: Duration) -> Forward<Self> {
         let stamp =
             Stamp { slot: self.slot, session: Session { generation: 0, id: 0 }, after: 0, turn: None };
-        Forward { id: CopyId { request: now.as_nanos() as u64, copy: 0 }, stamp, operation: Some(self) }
+        Forward {
+            id: CopyId { request: now.as_nanos() as u64, copy: 0 },
+            stamp,
+            age_micros: 0,
+            sent: None,
+            operation: Some(self),
+        }
     }
 }

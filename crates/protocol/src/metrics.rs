@@ -38,6 +38,26 @@ pub struct GatewayMetrics {
     pub cluster_down: u64,
     pub uncertain: u64,
     pub no_room: u64,
+    pub overloaded: u64,
+}
+
+/// Where a request spent the time from its arrival at a gateway until its reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestTimes {
+    /// Behind its client's earlier requests, or held for a busy member.
+    pub at_gateway: Duration,
+    /// Until it was last sent: without a primary or a link, or in copies that were sent back.
+    pub retrying: Duration,
+    /// In the member, for the disk or behind other requests.
+    pub queued: Duration,
+    /// On the network, and waiting for the replicas and their syncs.
+    pub replicating: Duration,
+}
+
+impl RequestTimes {
+    pub fn total(&self) -> Duration {
+        self.at_gateway + self.retrying + self.queued + self.replicating
+    }
 }
 
 /// Commands on keys, timed from being parsed until the reply is ready for the socket.

@@ -17,6 +17,7 @@ mod library;
 mod pauses;
 pub mod replies;
 mod requests;
+mod sends;
 mod succession;
 mod surroundings;
 mod transfer;
@@ -39,6 +40,7 @@ use self::input::Input;
 use self::library::Library;
 use self::pauses::Pauses;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
+use self::sends::Sends;
 pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
 use crate::forward::{PATIENCE, Patience, Tag};
@@ -103,6 +105,7 @@ pub struct Connection<S> {
     /// As the forwarder knows it.
     patience: Patience,
     pauses: Pauses,
+    sends: Sends,
     bytes_read: u64,
     last_read_bytes: usize,
     /// When a read last found nothing.
@@ -146,6 +149,7 @@ impl<S> Connection<S> {
             ignores_redirects: false,
             patience: Patience::of(PATIENCE),
             pauses: Pauses::default(),
+            sends: Sends::default(),
             bytes_read: 0,
             last_read_bytes: 0,
             found_empty_at: now,

@@ -30,7 +30,7 @@ impl<S: Socket> Connection<S> {
             self.replies.begin_pipeline();
         }
         let since = self.waits_since(now);
-        let mut steps = 0;
+        let (mut steps, taken_before) = (0, self.taken);
         while steps < most_steps && self.has_requests_to_start() && !self.awaits_admission() {
             let (before, viewer) = (self.input.len(), backend.viewer(&self.session));
             let begins_a_send =
@@ -78,6 +78,7 @@ impl<S: Socket> Connection<S> {
         self.library = self.current_library();
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
         self.is_in_a_pipeline = more_follows;
+        self.sends.classify(burst, self.taken - taken_before, more_follows.then_some(self.input.len()));
         if !(more_follows || self.is_refusing() && self.library.is_pooled) {
             self.hold = Hold::default();
         }
@@ -117,7 +118,7 @@ impl<S: Socket> Connection<S> {
         } else {
             self.last_run = Some(tag);
         }
-        Submission { tag, operation, since, is_elsewhere: false, is_redirectable: false }
+        Submission { bytes: operation.bytes(), ..Submission::new(tag, operation, since) }
     }
 
     /// When the timeout began to run for the requests that start now.

@@ -31,18 +31,19 @@ impl Lane {
     }
 
     /// The next request that may be sent, and whether it needs a number.
-    pub fn admit(&mut self) -> Option<(RequestId, bool)> {
-        let is_ordered = Guard::ReadsBeforeWrites.holds();
-        if self.queued_writes > 0 && !self.reads.is_empty() && is_ordered {
-            return None;
-        }
-        let (id, may_write) = self.queued.pop_front()?;
-        let needs_number = may_write || (self.queued_writes > 0 && is_ordered);
+    pub fn next(&self) -> Option<(RequestId, bool)> {
+        let has_write = self.queued_writes > 0 && Guard::ReadsBeforeWrites.holds();
+        let (id, may_write) = self.queued.front().filter(|_| !has_write || self.reads.is_empty())?;
+        Some((*id, *may_write || has_write))
+    }
+
+    /// Takes that request out.
+    pub fn admit(&mut self, needs_number: bool) {
+        let (id, may_write) = self.queued.pop_front().expect("there is a next request");
         self.queued_writes -= usize::from(may_write);
         if !needs_number {
             self.reads.push_back(id);
         }
-        Some((id, needs_number))
     }
 
     /// A read's answer counts only then, or an earlier read that is sent again could see a later value.

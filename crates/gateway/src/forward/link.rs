@@ -94,11 +94,14 @@ impl Link {
     /// this one. With no reading, or only an old one, it is over at once, and the refusal brings a new reading.
     pub fn lifetime(&self, now: Time, until: Time) -> Lifetime {
         let Some((clock, Some(arrived))) = self.reading else { return Lifetime::default() };
-        let since = |time: Time| time.saturating_sub(arrived);
-        Lifetime {
-            sent: clock.saturating_add(since(now)),
-            expires: clock.saturating_add(since(until) / 8 * 7),
-        }
+        let expires = clock.saturating_add(until.saturating_sub(arrived) / 8 * 7);
+        Lifetime { sent: self.members_clock(now), expires }
+    }
+
+    /// It has come at least this far, unless it has stood still.
+    pub fn members_clock(&self, now: Time) -> Time {
+        let Some((clock, Some(arrived))) = self.reading else { return Time::ZERO };
+        clock.saturating_add(now.saturating_sub(arrived))
     }
 
     /// For a copy that is sent now.

@@ -21,20 +21,25 @@
 //! clients resend by themselves. A request that seems to stand alone may be part of a pipeline, whose later requests
 //! would overtake it, and whose uncertain ones at other gateways would be sent again with it.
 //!
+//! **Overload.** `window.rs` keeps each member's queue short, and refuses what couldn't be served soon.
+//!
 //! **Slow readers.** `credit.rs` bounds the replies that wait for one client, and `reply_room.rs` those of writes.
 
+mod admission;
 mod credit;
 mod lane;
 mod link;
 mod redirects;
 mod reply_room;
 mod stream;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::guard::Guard;
+use ebb_protocol::metrics::RequestTimes;
 use ebb_protocol::operation::{
     HOLD, Operation, RENEWAL_SECONDS, SMALL_REPLY_BYTES, Session, TOO_FEW_ZONES, Turn,
 };
@@ -42,6 +47,7 @@ use ebb_protocol::{MemberId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
+use self::admission::Burst;
 use self::credit::Credit;
 pub use self::credit::Unread;
 use self::lane::Lane;
@@ -49,6 +55,7 @@ use self::link::{Action, Arrival, Link};
 use self::redirects::Redirects;
 use self::reply_room::{ReplyRoom, Reserved};
 use self::stream::Stream;
+use self::window::{Claim, Sample, WindowId, Windows};
 use crate::wire::{Answer, CopyId, Forward, Verdict};
 
 /// Less than the 5 s after which redis-py closes its connection and sends the request again.
@@ -88,15 +95,43 @@ pub type ClientId = u64;
 pub type Tag = u64;
 type RequestId = u64;
 
+/// A request's place in what its client has sent in one go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sending {
+    /// It is alone, or in the first burst of a short pipeline.
+    Begins,
+    Continues,
+    /// Its client sends as much as the gateway takes, and so is slowed down instead of refused.
+    Bulk,
+}
+
 pub struct Submission<O> {
     pub tag: Tag,
     pub operation: O,
+    pub bytes: usize,
+    /// The same throughout a burst.
+    pub sending: Sending,
     /// When the client began to wait, which is earlier than now if it was not read at once.
     pub since: Time,
     /// Its slot belongs to another gateway, and the client is not known to have sent anything around it.
     pub is_elsewhere: bool,
     /// The client would follow a `MOVED`.
     pub is_redirectable: bool,
+}
+
+impl<O> Submission<O> {
+    /// Of a small request that is never redirected.
+    pub fn new(tag: Tag, operation: O, since: Time) -> Self {
+        Self {
+            tag,
+            operation,
+            bytes: 0,
+            sending: Sending::Begins,
+            since,
+            is_elsewhere: false,
+            is_redirectable: false,
+        }
+    }
 }
 
 /// Only `Done` and `Uncertain` can have taken effect.
@@ -112,6 +147,7 @@ pub enum Reply {
     ClusterDown(String),
     /// With the reason.
     Dropped(String),
+    Overloaded,
     NoRoom,
     Uncertain,
 }
@@ -127,6 +163,14 @@ pub trait Shell<O> {
     fn send(&mut self, member: MemberId, forward: &Forward<&O>);
     /// Once for each request, in any order. The client must get its replies in the order of its requests.
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply);
+    /// Before the reply to each request that wasn't redirected.
+    fn note_finished(&mut self, _client: ClientId, _operation: &O, _reply: &Reply, _times: RequestTimes) {}
+}
+
+struct Finished<O> {
+    work: Work<O>,
+    reply: Reply,
+    times: Option<RequestTimes>,
 }
 
 struct Request<O> {
@@ -134,7 +178,11 @@ struct Request<O> {
     work: Option<Work<O>>,
     slot: u16,
     arrived: Time,
+    admitted: Option<Time>,
+    /// When its last copy left, and how long that then waited to start.
+    sent: Option<(Time, Duration)>,
     stage: Stage,
+    claim: Claim,
     /// How many have been sent. The last is under way if `is_under_way`.
     copies: u32,
     is_under_way: bool,
@@ -190,6 +238,17 @@ impl<O: Operation> Request<O> {
         since + if is_refused { without_zones } else { usual }
     }
 
+    fn times(&self, now: Time) -> RequestTimes {
+        let (admitted, (sent, queued)) =
+            (self.admitted.unwrap_or(now), self.sent.unwrap_or((now, Duration::ZERO)));
+        RequestTimes {
+            at_gateway: admitted.saturating_sub(self.arrived),
+            retrying: sent.saturating_sub(admitted),
+            queued,
+            replicating: now.saturating_sub(sent + queued),
+        }
+    }
+
     /// Since it was admitted or unparked.
     fn is_unsent(&self) -> bool {
         match self.stage {
@@ -212,6 +271,8 @@ struct Client {
     stopped_until: RequestId,
     /// From the oldest open request on. Later ones may be finished.
     requests: VecDeque<RequestId>,
+    /// The pipeline that it is sending has met an overload.
+    is_refused: bool,
     credit: Credit,
     redirects: Redirects,
 }
@@ -225,9 +286,14 @@ pub struct Forwarder<O> {
     lanes: FxHashMap<(ClientId, u16), Lane>,
     streams: FxHashMap<u16, Stream>,
     links: BTreeMap<MemberId, Link>,
+    windows: Windows,
+    /// Submitted since the last flush.
+    bursts: VecDeque<Burst>,
+    /// Those whose next request no longer waits for an earlier one.
+    due_lanes: Vec<(ClientId, u16)>,
     /// Admitted since the last flush.
     fresh: Vec<RequestId>,
-    replies: Vec<(ClientId, Tag, Reply)>,
+    replies: Vec<Finished<O>>,
     retries: BTreeSet<(Time, u16)>,
     /// Slots with bulky receipts, and when to have them dropped.
     releases: BTreeMap<u16, Time>,
@@ -250,6 +316,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
             lanes: FxHashMap::default(),
             streams: FxHashMap::default(),
             links: BTreeMap::new(),
+            windows: Windows::default(),
+            bursts: VecDeque::new(),
+            due_lanes: Vec::new(),
             fresh: Vec::new(),
             replies: Vec::new(),
             retries: BTreeSet::new(),
@@ -302,37 +371,39 @@ impl<O: Operation + Serialize> Forwarder<O> {
         // Another gateway's write would not stop a stray one from coming after it.
         let has_stray = |slot| self.streams.get(&slot).is_some_and(|stream| stream.stray.is_some());
         let may_redirect = is_lone && !has_stray(burst[0].operation.slot());
+        let Some(&Submission { sending, .. }) = burst.first() else { return };
         let first = self.last_request + 1;
-        for Submission { tag, operation, since, is_elsewhere, is_redirectable } in burst.drain(..) {
+        for Submission { tag, operation, bytes, since, is_elsewhere, is_redirectable, .. } in burst.drain(..)
+        {
             let slot = operation.slot();
             if is_redirectable && client.redirects.sends_away(slot, may_redirect && is_elsewhere) {
-                self.replies.push((client_id, tag, Reply::Moved { slot }));
+                let work = Work { client: client_id, tag, operation };
+                self.replies.push(Finished { work, reply: Reply::Moved { slot }, times: None });
                 continue;
             }
             self.last_request += 1;
             client.requests.push_back(self.last_request);
             self.lanes.entry((client_id, slot)).or_default().push(self.last_request, operation.may_write());
             let work = Work { client: client_id, tag, operation };
-            self.requests.insert(self.last_request, Request::new(Some(work), slot, since));
+            let claim = Claim::new(bytes, sending == Sending::Bulk);
+            self.requests
+                .insert(self.last_request, Request { claim, ..Request::new(Some(work), slot, since) });
         }
-        for id in first..=self.last_request {
-            self.admit(client_id, self.requests[&id].slot);
-        }
+        self.bursts.push_back(Burst { client: client_id, requests: first..=self.last_request, sending });
     }
 
     /// Forgets a connection. Its open requests get no replies and are not sent again, but may still take effect.
     pub fn close(&mut self, client: ClientId) {
         let Some(Client { requests, .. }) = self.clients.remove(&client) else { return };
-        // Last first, so that none is admitted on the way.
-        requests.into_iter().rev().for_each(|id| self.finish(id, Reply::Uncertain));
-        self.replies.retain(|(to, ..)| *to != client);
+        self.bursts.retain(|burst| burst.client != client);
+        requests.into_iter().for_each(|id| self.finish(id, Reply::Uncertain));
+        self.replies.retain(|finished| finished.work.client != client);
     }
 
-    /// Refuses those of a client's requests that wait for it to read earlier replies, or for its earlier requests.
+    /// Refuses those of a client's requests that wait for it to read earlier replies, for its earlier requests or for room.
     pub fn drop_unsent(&mut self, client: ClientId, reason: &str) {
         let Some(client) = self.clients.get(&client) else { return };
-        // Last first, so that none is admitted on the way.
-        for id in client.requests.clone().into_iter().rev() {
+        for id in client.requests.clone() {
             if self
                 .requests
                 .get(&id)
@@ -371,7 +442,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     pub fn receive(&mut self, from: MemberId, answer: Answer) {
-        let Answer { id: CopyId { request: id, copy }, mut verdict, clock, serials } = answer;
+        let Answer { id: CopyId { request: id, copy }, mut verdict, clock, serials, queued } = answer;
         let arrival = self.links.entry(from).or_default().answered(self.now, clock, serials);
         let Some(request) = self.requests.get_mut(&id) else { return };
         let Some(stream) = self.streams.get_mut(&request.slot) else { return };
@@ -382,6 +453,18 @@ impl<O: Operation + Serialize> Forwarder<O> {
             verdict = preview.map_or(Verdict::Uncertain, |(_, reply)| Verdict::Done(reply));
         }
         let is_latest = copy == request.copies && request.is_under_way;
+        if let Some((sent, in_queue)) = request.sent.as_mut().filter(|_| is_latest) {
+            let took = self.now.saturating_sub(*sent);
+            *in_queue = queued.min(took);
+            match verdict {
+                Verdict::Done(_) => {
+                    let sample = Sample { took, queued: *in_queue, is_retry: copy > 1 };
+                    self.windows.leave_served(&mut request.claim, sample, self.now);
+                }
+                Verdict::Moved(_) | Verdict::Unavailable(_) => self.windows.leave(id, &mut request.claim),
+                _ => {}
+            }
+        }
         if is_numbered && !matches!(verdict, Verdict::Done(_) | Verdict::Uncertain) {
             request.copies_in_doubt = request.copies_in_doubt.saturating_sub(1);
         }
@@ -437,11 +520,14 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.links.values_mut().for_each(|link| link.date_reading(now));
         if self.sweep_at.take_if(|at| *at <= now).is_some() {
             self.sweep();
+            self.admit_probes(shell);
         }
         if std::mem::take(&mut self.are_routes_stale) {
             self.follow_routes(shell);
+            self.reroute_held(shell);
         }
         loop {
+            while self.admit_due(shell) {}
             if let Some(&(at, slot)) = self.retries.first().filter(|(at, _)| *at <= now) {
                 self.retries.pop_first();
                 if self.stream(slot).retry_at.take_if(|due| *due == at).is_some() {
@@ -453,7 +539,12 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 break;
             }
         }
-        self.replies.drain(..).for_each(|(client, tag, reply)| shell.reply(client, tag, reply));
+        for Finished { work, reply, times } in self.replies.drain(..) {
+            times
+                .into_iter()
+                .for_each(|times| shell.note_finished(work.client, &work.operation, &reply, times));
+            shell.reply(work.client, work.tag, reply);
+        }
         if !self.requests.is_empty() || !self.releases.is_empty() {
             self.sweep_at.get_or_insert(now + SWEEP);
         }
@@ -463,26 +554,6 @@ impl<O: Operation + Serialize> Forwarder<O> {
 
     fn stream(&mut self, slot: u16) -> &mut Stream {
         stream_of(&mut self.streams, slot, self.session)
-    }
-
-    /// Moves what may be sent from a lane to its slot's stream.
-    fn admit(&mut self, client: ClientId, slot: u16) {
-        let Some(lane) = self.lanes.get_mut(&(client, slot)) else { return };
-        let stream = stream_of(&mut self.streams, slot, self.session);
-        let mut parked = self.clients.get_mut(&client).map(|it| &mut it.credit.parked);
-        while let Some((id, needs_number)) = lane.admit() {
-            self.requests.get_mut(&id).expect("a lane holds open requests").stage = if needs_number {
-                lane.last_number = stream.add_numbered(id);
-                Stage::Numbered(lane.last_number)
-            } else if let Some(parked) = parked.as_mut().filter(|parked| !parked.is_empty()) {
-                parked.insert(id);
-                Stage::Parked { follows: lane.last_number }
-            } else {
-                stream.add_read(id);
-                Stage::Read { follows: lane.last_number }
-            };
-            self.fresh.push(id);
-        }
     }
 
     /// Parks it if its client has no room, and the later reads too, which must not be older than it.
@@ -499,6 +570,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 && let Stage::Read { follows } = request.stage
             {
                 (request.stage, request.is_under_way) = (Stage::Parked { follows }, false);
+                self.windows.leave(later, &mut request.claim);
                 credit.parked.insert(later);
                 let stream = stream_of(&mut self.streams, request.slot, self.session);
                 stream.remove(later, None);
@@ -629,8 +701,17 @@ impl<O: Operation + Serialize> Forwarder<O> {
         };
         (request.copies, request.is_under_way) = (request.copies + 1, true);
         let operation = request.work.as_ref().map(|work| &work.operation);
-        shell.send(member, &Forward { id: CopyId { request: id, copy: request.copies }, stamp, operation });
-        self.links.get_mut(&member).expect("the link is up").sent(self.now);
+        if operation.is_some() {
+            let window = WindowId { member, is_for_writes: stamp.turn.is_some() };
+            self.windows.enter(window, &mut request.claim, self.now);
+            request.sent = Some((self.now, Duration::ZERO));
+        }
+        let link = self.links.get_mut(&member).expect("the link is up");
+        let sent = stamp.turn.is_none().then(|| link.members_clock(self.now));
+        let age_micros = self.now.saturating_sub(request.arrived).as_micros().try_into().unwrap_or(u32::MAX);
+        let id = CopyId { request: id, copy: request.copies };
+        shell.send(member, &Forward { id, stamp, age_micros, sent, operation });
+        link.sent(self.now);
     }
 
     fn follow_routes(&mut self, shell: &impl Shell<O>) {
@@ -713,6 +794,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
             Reply::Uncertain
         } else if !Guard::LoneRefusals.holds() {
             Reply::ClusterDown(reason.into())
+        } else if self.windows.is_held_by_load(&request.claim, self.now) {
+            Reply::Overloaded
         } else {
             dropped(reason)
         };
@@ -720,7 +803,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     fn finish(&mut self, id: RequestId, reply: Reply) {
-        let Some(request) = self.requests.remove(&id) else { return };
+        let Some(mut request) = self.requests.remove(&id) else { return };
+        self.windows.leave(id, &mut request.claim);
         self.reply_room.release(request.reserved);
         let slot = request.slot;
         if !matches!(request.stage, Stage::Queued | Stage::Parked { .. }) {
@@ -738,7 +822,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 self.releases.insert(slot, self.now + RELEASE_DELAY);
             }
         }
-        let Some(Work { client, tag, .. }) = request.work else { return };
+        let times = Some(request.times(self.now));
+        let Some(work @ Work { client, .. }) = request.work else { return };
         if let Some(Client { requests, served_at, credit, .. }) = self.clients.get_mut(&client) {
             if let Reply::Done(reply) = &reply {
                 let is_first = requests.front() == Some(&id);
@@ -751,9 +836,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 requests.shrink_to(KEPT_REQUESTS);
             }
         }
-        self.replies.push((client, tag, reply));
-        match self.lanes.get_mut(&(client, slot)).expect("an open request has a lane").remove(id) {
-            true => self.admit(client, slot),
+        self.replies.push(Finished { work, reply, times });
+        let lane = self.lanes.get_mut(&(client, slot)).expect("an open request has a lane");
+        match lane.remove(id) {
+            true => self.due_lanes.extend(lane.next().map(|_| (client, slot))),
             false => drop(self.lanes.remove(&(client, slot))),
         }
         self.unpark(client);
@@ -767,7 +853,10 @@ impl<O> Request<O> {
             work,
             slot,
             arrived,
+            admitted: None,
+            sent: None,
             stage,
+            claim: Claim::new(0, false),
             copies: 0,
             is_under_way: false,
             copies_in_doubt: 0,
@@ -787,6 +876,7 @@ impl Client {
             served_at: Time::ZERO,
             stopped_until: 0,
             requests: VecDeque::new(),
+            is_refused: false,
             credit: Credit::default(),
             redirects: Redirects::default(),
         }

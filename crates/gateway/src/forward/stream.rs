@@ -46,6 +46,10 @@ impl Stream {
         self.numbered.is_empty() && self.reads.is_empty()
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.is_behind && self.trouble.is_some()
+    }
+
     pub fn add_numbered(&mut self, id: RequestId) -> u64 {
         self.last_number += 1;
         self.numbered.push_back((self.last_number, id));

@@ -154,6 +154,7 @@ impl Loops {
             cluster_down: sum(|it| it.cluster_down),
             uncertain: sum(|it| it.uncertain),
             no_room: sum(|it| it.no_room),
+            overloaded: sum(|it| it.overloaded),
         }
     }
 

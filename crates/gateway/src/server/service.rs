@@ -24,6 +24,8 @@ use super::view::Outlook;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
 
+const OVERLOADED: &str = "UNCERTAIN not run, though later requests may have: the cluster is overloaded";
+
 pub struct Service {
     pub contacts: Arc<Contacts>,
     pub listener: Option<TcpListener>,
@@ -236,6 +238,9 @@ pub fn encode(reply: Reply, source: IpAddr, map: &SlotMap, metrics: &mut Gateway
         Reply::NoRoom => (Outcome::NoRoom, &mut metrics.no_room),
         Reply::Uncertain => (Outcome::Uncertain, &mut metrics.uncertain),
         Reply::ClusterDown(reason) => (error(format!("CLUSTERDOWN {reason}")), &mut metrics.cluster_down),
+        Reply::Overloaded => {
+            (Outcome::Done(ebb_resp::Reply::Error(OVERLOADED.into())), &mut metrics.overloaded)
+        }
         Reply::Dropped(reason) => {
             let text = format!("UNCERTAIN not run, though later requests may have: {reason}");
             (error(text), &mut metrics.cluster_down)

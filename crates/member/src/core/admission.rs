@@ -3,11 +3,15 @@
 //! It starts at once, unless its keys are being read from the disk, too many bytes are under way, or its link has
 //! too many answers to send. Then it waits, and so do its link's later requests on that slot. Other slots pass it,
 //! since one link carries many clients.
+//!
+//! Only its gateway knows whether a request is still awaited. So one that has waited for [`HOLD`] is given back before it
+//! costs a read, and comes again if it is. A write that needs no read keeps its place for its whole lifetime.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
-use ebb_protocol::operation::{Outcome, Serials};
+use ebb_protocol::operation::{HOLD, Outcome, Serials};
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{ShardId, Time};
 use ebb_replication::{Node, Ticket};
@@ -43,6 +47,8 @@ pub(super) struct Admission<C> {
     pub clock: Clock,
     pub answers: Vec<(LinkId, Answer)>,
     pub meter: RequestMeter,
+    /// The longest that the next requests may have lain in their socket.
+    pub unread_for: Duration,
     started: Slab<Started>,
     started_bytes: usize,
     /// The part of those that is values read.
@@ -63,8 +69,19 @@ struct Link {
 
 struct Waiting<C> {
     forward: Forward<C>,
-    is_cold: bool,
+    rows: Rows,
+    /// At the socket.
     arrived: Time,
+}
+
+/// Those that a request reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rows {
+    Unasked,
+    Cold,
+    Warmed,
+    /// The disk's queue was too long.
+    Skipped,
 }
 
 struct Started {
@@ -76,6 +93,9 @@ struct Started {
     may_write: Option<bool>,
     arrived: Time,
     arrival: u64,
+    queued: Duration,
+    /// Before it arrived.
+    age: Duration,
 }
 
 impl<C> Default for Admission<C> {
@@ -87,6 +107,7 @@ impl<C> Default for Admission<C> {
             clock: Clock::default(),
             answers,
             meter,
+            unread_for: Duration::ZERO,
             started,
             started_bytes,
             read_bytes: 0,
@@ -115,9 +136,11 @@ impl<C: Command> Admission<C> {
         let slot = forward.stamp.slot;
         if usize::from(slot) >= SLOTS || forward.operation.as_ref().is_some_and(|it| it.slot() != slot) {
             let verdict = Verdict::Unavailable("the gateway named the wrong slot".into());
-            return self.give(link, forward.id, 0, verdict);
+            return self.give(link, forward.id, 0, Duration::ZERO, verdict);
         }
-        let request = Waiting { forward, is_cold, arrived: node.now() };
+        let sent = forward.sent.or(forward.stamp.turn.map(|turn| turn.lifetime.sent)).unwrap_or_default();
+        let arrived = node.now().saturating_sub(self.unread_for.min(self.clock.now().saturating_sub(sent)));
+        let request = Waiting { forward, rows: if is_cold { Rows::Cold } else { Rows::Unasked }, arrived };
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
             return self.start(node, link, request);
         }
@@ -127,10 +150,10 @@ impl<C: Command> Admission<C> {
         line.push_back(request);
     }
 
-    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId) {
+    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId, was_read: bool) {
         let mut line = self.lines.get_mut(&(link, slot)).into_iter().flatten();
         if let Some(request) = line.find(|request| request.forward.id == id) {
-            request.is_cold = false;
+            request.rows = if was_read { Rows::Warmed } else { Rows::Skipped };
         }
     }
 
@@ -201,14 +224,20 @@ impl<C: Command> Admission<C> {
                 && self.read_bytes < MOST_BYTES
                 && (self.started_bytes < MOST_BYTES || request.bytes() <= SMALL_REQUEST_BYTES)
         };
-        !request.is_cold
+        request.rows != Rows::Cold
             && self.links.get(&link).is_none_or(|link| link.unsent_bytes < LINK_BYTES)
             && (self.started_bytes < busy_bytes || has_share())
     }
 
     fn start<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>, link: LinkId, request: Waiting<C>) {
         let (bytes, arrived) = (request.bytes(), request.arrived);
-        let Forward { id, stamp, operation: command } = request.forward;
+        let Forward { id, stamp, age_micros, operation: command, .. } = request.forward;
+        let (may_write, queued) = (command.as_ref().map(C::may_write), node.now().saturating_sub(arrived));
+        let arrival = stamp.turn.unwrap_or_default().serials.arrived;
+        let is_plain_read = request.rows == Rows::Unasked && stamp.turn.is_none() && may_write == Some(false);
+        if request.rows == Rows::Skipped || is_plain_read && queued >= HOLD {
+            return self.give(link, id, arrival, queued, Verdict::Late);
+        }
         let shard = node.routing().shard_of(stamp.slot);
         let adding = command.as_ref().filter(|command| command.may_add_data());
         let lacks_room = shard.zip(adding).is_some_and(|(shard, command)| {
@@ -217,17 +246,27 @@ impl<C: Command> Admission<C> {
         let may_have_run = stamp.turn.is_some_and(|turn| turn.is_repeat) || adding.is_some_and(C::has_token);
         // A full disk shouldn't have to log each refusal.
         if lacks_room && !may_have_run {
-            self.meter.note(shard, &Outcome::NoRoom, Some(true), Time::ZERO);
-            return self.give(link, id, 0, Verdict::NoRoom);
+            self.meter.note(shard, &Outcome::NoRoom, Some(true), Time::ZERO, Time::ZERO);
+            return self.give(link, id, 0, queued, Verdict::NoRoom);
         }
-        let may_write = command.as_ref().map(C::may_write);
         let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
         let forwarded = Forwarded { stamp, command, lacks_room, is_shard_full, clock: self.clock.clone() };
         let place = self.started.vacant_entry();
         let read_bytes = node.request(place.key() as Ticket, forwarded);
         let bytes = bytes + read_bytes;
-        let arrival = stamp.turn.unwrap_or_default().serials.arrived;
-        place.insert(Started { link, id, shard, bytes, read_bytes, may_write, arrived, arrival });
+        let age = Duration::from_micros(age_micros.into());
+        place.insert(Started {
+            link,
+            id,
+            shard,
+            bytes,
+            read_bytes,
+            may_write,
+            arrived,
+            arrival,
+            queued,
+            age,
+        });
         self.read_bytes += read_bytes;
         self.started_bytes += bytes;
         *self.started_bytes_of.entry(shard).or_default() += bytes;
@@ -239,12 +278,12 @@ impl<C: Command> Admission<C> {
         ticket: Ticket,
         outcome: Outcome<Verdict>,
     ) {
-        let Started { link, id, shard, bytes, read_bytes, may_write, arrived, arrival } =
+        let Started { link, id, shard, bytes, read_bytes, may_write, arrived, arrival, queued, age } =
             self.started.remove(ticket as usize);
         self.read_bytes -= read_bytes;
         self.started_bytes -= bytes;
         *self.started_bytes_of.get_mut(&shard).expect("it was counted") -= bytes;
-        self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived));
+        self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived), age);
         let verdict = match outcome {
             Outcome::Done(verdict) => verdict,
             Outcome::Moved { slot, .. } => {
@@ -261,12 +300,12 @@ impl<C: Command> Admission<C> {
         {
             link.unsent_bytes += reply.len();
         }
-        self.give(link, id, arrival, verdict);
+        self.give(link, id, arrival, queued, verdict);
     }
 
-    fn give(&mut self, link: LinkId, id: CopyId, arrived: u64, verdict: Verdict) {
+    fn give(&mut self, link: LinkId, id: CopyId, arrived: u64, queued: Duration, verdict: Verdict) {
         let serials = Serials { arrived, wanted: self.clock.next_serial() };
-        self.answers.push((link, Answer { id, verdict, clock: self.clock.now(), serials }));
+        self.answers.push((link, Answer { id, verdict, clock: self.clock.now(), serials, queued }));
     }
 }
 

@@ -11,25 +11,28 @@ use ebb_protocol::operation::Outcome;
 #[derive(Default)]
 pub struct RequestMeter {
     requests: Requests,
-    square_micros: u128,
+    /// Timed from their arrival at a gateway.
+    answered: Answered,
     /// By shard, since they were last taken.
     recent: Vec<u32>,
 }
 
 impl RequestMeter {
-    /// `may_write` is `None` for a request that no client made.
+    /// `may_write` is `None` for a request that no client made. `age` is its time at the gateway.
     pub(super) fn note(
         &mut self,
         shard: Option<ShardId>,
         outcome: &Outcome<Verdict>,
         may_write: Option<bool>,
         took: Duration,
+        age: Duration,
     ) {
         let (requests, Some(may_write)) = (&mut self.requests, may_write) else { return };
         match outcome {
             Outcome::Done(Verdict::Done(_)) => {
                 if may_write { &mut requests.writes } else { &mut requests.reads }.record(took);
-                self.square_micros += Answered::square_of(took);
+                let one = Answered::new(1, (age + took).as_micros() as u64, Answered::square_of(age + took));
+                self.answered.add_between(Answered::default(), one);
                 if let Some(index) = shard.map(|shard| usize::from(shard.0)) {
                     self.recent.resize(self.recent.len().max(index + 1), 0);
                     self.recent[index] = self.recent[index].saturating_add(1);
@@ -53,8 +56,6 @@ impl RequestMeter {
     }
 
     pub fn answered(&self) -> Answered {
-        let Requests { reads, writes, .. } = &self.requests;
-        let micros = reads.total_micros + writes.total_micros;
-        Answered::new(reads.count() + writes.count(), micros, self.square_micros)
+        self.answered
     }
 }

@@ -307,9 +307,14 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.admission.take(&mut self.node, link, forward, is_cold);
     }
 
-    /// The request's keys have been read into memory.
-    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId) {
-        self.admission.warmed(link, slot, id);
+    /// Says for how long, at most, the requests that it takes next have lain in their socket.
+    pub fn note_unread_for(&mut self, time: Duration) {
+        self.admission.unread_for = time;
+    }
+
+    /// The request's keys have been read into memory, or else it has waited too long for that.
+    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId, was_read: bool) {
+        self.admission.warmed(link, slot, id, was_read);
     }
 
     /// Whether to go on reading from a link.

@@ -97,8 +97,15 @@ impl Shell<Access> for Recorder<'_> {
         self.actions.push(Action::HangUp(member));
     }
 
-    fn send(&mut self, member: MemberId, &Forward { id, stamp, operation }: &Forward<&Access>) {
-        self.actions.push(Action::Send(member, Forward { id, stamp, operation: operation.cloned() }));
+    fn send(
+        &mut self,
+        member: MemberId,
+        &Forward { id, stamp, age_micros, sent, operation }: &Forward<&Access>,
+    ) {
+        self.actions.push(Action::Send(
+            member,
+            Forward { id, stamp, age_micros, sent, operation: operation.cloned() },
+        ));
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply) {
@@ -239,7 +246,7 @@ impl World {
                 Action::Send(member, forward) => {
                     let link = gateway.links[&member];
                     trace!("gateway {id} sends member {member} {forward:?}");
-                    self.send_on(link, LinkInput::Request(forward, self.gateways.copies.clone()));
+                    self.send_on(link, LinkInput::Request(Box::new(forward), self.gateways.copies.clone()));
                 }
                 Action::Reply(client, tag, reply) => {
                     if reply == Reply::Uncertain {

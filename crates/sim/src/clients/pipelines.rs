@@ -162,7 +162,14 @@ impl World {
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
             let is_remote = primary.is_some_and(|primary| self.env.hosts[&primary] != gateway.host);
             let is_elsewhere = may_redirect && flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
-            burst.push(Submission { tag: ticket, operation, since, is_elsewhere, is_redirectable: true });
+            // Some count as large, so that windows fill.
+            let bytes = if ticket.is_multiple_of(16) { 256 << 10 } else { 0 };
+            burst.push(Submission {
+                bytes,
+                is_elsewhere,
+                is_redirectable: true,
+                ..Submission::new(ticket, operation, since)
+            });
         }
         self.gateway(to).expect("it runs").core.submit(id, &mut burst);
         self.flush_gateway(to);

@@ -14,11 +14,13 @@ use crate::world::World;
 
 /// Of a request having to wait for the disk before it starts.
 const COLD: f64 = 0.05;
+/// Of those, as if the disk's queue were too long.
+const SKIPPED_ONE_IN: u64 = 8;
 
 #[derive(Debug)]
 pub enum LinkInput {
     /// With a token that is kept until it is answered.
-    Request(Forward<Access>, Rc<()>),
+    Request(Box<Forward<Access>>, Rc<()>),
     Warmed(u16, CopyId),
     Closed,
 }
@@ -35,9 +37,14 @@ impl World {
                     env.remind(process.id, read, Input::Gateway(link, warmed));
                 }
                 process.owed.insert((link, copy.request, copy.copy), Some(token));
-                process.node.take(link, forward, is_cold);
+                process.node.take(link, *forward, is_cold);
             }
-            LinkInput::Warmed(slot, copy) => process.node.warmed(link, slot, copy),
+            LinkInput::Warmed(slot, copy) => process.node.warmed(
+                link,
+                slot,
+                copy,
+                !(copy.request + u64::from(copy.copy)).is_multiple_of(SKIPPED_ONE_IN),
+            ),
             LinkInput::Closed => {
                 process.node.link_closed(link);
                 let owed = process.owed.iter_mut().filter(|((owed_on, ..), _)| *owed_on == link);

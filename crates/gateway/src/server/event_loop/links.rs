@@ -126,7 +126,7 @@ impl Shell<Request> for Outlet<'_> {
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply) {
         let asker = &mut self.sockets.clients[client as usize];
-        if matches!(reply, Reply::Dropped(_) | Reply::Uncertain) {
+        if matches!(reply, Reply::Dropped(_) | Reply::Overloaded | Reply::Uncertain) {
             asker.connection.note_given_up();
         }
         let mut reply = service::encode(reply, asker.source, self.map, self.metrics);

@@ -1,0 +1,115 @@
+//! Requests on their way from their lanes, through the members' windows, into their slots' streams.
+
+use std::ops::RangeInclusive;
+
+use ebb_protocol::operation::Operation;
+use serde::Serialize;
+
+use super::window::{WindowId, Windows};
+use super::{ClientId, Forwarder, Reply, RequestId, Sending, Shell, Stage, stream_of};
+
+/// The requests that were read from a connection in one go.
+pub(super) struct Burst {
+    pub client: ClientId,
+    pub requests: RangeInclusive<RequestId>,
+    pub sending: Sending,
+}
+
+impl<O: Operation + Serialize> Forwarder<O> {
+    /// Returns whether there was anything to look at.
+    pub(super) fn admit_due(&mut self, shell: &impl Shell<O>) -> bool {
+        if let Some((client, slot)) = self.due_lanes.pop() {
+            self.admit(client, slot, None, shell);
+        } else if let Some(id) = self.windows.next_due() {
+            self.release(id, true, shell);
+        } else if let Some(burst) = self.bursts.pop_front() {
+            self.admit_burst(burst, shell);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub(super) fn admit_probes(&mut self, shell: &impl Shell<O>) {
+        self.windows.probes(self.now).into_iter().for_each(|id| self.release(id, true, shell));
+    }
+
+    /// Moves held requests to the windows of their new primaries.
+    pub(super) fn reroute_held(&mut self, shell: &impl Shell<O>) {
+        for id in self.windows.note_new_routes(self.now) {
+            let request = &self.requests[&id];
+            if Windows::is_held_for_another(&request.claim, shell.primary(request.slot)) {
+                self.release(id, false, shell);
+            }
+        }
+    }
+
+    /// A short pipeline is refused whole or not at all, since its client has little use for a part.
+    fn admit_burst(&mut self, Burst { client: client_id, requests, sending }: Burst, shell: &impl Shell<O>) {
+        let Some(client) = self.clients.get_mut(&client_id) else { return };
+        let window_of = |id| {
+            let request = self.requests.get(&id)?;
+            let is_for_writes = request.work.as_ref()?.operation.may_write();
+            Some(WindowId { member: shell.primary(request.slot)?, is_for_writes })
+        };
+        client.is_refused = match sending {
+            Sending::Begins if self.windows.holds_any() => {
+                requests.clone().filter_map(window_of).any(|window| self.windows.refuses(window, self.now))
+            }
+            Sending::Continues => client.is_refused,
+            Sending::Begins | Sending::Bulk => false,
+        };
+        let is_refused = client.is_refused;
+        for id in requests {
+            match self.requests.get(&id) {
+                Some(request) if is_refused && request.copies == 0 => self.finish(id, Reply::Overloaded),
+                Some(request) => self.admit(client_id, request.slot, None, shell),
+                None => {}
+            }
+        }
+    }
+
+    fn release(&mut self, id: RequestId, has_turn: bool, shell: &impl Shell<O>) {
+        let request = self.requests.get_mut(&id).expect("a window holds open requests");
+        self.windows.leave(id, &mut request.claim);
+        let (client, slot) = (request.work.as_ref().expect("only clients' are held").client, request.slot);
+        self.admit(client, slot, has_turn.then_some(id), shell);
+    }
+
+    /// Moves what may be sent from a lane to its slot's stream. `has_turn` needs no room.
+    fn admit(&mut self, client: ClientId, slot: u16, has_turn: Option<RequestId>, shell: &impl Shell<O>) {
+        let Some(lane) = self.lanes.get_mut(&(client, slot)) else { return };
+        let stream = stream_of(&mut self.streams, slot, self.session);
+        // Requests for a shard that can't serve take no room from the others.
+        let member = stream.hint.or_else(|| shell.primary(slot)).filter(|_| !stream.is_refused());
+        let mut parked = self.clients.get_mut(&client).map(|it| &mut it.credit.parked);
+        while let Some((id, needs_number)) = lane.next() {
+            let request = self.requests.get_mut(&id).expect("a lane holds open requests");
+            let parked = parked.as_mut().filter(|parked| !needs_number && !parked.is_empty());
+            if request.claim.is_held() {
+                return;
+            }
+            if let Some(member) = member.filter(|_| parked.is_none()) {
+                let window = WindowId { member, is_for_writes: needs_number };
+                if has_turn == Some(id) {
+                    self.windows.enter(window, &mut request.claim, self.now);
+                } else if !self.windows.try_enter(window, id, &mut request.claim, self.now) {
+                    return;
+                }
+            }
+            lane.admit(needs_number);
+            request.stage = if needs_number {
+                lane.last_number = stream.add_numbered(id);
+                Stage::Numbered(lane.last_number)
+            } else if let Some(parked) = parked {
+                parked.insert(id);
+                Stage::Parked { follows: lane.last_number }
+            } else {
+                stream.add_read(id);
+                Stage::Read { follows: lane.last_number }
+            };
+            request.admitted = Some(self.now);
+            self.fresh.push(id);
+        }
+    }
+}

@@ -1,0 +1,335 @@
+//! How much a gateway has under way at a member, who waits for room there, and who is refused.
+//!
+//! A window holds what its member answers in [`TARGET`], whatever limits that member. The rest is *held* at the gateway,
+//! where a client that leaves takes its requests along, and where a refusal costs the member nothing and leaves no doubt.
+//!
+//! Only a request that has just come is refused, and only if those ahead of it would take too long at the rate at which
+//! the member is answering. A stall lengthens what counts as too long, so its backlog is served.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::{MemberId, Time};
+use rustc_hash::FxHashMap;
+
+use super::RequestId;
+
+/// The time that a request should spend with its member. In an overload it is held for as long again.
+const TARGET: Duration = Duration::from_millis(250);
+/// A longer wait for room is an overload, which lasts until nothing has been refused for the next.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const OVERLOAD_LASTS: Duration = Duration::from_secs(2);
+/// What a request costs beside its bytes.
+const REQUEST_COST: usize = 128;
+const FIRST_LIMIT: usize = 2 * USUAL_LIMIT;
+/// A slow disk or link delays few requests as much as many, so only a queue in the member makes a window smaller.
+const USUAL_LIMIT: usize = 64 << 10;
+const MOST_GROWTH: u32 = 8;
+/// How long a slow answer keeps quicker ones from widening the window, unless it was slow for a queue.
+const LONGEST_CAUTION: Duration = Duration::from_millis(100);
+/// Each windowful of quicker answers takes this much off that time.
+const REASSURANCE: Duration = Duration::from_millis(20);
+/// A member's rate is known after this long, and is taken over at most the next.
+const RATE_SPANS: (Duration, Duration) = (Duration::from_millis(400), Duration::from_secs(2));
+/// A backlog has this many times the length of its stall to drain, which takes a ninth of the member's rate.
+const DRAIN_PER_STALL: u32 = 8;
+/// A silence is put down to load if demand in the first span is this many times that in the second.
+const SURGE: f32 = 1.5;
+const DEMAND_SPANS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
+const LONGEST_STALL: Duration = Duration::from_secs(30);
+
+/// Reads and writes wait for different things, so each kind has a window.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct WindowId {
+    pub member: MemberId,
+    pub is_for_writes: bool,
+}
+
+/// One request's standing with the windows.
+#[derive(Clone, Copy)]
+pub(super) struct Claim {
+    cost: usize,
+    is_bulk: bool,
+    state: State,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Outside,
+    Held(WindowId),
+    /// With the window's load once it was in.
+    Inside(WindowId, usize),
+}
+
+impl Claim {
+    pub fn new(bytes: usize, is_bulk: bool) -> Self {
+        Self { cost: REQUEST_COST + bytes, is_bulk, state: State::Outside }
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.state, State::Held(_))
+    }
+}
+
+/// Of the copy of a request that its member has served.
+pub(super) struct Sample {
+    pub took: Duration,
+    pub queued: Duration,
+    /// An earlier copy failed, so this one may have waited for its shard to come back.
+    pub is_retry: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Windows {
+    all: FxHashMap<WindowId, Window>,
+    holding: BTreeSet<WindowId>,
+    /// Of the last failover's backlog.
+    drained_at: Time,
+}
+
+#[derive(Default)]
+struct Window {
+    /// A request of any cost may enter while the load is less.
+    limit: usize,
+    load: usize,
+    /// An answer counts for as long as it took. So where only some requests wait, as cold reads do, they set the limit.
+    slowest_until: Time,
+    /// The costs of held requests. Short pipelines and bulk loads take turns.
+    short: BTreeMap<RequestId, usize>,
+    bulk: BTreeMap<RequestId, usize>,
+    short_cost: usize,
+    is_bulks_turn: bool,
+    entered_at: Time,
+    /// Since when it has been waiting for a request to be served.
+    silent_since: Option<Time>,
+    mean_silence: Duration,
+    /// Over each of [`DEMAND_SPANS`].
+    demand: [Demand; 2],
+    /// The cost served in a span of time.
+    rate: (usize, Duration),
+    /// Since when it has been serving the present queue.
+    serving_since: Time,
+    /// When the backlogs of stalls should have drained.
+    drained_at: Time,
+    overloaded_until: Time,
+}
+
+/// The cost of the requests that have come since some time.
+#[derive(Default)]
+struct Demand(f32, Time);
+
+impl Demand {
+    fn add(&mut self, cost: usize, span: Duration, now: Time) {
+        if self.0 == 0.0 {
+            self.1 = now;
+        } else if now > self.1 + span {
+            *self = Self(self.rate(now) * (span / 2).as_secs_f32(), now - span / 2);
+        }
+        self.0 += cost as f32;
+    }
+
+    fn rate(&self, now: Time) -> f32 {
+        self.0 / now.saturating_sub(self.1).max(TARGET).as_secs_f32()
+    }
+}
+
+impl Windows {
+    fn window(&mut self, id: WindowId) -> &mut Window {
+        self.all.entry(id).or_insert_with(|| Window {
+            limit: FIRST_LIMIT,
+            drained_at: self.drained_at,
+            ..Window::default()
+        })
+    }
+
+    pub fn holds_any(&self) -> bool {
+        !self.holding.is_empty()
+    }
+
+    /// Whether a request that has just come is to be refused.
+    pub fn refuses(&mut self, id: WindowId, now: Time) -> bool {
+        self.window(id).refuses(now)
+    }
+
+    /// Returns whether there was room. If not, the request is held.
+    pub fn try_enter(&mut self, id: WindowId, request: RequestId, claim: &mut Claim, now: Time) -> bool {
+        let window = self.window(id);
+        window
+            .demand
+            .iter_mut()
+            .zip(DEMAND_SPANS)
+            .for_each(|(demand, span)| demand.add(claim.cost, span, now));
+        if window.load < window.limit && !window.holds_any() {
+            window.enter(id, claim, now);
+            return true;
+        }
+        window.hold(request, claim, now);
+        claim.state = State::Held(id);
+        self.holding.insert(id);
+        false
+    }
+
+    /// For a request whose turn has come, or that is sent again.
+    pub fn enter(&mut self, id: WindowId, claim: &mut Claim, now: Time) {
+        if !matches!(claim.state, State::Inside(known, _) if known == id) {
+            self.leave(0, claim);
+            self.window(id).enter(id, claim, now);
+        }
+    }
+
+    pub fn leave(&mut self, request: RequestId, claim: &mut Claim) {
+        match std::mem::replace(&mut claim.state, State::Outside) {
+            State::Outside => {}
+            State::Inside(id, _) => self.window(id).load -= claim.cost,
+            State::Held(id) => {
+                let window = self.window(id);
+                window.short_cost -= window.short.remove(&request).unwrap_or(0);
+                window.bulk.remove(&request);
+                if !window.holds_any() {
+                    self.holding.remove(&id);
+                }
+            }
+        }
+    }
+
+    pub fn leave_served(&mut self, claim: &mut Claim, sample: Sample, now: Time) {
+        if let State::Inside(id, load) = claim.state {
+            let window = self.window(id);
+            (window.load, claim.state) = (window.load - claim.cost, State::Outside);
+            window.note_service(claim.cost, now);
+            window.resize(claim.cost, load, sample, now);
+        }
+    }
+
+    /// A held request for which there is room. It is to leave, and then to enter.
+    pub fn next_due(&mut self) -> Option<RequestId> {
+        let id = *self.holding.iter().find(|id| self.all[id].load < self.all[id].limit)?;
+        let Window { short, bulk, is_bulks_turn, .. } = self.window(id);
+        *is_bulks_turn = short.is_empty() || !*is_bulks_turn && !bulk.is_empty();
+        if *is_bulks_turn { bulk } else { short }.keys().next().copied()
+    }
+
+    /// The newest request of each silent window, ever more seldom. The window may be full of requests for one shard,
+    /// and a quick answer for another widens it.
+    pub fn probes(&self, now: Time) -> Vec<RequestId> {
+        let windows = self.holding.iter().map(|id| &self.all[id]);
+        let stuck = windows.filter(|it| it.is_silent(now) && now >= it.entered_at + it.silence(now) / 3);
+        stuck.filter_map(|it| it.short.keys().next_back().or(it.bulk.keys().next_back()).copied()).collect()
+    }
+
+    /// Returns all held requests, since they may now belong elsewhere. A stalled member's backlog may go to any other.
+    pub fn note_new_routes(&mut self, now: Time) -> Vec<RequestId> {
+        let stall =
+            self.all.values().filter(|it| it.load > 0 && it.is_stalled(now)).map(|it| it.silence(now)).max();
+        let drained_at = now + stall.unwrap_or_default().min(LONGEST_STALL) * DRAIN_PER_STALL;
+        self.drained_at = self.drained_at.max(drained_at);
+        self.all.values_mut().for_each(|window| window.drained_at = window.drained_at.max(drained_at));
+        let held =
+            self.holding.iter().flat_map(|id| self.all[id].short.keys().chain(self.all[id].bulk.keys()));
+        held.copied().collect()
+    }
+
+    pub fn is_held_for_another(claim: &Claim, member: Option<MemberId>) -> bool {
+        matches!(claim.state, State::Held(id) if Some(id.member) != member)
+    }
+
+    /// Whether the request is held for a member that is answering.
+    pub fn is_held_by_load(&self, claim: &Claim, now: Time) -> bool {
+        matches!(claim.state, State::Held(id) if self.all[&id].silence(now) < LONGEST_WAIT)
+    }
+}
+
+impl Window {
+    fn holds_any(&self) -> bool {
+        !self.short.is_empty() || !self.bulk.is_empty()
+    }
+
+    fn silence(&self, now: Time) -> Duration {
+        self.silent_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        self.silence(now) > TARGET + 4 * self.mean_silence
+    }
+
+    /// Load is not the cause of its silence.
+    fn is_stalled(&self, now: Time) -> bool {
+        let (silence, [recent, usual]) = (self.silence(now), &self.demand);
+        self.is_silent(now)
+            && now - silence >= self.overloaded_until
+            && recent.rate(now) <= SURGE * usual.rate(now)
+    }
+
+    fn enter(&mut self, id: WindowId, claim: &mut Claim, now: Time) {
+        let was_idle = self.load == 0 && now > self.entered_at + LONGEST_WAIT;
+        self.silent_since = self.silent_since.filter(|_| !was_idle).or(Some(now));
+        (self.load, self.entered_at) = (self.load + claim.cost, now);
+        claim.state = State::Inside(id, self.load);
+    }
+
+    fn hold(&mut self, request: RequestId, claim: &Claim, now: Time) {
+        if claim.is_bulk {
+            self.bulk.insert(request, claim.cost);
+            return;
+        }
+        if self.short.is_empty() && now >= self.overloaded_until {
+            (self.rate, self.serving_since) = (Default::default(), now);
+        }
+        self.short.insert(request, claim.cost);
+        self.short_cost += claim.cost;
+    }
+
+    fn note_service(&mut self, cost: usize, now: Time) {
+        let (gap, was_stalled) = (self.silence(now), self.is_stalled(now));
+        self.mean_silence = (3 * self.mean_silence + gap) / 4;
+        self.silent_since = (self.load > 0).then_some(now);
+        let (served, span) = self.rate;
+        if now - gap < self.overloaded_until && !self.short.is_empty() {
+            // An overload outlasts a silence.
+            self.overloaded_until = self.overloaded_until.max(now + gap.min(OVERLOAD_LASTS));
+        }
+        if was_stalled {
+            let latest = now + LONGEST_STALL * DRAIN_PER_STALL;
+            self.drained_at = latest.min(self.drained_at.max(now) + gap * DRAIN_PER_STALL);
+            (self.rate, self.serving_since) = (Default::default(), now);
+        } else if span > RATE_SPANS.1 {
+            self.rate = (served / 2 + cost, span / 2 + gap);
+        } else if !self.short.is_empty() || now < self.overloaded_until {
+            self.rate = (served + cost, span + gap);
+        }
+    }
+
+    /// `load` was under way while the request took its time, so by Little's law the member's rate is their quotient.
+    fn resize(&mut self, cost: usize, load: usize, Sample { took, queued, is_retry }: Sample, now: Time) {
+        let counts_until = now + (2 * queued.min(TARGET)).max(took.min(LONGEST_CAUTION));
+        let is_slowest = counts_until >= self.slowest_until;
+        let reassurance = Duration::from_micros(REASSURANCE.as_micros() as u64 * cost as u64 / load as u64);
+        self.slowest_until = self.slowest_until.saturating_sub(reassurance).max(counts_until);
+        let scaled = |time: Duration| (load as f32 * TARGET.div_duration_f32(time)) as usize;
+        let by_queue = scaled((2 * queued).max(TARGET / 2)).min(USUAL_LIMIT);
+        let fitting = scaled(took.max(TARGET / MOST_GROWTH)).max(by_queue).max(1);
+        if fitting >= load {
+            self.limit = self.limit.max(if is_slowest { fitting } else { 0 });
+        } else if !is_retry || 2 * queued > TARGET {
+            self.limit = self.limit.min(fitting);
+        }
+    }
+
+    fn refuses(&mut self, now: Time) -> bool {
+        let (silence, (served, span)) = (self.silence(now), self.rate);
+        let stall = self.drained_at.saturating_sub(now) / DRAIN_PER_STALL;
+        let longest = if now < self.overloaded_until && silence < RATE_SPANS.1 {
+            TARGET
+        } else if now >= self.serving_since + RATE_SPANS.0 + 2 * stall && !self.is_stalled(now) {
+            LONGEST_WAIT + stall.max(silence)
+        } else {
+            return false;
+        };
+        let is_refused =
+            served > 0 && self.short_cost as f32 * span.div_duration_f32(longest) > served as f32;
+        if is_refused {
+            (self.overloaded_until, self.drained_at) = (now + OVERLOAD_LASTS, now);
+        }
+        is_refused
+    }
+}
