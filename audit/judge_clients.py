@@ -17,7 +17,7 @@ KILLING = {("chaos", "kill"), ("chaos", "down")}
 ENDPOINT, HOSTS_GATEWAY = re.compile("endpoint"), re.compile(r"[a-e](-\d(/gateway)?)?")
 # A killed process takes a moment to go, and may accept a connection meanwhile.
 DYING_SECONDS = 0.5
-OUR_KEY = re.compile(r"\{g\d+\}[abn]|\{probe\}k*")
+OUR_KEY = re.compile(r"brief:.*|\{g\d+\}[abn]|\{probe\}k*")
 
 
 def out_of_room(record: Record) -> Cases:

@@ -661,6 +661,30 @@ def clients_are_sent_to_a_machine_that_was_replaced(record: Record) -> None:
     next(e for e in record.of("gateways") if e["shown"] == e["live"])["shown"][0] += "0"
 
 
+@breaks("expiry")
+def a_key_goes_early(record: Record) -> None:
+    key = next(look["key"] for look in record.of("look") if not look["held"])
+    next(lease for lease in record.of("lease") if lease["key"] == key)["life"] = 3600
+
+
+@breaks("gone-for-good")
+def an_expired_key_returns(record: Record) -> None:
+    look = next(look for look in record.of("look") if not look["held"])
+    later = {"start": look["end"] + 0.001, "end": look["end"] + 0.002}
+    record.events.append(look | later | {"held": True})
+
+
+@breaks("watch")
+def a_watch_misses_a_reversed_change(record: Record) -> None:
+    next(e for e in record.of("watched") if e["how"] == "reversal")["passed"] = True
+
+
+@breaks("watch-precise")
+def any_write_in_its_slot_aborts_a_watch(record: Record) -> None:
+    for event in record.of("watched"):
+        event["passed"] = False
+
+
 def count_broken(promise: str, record: Record) -> int:
     return sum(case is not None for case in PROMISES[promise](record))
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import judge_clients as clients
 import judge_control as control
 import judge_data as data
+import judge_expiry as expiry
 import judge_placement as placement
 import judge_removal as removal
 from record import Cases, Event, Record
@@ -23,6 +24,10 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "resend-order": clients.resends_keep_order,
     "proxy-serves": clients.proxy_hides_faults,
     "scan": clients.scans_are_whole,
+    "expiry": expiry.on_time,
+    "gone-for-good": expiry.gone_for_good,
+    "watch": expiry.watches_notice,
+    "watch-precise": expiry.watches_ignore_neighbours,
     "old-addresses": clients.old_addresses_answer,
     "reused-port": clients.reused_ports_serve,
     "live-gateways": clients.maps_show_live_gateways,

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from changes import document
+from expiring import Expiring
 from home import Home, Watcher
 from load import Load
 from record import CLUSTER, Event, now
@@ -41,10 +42,13 @@ def watched(home: Home, load: Load) -> Iterator[Watcher]:
 @contextmanager
 def busy(load: Load) -> Iterator[None]:
     scanners = Scanners(load.url, load.record, load.seed)
+    expiring = Expiring(load.url, load.record, load.seed)
     load.start()
+    expiring.start()
     scanners.start()
     try:
         yield
     finally:
         scanners.stop()
+        expiring.stop()
         load.stop()

@@ -133,3 +133,15 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: db, severity: page}
             exp_annotations: {summary: "The endpoint of db is silent, so new clients may fail to connect. Run: ebb up"}
+
+  - name: a jump of the clocks is reported if it lasts
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_clock_jumped{cluster="db"}', values: 1+0x5}
+      - {series: 'ebb_cluster_clock_jumped{cluster="undone"}', values: 0 0 1 0 1 0}
+    alert_rule_test:
+      - alertname: EbbClockJumped
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {cluster: db, severity: ticket}
+            exp_annotations: {summary: The time of day has jumped on hosts of db. Check their time server.}

@@ -138,6 +138,13 @@ groups:
         annotations:
           summary: "No agent reports from {{ $labels.host }}. Run there: ebb up"
 
+      - alert: EbbClockJumped
+        expr: ebb_cluster_clock_jumped == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The time of day has jumped on hosts of {{ $labels.cluster }}. Check their time server."
+
       - alert: EbbEndpointDown
         expr: ebb_endpoint_up == 0
         for: 1m

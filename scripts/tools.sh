@@ -33,8 +33,12 @@ need kubectl kubernetes-client kubernetes-client
 need chromium - chromium
 need npm nodejs npm
 need python3 python python3-venv
-# Debian has no package of it.
+# Debian has no package of nextest, or of Valkey 9, without which fewer commands are compared.
 if command -v micromamba >/dev/null; then
+  # Apart and last, since it also has Redis's names.
+  export PATH="$PATH:$tools/valkey/bin"
+  command -v valkey-server >/dev/null ||
+    micromamba create --quiet --yes --prefix "$tools/valkey" --channel conda-forge valkey-server=9.1
   need cargo-nextest cargo-nextest -
 elif ! command -v cargo-nextest >/dev/null; then
   cargo install --locked --root "$tools/cargo" cargo-nextest@0.9.143

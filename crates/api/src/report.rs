@@ -26,6 +26,9 @@ pub struct Status {
     pub converged: bool,
     /// It has no shards yet, so it has never taken a write.
     pub creating: bool,
+    /// How far the time of day has jumped on several hosts, while shards with deadlines doubt that.
+    #[serde(default)]
+    pub clock_jump_seconds: i64,
     pub paused: bool,
     /// Stopped, with its volumes kept.
     pub deleted: bool,

@@ -72,6 +72,7 @@ impl Default for Settings {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most events are reports")]
 pub enum Event {
     /// A session opens with its first report, which is `Register`. `member` is who authenticated.
     Report {

@@ -58,6 +58,7 @@ pub(crate) struct Presence {
     pub disk: Option<DiskSpace>,
     /// Its next sync may hang for lack of space, and others can stand in for it.
     pub is_out_of_disk: bool,
+    pub clock_jump: Option<i64>,
     /// The shards whose records it is sent.
     pub shards: BTreeSet<ShardId>,
     /// How many shards it leads, or is about to.
@@ -149,6 +150,7 @@ impl Roster {
             session: None,
             disk: None,
             is_out_of_disk: false,
+            clock_jump: None,
             shards: BTreeSet::new(),
             leads: 0,
         });
@@ -283,6 +285,11 @@ impl Roster {
             *until += pause;
             self.elected_at += pause;
         }
+    }
+
+    pub fn clock_jump(&self) -> Option<i64> {
+        let up = self.members.values().filter(|member| member.is_up());
+        up.filter_map(|member| member.clock_jump).max_by_key(|millis| millis.unsigned_abs())
     }
 
     /// Members that have been silent for this long.

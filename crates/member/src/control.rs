@@ -124,6 +124,8 @@ fn obey(member: &Member, order: Order) {
 fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let mut core = member.node.borrow_mut();
     core.set_time(member.now());
+    let clock = member.machine_clock(core.now());
+    core.set_machine_clock(clock);
     member.space.set_log_share(core.sync_cycle().take_share(member.now()));
     let store = core.store();
     let disk =

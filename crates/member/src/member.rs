@@ -5,13 +5,14 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use ebb_coordinator::ControlPlane;
 use ebb_gateway::wire::Verdict;
 use ebb_net::{Endpoint, Stopwatch};
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::{BootId, Time};
-use ebb_replication::Output;
+use ebb_replication::{MachineClock, Output};
 use ebb_storage::DiskStore;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
@@ -44,6 +45,7 @@ pub struct Member {
     pub map_feed: MapFeed,
     wake: Arc<Notify>,
     started: Stopwatch,
+    kernel_boot: u64,
 }
 
 impl Member {
@@ -74,12 +76,21 @@ impl Member {
             meter: DiskMeter::default(),
             wake,
             started: Stopwatch::start(),
+            // Without it, each start counts as one of the machine.
+            kernel_boot: procfs::sys::kernel::random::boot_id()
+                .map_or(boot.0, |id| xxhash_rust::xxh3::xxh3_64(id.as_bytes())),
             launch,
         }
     }
 
     pub fn now(&self) -> Time {
         self.started.elapsed()
+    }
+
+    /// `now` has just been read.
+    pub fn machine_clock(&self, now: Time) -> MachineClock {
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        MachineClock { kernel_boot: self.kernel_boot, uptime: self.started.started_at() + now, unix }
     }
 
     /// The core, for a call whose results the pump is to carry out.

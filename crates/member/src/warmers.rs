@@ -11,10 +11,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ebb_protocol::Time;
+use ebb_protocol::expiry::Now;
 use ebb_protocol::operation::{HOLD, Keys, Operation};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage};
 use ebb_protocol::token::Token;
+use ebb_protocol::value::Value;
 use ebb_resp::Request;
 use ebb_storage::Warming;
 use tokio::sync::oneshot;
@@ -140,12 +142,20 @@ impl Pool {
 struct Rehearsal<'a>(&'a mut dyn FnMut(u64, &[u8]));
 
 impl Keys for Rehearsal<'_> {
-    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
         (self.0)(rank_of(key), key);
         Ok(None)
     }
 
-    fn set(&mut self, _: Bytes, _: Option<Bytes>) {}
+    fn put(&mut self, _: Bytes, _: Option<Value>) {}
+
+    fn now(&mut self) -> Result<Now, Damage> {
+        Ok(Now::default())
+    }
+
+    fn watch(&mut self, _: &[u8]) -> u64 {
+        0
+    }
 
     fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
         (self.0)(token.rank(), &token.key());
@@ -157,6 +167,6 @@ impl Keys for Rehearsal<'_> {
     }
 
     fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {
-        Ok(KeyPage { keys: Vec::new(), next_rank: None })
+        Ok(KeyPage::default())
     }
 }

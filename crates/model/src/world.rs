@@ -14,6 +14,7 @@ use crate::leader::{Leader, LeaderInput};
 use crate::member::Input;
 use crate::{Hardware, Member, Stream};
 
+#[allow(clippy::large_enum_variant, reason = "most events are for a member")]
 pub(crate) enum Event {
     Member(MemberId, BootId, Input),
     Start(MemberId),

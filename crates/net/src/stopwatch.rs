@@ -13,6 +13,11 @@ impl Stopwatch {
         Self(since_boot())
     }
 
+    /// The machine's uptime when it started.
+    pub fn started_at(self) -> Duration {
+        self.0
+    }
+
     pub fn elapsed(self) -> Duration {
         since_boot().saturating_sub(self.0)
     }

@@ -86,6 +86,7 @@ pub fn status_with(
         database_up: observation.is_some(),
         converged: waits.is_empty(),
         creating: is_creating,
+        clock_jump_seconds: observation.and_then(|seen| seen.clock_jump).unwrap_or(0) / 1000,
         paused: cluster.requests.paused,
         deleted: cluster.requests.deleted,
         blockers: waits.iter().filter(|wait| wait.help.is_some()).map(blocker).collect(),
@@ -178,6 +179,13 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     warnings.extend(crate::gateways::warnings(world));
     warnings.extend(converged.then(|| crate::balance::warning(world)).flatten());
     warnings.extend(crate::canary::warning(world));
+    warnings.extend(world.observation.and_then(|seen| seen.clock_jump).map(|millis| {
+        format!(
+            "the time of day has jumped by {:+} s on several hosts; no key expires early for it, but check their time \
+             server, as EXAT and EXPIREAT go by the new time once it has lasted for a day",
+            millis / 1000
+        )
+    }));
     let unattended = world.members().filter(|member| member.is_up() && !member.host_is_ready());
     let unattended: BTreeSet<&str> = unattended.map(|member| member.volume.host.as_str()).collect();
     if !unattended.is_empty() {

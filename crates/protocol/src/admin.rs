@@ -165,6 +165,8 @@ pub struct Observation {
     pub last_member: MemberId,
     pub policy: Policy,
     pub once_window: Option<Duration>,
+    /// The largest [`crate::control::Heartbeat::clock_jump`] of a member that is up.
+    pub clock_jump: Option<i64>,
     /// How much longer than usual a proof or a commit may take now, because disks are slow.
     pub proof_stretch: Duration,
     /// What is left of [`Change::LimitRests`].

@@ -111,6 +111,8 @@ pub struct Heartbeat {
     /// Since this boot.
     pub answered: Answered,
     pub waits: Waits,
+    /// By how many milliseconds the time of day has jumped, on most replicas of a shard that it leads.
+    pub clock_jump: Option<i64>,
 }
 
 /// Client requests, with enough about their times to tell the mean and the tail.

@@ -5,6 +5,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::expiry::{NO_RANK, RECORD_KEY};
 use crate::log::{Checksum, EntryId, Position};
 use crate::slots::{MAX_KEY_BYTES, SLOTS, first_rank, rank_of};
 use crate::token::{self, Token};
@@ -163,9 +164,10 @@ impl Entry {
         self.parts().filter_map(|(effect, is_receipt)| is_receipt.then_some(effect))
     }
 
-    /// The effects and then the receipts, each after its rank in a tree.
+    /// The effects and then the receipts, each after its rank in a tree. A record of the shard's clock has [`NO_RANK`].
     pub fn rows(&self) -> impl Iterator<Item = (u64, Effect)> {
         self.parts().map(|(effect, is_receipt)| match is_receipt {
+            true if effect.key == RECORD_KEY => (NO_RANK, effect),
             true => (receipt_rank(&effect.key).expect(SOUND), effect),
             false => (rank_of(&effect.key), effect),
         })
@@ -173,11 +175,13 @@ impl Entry {
 
     /// The same entry, without its rows outside `ranks`.
     pub fn within(&self, ranks: &std::ops::Range<u64>) -> Self {
-        if self.rows().all(|(rank, _)| ranks.contains(&rank)) {
+        if self.rows().all(|(rank, _)| ranks.contains(&rank) || rank == NO_RANK) {
             return self.clone();
         }
         let effects = self.effects().filter(|row| ranks.contains(&rank_of(&row.key)));
-        let receipts = self.receipts().filter(|row| ranks.contains(&receipt_rank(&row.key).expect(SOUND)));
+        let receipts = self
+            .receipts()
+            .filter(|row| row.key == RECORD_KEY || ranks.contains(&receipt_rank(&row.key).expect(SOUND)));
         let trailer = Trailer::Full {
             previous: self.previous(),
             nonce: self.proof_nonce(),

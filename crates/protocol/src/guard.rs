@@ -75,6 +75,10 @@ pub enum Guard {
     LateCopies,
     UncommittedTokensCount,
     TokensAreDatedByTheShard,
+    GoneIsLogged,
+    TwoClocksAgree,
+    ExpiryGoesByUptime,
+    WatchesEndWithTheLead,
     ForgottenSessions,
     Lifetimes,
     WriteFences,
@@ -105,7 +109,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 99] = [
+    pub const ALL: [Guard; 103] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -178,6 +182,10 @@ impl Guard {
         Guard::LateCopies,
         Guard::UncommittedTokensCount,
         Guard::TokensAreDatedByTheShard,
+        Guard::GoneIsLogged,
+        Guard::TwoClocksAgree,
+        Guard::ExpiryGoesByUptime,
+        Guard::WatchesEndWithTheLead,
         Guard::ForgottenSessions,
         Guard::Lifetimes,
         Guard::WriteFences,

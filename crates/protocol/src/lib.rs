@@ -6,6 +6,7 @@ pub mod capacity;
 pub mod control;
 pub mod copy;
 mod entry;
+pub mod expiry;
 pub mod format;
 pub mod fragments;
 pub mod guard;

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::expiry::Now;
 use crate::store::{Damage, KeyPage};
 use crate::token::Token;
+use crate::value::Value;
 
 /// How long a member keeps a gateway's request while its shard has no primary. The gateway then sends it again.
 pub const HOLD: Duration = Duration::from_millis(500);
@@ -24,9 +26,21 @@ pub const SMALL_REPLY_BYTES: usize = 4 << 10;
 
 /// One shard's keys as its primary sees them: pending writes and the operation's own are included.
 pub trait Keys {
-    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage>;
+    /// `None` if the key has expired, too.
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage>;
     /// `None` deletes.
-    fn set(&mut self, key: Bytes, value: Option<Bytes>);
+    fn put(&mut self, key: Bytes, value: Option<Value>);
+    /// These two do the same without the header.
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        Ok(self.value(key)?.map(|value| value.bytes))
+    }
+    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.put(key, value.map(Into::into));
+    }
+    /// It stands still while an operation runs. It fails while the replicas' clocks can't be read.
+    fn now(&mut self) -> Result<Now, Damage>;
+    /// The key's version. Two calls, on any primaries, give the same one only if no write of the key came between them.
+    fn watch(&mut self, key: &[u8]) -> u64;
     /// What was kept with a token of `ONCE`, if its window is still open.
     fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage>;
     /// Keeps a token, atomically with the operation's writes.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::copy::{CopyProgress, FilesWanted};
+use crate::expiry::{ClockRecord, Deadline};
 use crate::fragments::Fragments;
 use crate::log::{Checksum, Entry, LogShape, Position};
 use crate::read_back::Exclusion;
@@ -45,13 +46,16 @@ pub struct ReplicaUsage {
     /// The tree, in files and memory: about what a copy of it would send.
     pub bytes: u64,
     pub backlog_bytes: u64,
-    /// An estimate.
+    /// An estimate, as is the number of them that have deadlines.
     pub keys: u64,
+    pub expiring_keys: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KeyPage {
     pub keys: Vec<Bytes>,
+    /// Of those that have one, after their places in `keys`. They may have passed.
+    pub deadlines: Vec<(usize, Deadline)>,
     /// The rank to go on from, or `None` at the end of the shard.
     pub next_rank: Option<u64>,
 }
@@ -179,6 +183,11 @@ pub trait Store {
 
     /// Says that the replica is kept only in case it is needed again, so its files needn't be cached.
     fn let_cool(&mut self, _shard: ShardId) {}
+
+    /// The last committed record of a full replica's clock, or a later one. A copy and both halves of a split have it too.
+    fn clock(&self, shard: ShardId) -> Option<&ClockRecord>;
+    /// About when the next keys expire after that record. Those that have expired by it may be dropped at any time.
+    fn next_deadline(&self, shard: ShardId) -> Option<u64>;
 
     /// Committed values of a full replica.
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage>;

@@ -1,9 +1,9 @@
 //! A key's value, with the header that entries, memtables, tables and copies all carry beside it.
 
-use std::num::NonZeroU64;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::expiry::Deadline;
 
 /// What a value's bytes mean. A build refuses a row of a type that it doesn't know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +16,7 @@ pub enum ValueType {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub value_type: ValueType,
-    /// In milliseconds of Unix time. A store keeps it, and doesn't act on it.
-    pub deadline: Option<NonZeroU64>,
+    pub deadline: Option<Deadline>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +26,15 @@ pub struct Value {
 }
 
 impl Value {
+    pub fn new(bytes: Bytes, deadline: Option<Deadline>) -> Self {
+        Self { header: Header { deadline, ..Header::default() }, bytes }
+    }
+
+    /// At this millisecond of its shard's time.
+    pub fn has_expired(&self, millis: u64) -> bool {
+        self.header.deadline.is_some_and(|deadline| deadline.get() < millis)
+    }
+
     pub fn size(&self) -> usize {
         self.bytes.len()
     }

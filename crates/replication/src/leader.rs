@@ -22,6 +22,7 @@ use ebb_protocol::{BootId, COPIES, MemberId, Time};
 
 use crate::candidate::Candidate;
 use crate::checksum::Checksums;
+use crate::expiry;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Answer, Ask, Testimony};
 use crate::overlay::{Overlay, View};
@@ -111,6 +112,7 @@ impl Leader {
         };
         leader.append(local, Vec::new(), None, receipts);
         candidate.testimonies.values().for_each(|theirs| leader.note_committed(local, theirs));
+        expiry::prepare(local, term.shard, &leader.epoch);
         let mut parts: Vec<_> =
             leader.epoch.replicas.iter().map(|replica| (*replica, Part::Replica)).collect();
         if let Some(old) =
@@ -149,6 +151,7 @@ impl Leader {
         let last = EntryId { position: local.log(self.term.shard).last(), checksum: self.checksums.last() };
         self.term.epoch = proposal.epoch.number;
         self.epoch = proposal.epoch.clone();
+        expiry::prepare(local, self.term.shard, &self.epoch);
         self.stage = Stage::Escorted { old_primary: local.me };
         self.proofs.clear();
         let start = Position { epoch: self.term.epoch, index: last.position.index + 1 };
@@ -256,19 +259,22 @@ impl Leader {
             return local.reply(request.ticket, Outcome::TryAgain(BUSY));
         }
         self.overlay.tokens.window = local.once_window;
-        let mut view = View::new(self.term.shard, local.now, &mut local.store, &mut self.overlay);
+        let mut view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
         let mut reply = request.operation.run_once(&mut view).ok();
+        if let Some(reason) = view.lacks_the_time {
+            return local.reply(request.ticket, Outcome::ClusterDown(reason));
+        }
         if reply.is_none() && have_holes_lasted {
             // Nothing that it wrote before it failed may take effect.
-            view = View::new(self.term.shard, local.now, &mut local.store, &mut self.overlay);
+            view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
             reply = request.operation.give_up(&mut view);
         }
         let Some(reply) = reply else {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };
-        local.value_bytes_read += view.bytes_read;
         let has_scanned = view.has_scanned;
-        let (effects, receipts, observed) = view.finish();
+        let (effects, receipts, observed, record) = view.finish();
+        let observed = record.map_or(observed, |record| self.append(local, Vec::new(), None, &[record]));
         assert!(effects.is_empty() || self.epoch.takes_writes(), "no write runs on too few replicas");
         let (index, round) = if effects.is_empty() && receipts.is_empty() {
             self.wants_round = true;
@@ -292,10 +298,15 @@ impl Leader {
         let mut rows = self.overlay.receipts.sweep(&mut local.store, entry, slots, local.now, budget);
         self.overlay.tokens.window = local.once_window;
         rows.extend(self.overlay.tokens.sweep(&mut local.store, local.now, budget));
+        rows.extend(self.overlay.clock.sweep(local, (self.term.shard, &self.epoch.replicas)));
         if !rows.is_empty() {
             self.append(local, Vec::new(), None, &rows);
         }
         !rows.is_empty()
+    }
+
+    pub fn clock_jump(&self) -> Option<i64> {
+        self.overlay.clock.jump
     }
 
     pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64, exclusion: Exclusion) {

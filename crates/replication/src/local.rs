@@ -16,12 +16,14 @@ use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 use crate::candidate::Rebuilds;
 use crate::commits::Commits;
 use crate::copying::CopyRequest;
+use crate::expiry::Readings;
 use crate::lease::Lease;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::progress::WINDOW;
 use crate::routing::Routing;
 use crate::split;
 use crate::stopwatch::Stopwatch;
+use crate::watches::Watches;
 
 /// The caller's name for a request.
 pub type Ticket = u64;
@@ -68,6 +70,8 @@ pub(crate) struct Local<S, Reply> {
     pub routing: Routing,
     pub commits: Commits,
     pub lease: Lease,
+    pub readings: Readings,
+    pub watches: Watches,
     pub outputs: Vec<Output<Reply>>,
     pub copies_started: u64,
     pub is_sidelined: bool,
@@ -94,6 +98,8 @@ impl<S: Store, Reply> Local<S, Reply> {
             routing,
             commits: Commits::default(),
             lease: Lease::new(me, boot),
+            readings: Readings::new(me, boot),
+            watches: Watches::new(boot),
             outputs: Vec::new(),
             copies_started: 0,
             is_sidelined: false,

@@ -8,6 +8,7 @@ use ebb_protocol::store::{Layer, Place, RowPage};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::expiry::ClockMessage;
 use crate::lease::LeaseMessage;
 
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
@@ -25,6 +26,10 @@ pub struct Message {
 impl Message {
     pub(crate) fn about_lease(message: LeaseMessage) -> Self {
         Self { shard: ShardId(0), depth: 0, epoch: 0, body: Body::Lease(message) }
+    }
+
+    pub(crate) fn about_clocks(message: ClockMessage) -> Self {
+        Self { shard: ShardId(0), depth: 0, epoch: 0, body: Body::Clocks(message) }
     }
 
     /// About how much memory it holds.
@@ -50,6 +55,8 @@ pub(crate) enum Body {
     Answer(Answer),
     /// It concerns no shard.
     Lease(LeaseMessage),
+    /// Nor does this.
+    Clocks(ClockMessage),
 }
 
 /// From a primary, proposed or active. Each makes the receiver refuse older epochs from then on.

@@ -18,6 +18,7 @@ use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 
 use crate::commits::Commits;
 use crate::copying::CopyRequest;
+use crate::expiry::MachineClock;
 use crate::lease::{Lease, LeaseMessage};
 use crate::local::{Local, Output, Term, Ticket};
 use crate::message::{Body, Message};
@@ -156,6 +157,17 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.now = now;
     }
 
+    /// Says what the machine's clocks show at the time that was last set. Due with each heartbeat.
+    pub fn set_machine_clock(&mut self, clock: MachineClock) {
+        self.local.readings.set_own(clock, self.local.now);
+    }
+
+    /// The largest jump of the time of day that any shard which it leads doubts, in milliseconds.
+    pub fn clock_jump(&self) -> Option<i64> {
+        let leaders = self.shards.all.values().filter_map(|shard| shard.serving_leader());
+        leaders.filter_map(|leader| leader.clock_jump()).max_by_key(|millis| millis.abs())
+    }
+
     /// A small one lets tests cut a follower's stream anywhere.
     pub fn set_window(&mut self, bytes: usize) {
         self.local.window = bytes;
@@ -187,6 +199,10 @@ impl<S: Store, O: Operation> Node<S, O> {
             self.local.commits.suspects_lag |= matches!(message, LeaseMessage::Ask { warns: true, .. });
             return self.with_lease(|lease, now| lease.receive(now, from, boot, message));
         }
+        if let Body::Clocks(message) = message.body {
+            let answer = self.local.readings.receive(from, boot, message, self.local.now);
+            return self.local.outputs.extend(answer.map(|it| Output::Send(from, Message::about_clocks(it))));
+        }
         if message.epoch < self.local.routing.lineage() {
             return;
         }
@@ -198,7 +214,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             Body::Answer(answer) => {
                 self.shards.touch(shard).answered(&mut self.local, (from, boot), term, answer)
             }
-            Body::Lease(_) => unreachable!("it concerns no shard"),
+            Body::Clocks(_) | Body::Lease(_) => unreachable!("it concerns no shard"),
         }
     }
 
@@ -400,7 +416,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
     }
 
-    /// Drops some old tokens, and replies that silent gateways have left. Due with each heartbeat. Returns whether to flush.
+    /// Drops some old tokens, and replies that silent gateways have left, and logs the time. Due with each heartbeat. Returns whether to flush.
     pub fn sweep_receipts(&mut self, has_time: impl Fn() -> bool) -> bool {
         let (mut budget, mut swept) = (Budget::new(&has_time), Vec::new());
         for (id, shard) in &mut self.shards.all {

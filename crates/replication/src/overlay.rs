@@ -6,26 +6,37 @@ use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
+use ebb_protocol::expiry::{Deadline, Now};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Effect;
-use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stamp, Turn};
+use ebb_protocol::map::Epoch;
+use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stamp, TOO_FEW_ZONES, Turn};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, Store};
 use ebb_protocol::token::Token;
+use ebb_protocol::value::Value;
 use ebb_protocol::{ShardId, Time};
 
 use self::fences::Fences;
+use crate::expiry::{Instant, ShardClock};
+use crate::local::Local;
 use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
 use crate::timing;
 use crate::tokens::Tokens;
 
+const NO_CLOCKS: &str = "the shard's primary can't read the clocks of its other replicas";
+
 #[derive(Default)]
 pub(crate) struct Overlay {
     /// Each key's latest value, and the index of the entry that wrote it.
-    latest: HashMap<Bytes, (u64, Option<Bytes>)>,
+    latest: HashMap<Bytes, (u64, Option<Value>)>,
     written: VecDeque<(u64, Bytes)>,
     pub receipts: Receipts,
     pub tokens: Tokens,
+    pub clock: ShardClock,
+    /// How many versions of watched keys the member had given out before this primary's first.
+    stale_versions: Option<u64>,
     fences: Fences,
     /// The index of each uncommitted entry with a receipt, and when it was made.
     made: VecDeque<(u64, Time)>,
@@ -34,13 +45,16 @@ pub(crate) struct Overlay {
 impl Overlay {
     /// For a primary that begins to serve.
     pub fn of_uncommitted(store: &mut impl Store, shard: ShardId, tokens: Tokens) -> Result<Self, Damage> {
-        let mut overlay = Self { tokens, ..Self::default() };
+        let mut overlay =
+            Self { tokens, clock: ShardClock::new(store.clock(shard).cloned()), ..Self::default() };
         let mut next = store.state(shard).committed + 1;
         while next <= store.state(shard).log.last().index {
             for entry in store.entries(shard, next, BATCH_BYTES)? {
                 overlay.add(next, entry.effects().collect());
                 overlay.receipts.inherit(entry.receipts());
-                overlay.tokens.add(next, &Vec::from_iter(entry.receipts()));
+                let hidden = Vec::from_iter(entry.receipts());
+                overlay.tokens.add(next, &hidden);
+                overlay.clock.inherit(next, &hidden);
                 next += 1;
             }
         }
@@ -50,7 +64,7 @@ impl Overlay {
     pub fn add(&mut self, index: u64, effects: Vec<Effect>) {
         for Effect { key, value } in effects {
             self.written.push_back((index, key.clone()));
-            self.latest.insert(key, (index, value.map(|value| value.bytes)));
+            self.latest.insert(key, (index, value));
         }
     }
 
@@ -74,26 +88,35 @@ impl Overlay {
 }
 
 /// One operation's view of a shard. It collects what the operation wrote and what it depends on.
-pub(crate) struct View<'a, S> {
+pub(crate) struct View<'a, S, R> {
     shard: ShardId,
-    now: Time,
-    store: &'a mut S,
+    epoch: &'a Epoch,
+    local: &'a mut Local<S, R>,
     overlay: &'a mut Overlay,
-    writes: BTreeMap<Bytes, Option<Bytes>>,
+    writes: BTreeMap<Bytes, Option<Value>>,
     receipts: Vec<Effect>,
     token_rows: BTreeMap<Bytes, Effect>,
     observed: u64,
     /// Its reply may hold a copy of each, wherever they came from.
-    pub bytes_read: usize,
+    bytes_read: usize,
     pub has_scanned: bool,
+    instant: Option<Instant>,
+    needs_record: bool,
+    /// Why the operation failed, if that was for want of the time, and not for damage.
+    pub lacks_the_time: Option<&'static str>,
 }
 
-impl<'a, S: Store> View<'a, S> {
-    pub fn new(shard: ShardId, now: Time, store: &'a mut S, overlay: &'a mut Overlay) -> Self {
+impl<'a, S: Store, R> View<'a, S, R> {
+    pub fn new(
+        shard: ShardId,
+        epoch: &'a Epoch,
+        local: &'a mut Local<S, R>,
+        overlay: &'a mut Overlay,
+    ) -> Self {
         Self {
             shard,
-            now,
-            store,
+            epoch,
+            local,
             overlay,
             writes: BTreeMap::new(),
             receipts: Vec::new(),
@@ -101,41 +124,70 @@ impl<'a, S: Store> View<'a, S> {
             observed: 0,
             bytes_read: 0,
             has_scanned: false,
+            instant: None,
+            needs_record: false,
+            lacks_the_time: None,
         }
     }
 
-    /// The operation's effects and receipts, and the last uncommitted entry that it saw (0 for none).
-    pub fn finish(mut self) -> (Vec<Effect>, Vec<Effect>, u64) {
-        let effects = self
-            .writes
-            .into_iter()
-            .map(|(key, value)| Effect { key, value: value.map(Into::into) })
-            .collect();
+    /// The operation's effects and receipts, the last uncommitted entry that it saw (0 for none), and a record of the clock
+    /// if one must be logged ahead of it.
+    pub fn finish(mut self) -> (Vec<Effect>, Vec<Effect>, u64, Option<Effect>) {
+        self.local.value_bytes_read += self.bytes_read;
+        self.writes.keys().for_each(|key| self.local.watches.note_write(key));
+        let effects = self.writes.into_iter().map(|(key, value)| Effect { key, value }).collect();
         self.receipts.extend(self.token_rows.into_values());
-        (effects, self.receipts, self.observed)
+        let record = self.instant.filter(|_| self.needs_record);
+        let record =
+            record.map(|it| self.overlay.clock.record(self.local, (self.shard, &self.epoch.replicas), it));
+        (effects, self.receipts, self.observed, record)
     }
 
-    fn look_up(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn look_up(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
         if let Some(value) = self.writes.get(key) {
             return Ok(value.clone());
         }
-        let Some((index, value)) = self.overlay.latest.get(key) else {
-            return self.store.get(self.shard, key);
+        let value = match self.overlay.latest.get(key) {
+            Some((index, value)) => {
+                self.observed = self.observed.max(*index);
+                value.clone()
+            }
+            None => self.local.store.value(self.shard, key)?,
         };
-        self.observed = self.observed.max(*index);
-        Ok(value.clone())
+        match value.as_ref().and_then(|value| value.header.deadline) {
+            Some(deadline) if self.has_passed(deadline)? => Ok(None),
+            _ => Ok(value),
+        }
+    }
+
+    fn has_passed(&mut self, deadline: Deadline) -> Result<bool, Damage> {
+        if deadline.get() < self.overlay.clock.logged_millis() {
+            self.observed = self.observed.max(self.overlay.clock.index);
+            return Ok(true);
+        }
+        let has_passed = deadline.get() < self.now()?.millis;
+        if has_passed && !self.epoch.takes_writes() {
+            return Err(self.fail(TOO_FEW_ZONES));
+        }
+        self.needs_record |= has_passed && Guard::GoneIsLogged.holds();
+        Ok(has_passed)
+    }
+
+    fn fail(&mut self, reason: &'static str) -> Damage {
+        self.lacks_the_time = Some(reason);
+        Damage { shard: self.shard, cause: reason.into() }
     }
 
     fn last_index(&self) -> u64 {
-        self.store.state(self.shard).log.last().index
+        self.local.store.state(self.shard).log.last().index
     }
 }
 
-impl<S: Store> operation::Receipts for View<'_, S> {
+impl<S: Store, R> operation::Receipts for View<'_, S, R> {
     fn recall(&mut self, stamp: &Stamp) -> Result<Recall, Damage> {
         // What it learns may rest on any entry so far, and so must not be told until they are all committed.
         self.observed = self.last_index();
-        let recall = self.overlay.receipts.recall(self.store, self.shard, stamp)?;
+        let recall = self.overlay.receipts.recall(&mut self.local.store, self.shard, stamp)?;
         if let Recall::Ran(Receipt::Reply(reply)) = &recall {
             self.bytes_read += reply.len();
         }
@@ -144,13 +196,13 @@ impl<S: Store> operation::Receipts for View<'_, S> {
 
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage> {
         let entry = (self.shard, self.last_index() + 1);
-        self.receipts = self.overlay.receipts.keep(self.store, entry, (*stamp, turn), receipt)?;
-        self.overlay.made.push_back((entry.1, self.now));
+        self.receipts = self.overlay.receipts.keep(&mut self.local.store, entry, (*stamp, turn), receipt)?;
+        self.overlay.made.push_back((entry.1, self.local.now));
         Ok(())
     }
 
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced> {
-        self.overlay.fences.pass(stamp, copy, serial, self.now)
+        self.overlay.fences.pass(stamp, copy, serial, self.local.now)
     }
 
     fn discard(&mut self) {
@@ -159,35 +211,52 @@ impl<S: Store> operation::Receipts for View<'_, S> {
     }
 }
 
-impl<S: Store> Keys for View<'_, S> {
-    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+impl<S: Store, R> Keys for View<'_, S, R> {
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
         let value = self.look_up(key)?;
-        self.bytes_read += value.as_ref().map_or(0, Bytes::len);
+        self.bytes_read += value.as_ref().map_or(0, Value::size);
         Ok(value)
     }
 
-    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+    fn put(&mut self, key: Bytes, value: Option<Value>) {
+        self.needs_record |= self.instant.is_some_and(|instant| self.overlay.clock.is_record_due(instant));
         self.writes.insert(key, value);
+    }
+
+    fn now(&mut self) -> Result<Now, Damage> {
+        self.instant = self.instant.or_else(|| self.overlay.clock.read(self.local, &self.epoch.replicas));
+        self.instant.map(Instant::now).ok_or_else(|| self.fail(NO_CLOCKS))
+    }
+
+    fn watch(&mut self, key: &[u8]) -> u64 {
+        let stale = *self.overlay.stale_versions.get_or_insert(self.local.watches.count());
+        self.local.watches.version(key, stale)
     }
 
     fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
         self.observed = self.last_index();
-        let reply = self.overlay.tokens.reply(self.store, token)?;
+        let reply = self.overlay.tokens.reply(&mut self.local.store, token)?;
         self.bytes_read += reply.as_ref().map_or(0, Bytes::len);
         Ok(reply)
     }
 
     fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage> {
-        let rows = self.overlay.tokens.rows_for(self.store, token, reply, self.now)?;
+        let rows = self.overlay.tokens.rows_for(&mut self.local.store, token, reply, self.local.now)?;
         self.token_rows.extend(rows.into_iter().flatten().map(|row| (row.key.clone(), row)));
         Ok(())
     }
 
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
-        let KeyPage { mut keys, mut next_rank } = self.store.scan(self.shard, from_rank, limit)?;
+        let KeyPage { mut keys, deadlines, mut next_rank } =
+            self.local.store.scan(self.shard, from_rank, limit)?;
+        for (place, deadline) in deadlines.into_iter().rev() {
+            if self.has_passed(deadline)? {
+                keys.swap_remove(place);
+            }
+        }
         self.has_scanned = true;
         // Whoever asks may not know that the shard has split.
-        let ranks = from_rank..next_rank.unwrap_or(self.store.sharding().ranks(self.shard).end);
+        let ranks = from_rank..next_rank.unwrap_or(self.local.store.sharding().ranks(self.shard).end);
         let pending = self.overlay.written.iter().map(|(_, key)| key).chain(self.writes.keys());
         let mut pending: Vec<Bytes> = pending.filter(|key| ranks.contains(&rank_of(key))).cloned().collect();
         pending.sort();
@@ -204,31 +273,37 @@ impl<S: Store> Keys for View<'_, S> {
             next_rank = keys.get(kept).map(|key| rank_of(key)).or(next_rank);
             keys.truncate(kept);
         }
-        Ok(KeyPage { keys, next_rank: next_rank.or(self.store.sharding().has_split().then_some(ranks.end)) })
+        Ok(KeyPage {
+            keys,
+            deadlines: Vec::new(),
+            next_rank: next_rank.or(self.local.store.sharding().has_split().then_some(ranks.end)),
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ebb_protocol::{BootId, DiskId};
+    use ebb_protocol::{BootId, DiskId, MemberId};
     use ebb_storage::{MemoryDisk, MemoryStore};
 
     use super::*;
 
-    fn with_uncommitted(keys: &[Bytes]) -> (MemoryStore, Overlay) {
+    fn with_uncommitted(keys: &[Bytes]) -> (Epoch, Local<MemoryStore, ()>, Overlay) {
         let mut overlay = Overlay::default();
         let effect = |key: &Bytes| Effect { key: key.clone(), value: Some(vec![0; 100].into()) };
         overlay.add(1, keys.iter().map(effect).collect());
-        (MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1)), overlay)
+        let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
+        let epoch = Epoch { number: 1, primary: MemberId(1), replicas: Vec::new() };
+        (epoch, Local::new(MemberId(1), BootId(1), store, Time::ZERO), overlay)
     }
 
     #[test]
     fn uncommitted_keys_keep_to_the_size_of_a_page() {
         let mut keys = Vec::from_iter((0..95).map(|number| Bytes::from(format!("k{number}"))));
-        let (mut store, mut overlay) = with_uncommitted(&keys);
+        let (epoch, mut local, mut overlay) = with_uncommitted(&keys);
         let (mut found, mut from) = (Vec::new(), Some(0));
         while let Some(rank) = from {
-            let page = View::new(ShardId(0), Time::ZERO, &mut store, &mut overlay).scan(rank, 10).unwrap();
+            let page = View::new(ShardId(0), &epoch, &mut local, &mut overlay).scan(rank, 10).unwrap();
             assert!(page.keys.len() <= 10, "{}", page.keys.len());
             found.extend(page.keys);
             from = page.next_rank;
@@ -239,8 +314,8 @@ mod tests {
 
     #[test]
     fn an_uncommitted_value_counts_as_read() {
-        let (mut store, mut overlay) = with_uncommitted(&["k".into()]);
-        let mut view = View::new(ShardId(0), Time::ZERO, &mut store, &mut overlay);
+        let (epoch, mut local, mut overlay) = with_uncommitted(&["k".into()]);
+        let mut view = View::new(ShardId(0), &epoch, &mut local, &mut overlay);
         view.get(b"k").unwrap();
         assert_eq!(view.bytes_read, 100);
     }

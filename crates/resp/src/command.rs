@@ -1,17 +1,20 @@
-//! The commands on keys: reading their arguments, and running them.
+//! The commands on keys, and how they run.
 
 mod draft;
+mod edit;
+mod expiry;
+mod float;
+mod parse;
 
 use bytes::Bytes;
+use ebb_protocol::slots::MAX_VALUE_BYTES;
+use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::draft::{Draft, Stop};
-use crate::parser::parse_integer;
-use crate::reply::{NOT_AN_INTEGER, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
-use crate::table::{Data, is};
-
-const EXPIRY_OPTIONS: [&str; 4] = ["ex", "px", "exat", "pxat"];
-const OTHER_CONDITIONS: [&str; 3] = ["ifne", "ifdeq", "ifdne"];
+pub(crate) use self::draft::{Draft, MAX_REPLY_BYTES, MAX_REWRITTEN_BYTES, REPLY_TOO_LARGE, Stop};
+pub(crate) use self::expiry::Unit;
+use self::expiry::{Expiry, OnlyIf, When};
+use crate::reply::{OK, Reply};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -21,12 +24,24 @@ pub(crate) enum Command {
         value: Bytes,
         condition: Condition,
         returns_old: bool,
+        expiry: Expiry,
     },
     GetDel(Bytes),
+    /// `None` takes the deadline away.
+    GetEx(Bytes, Option<When>),
+    GetRange(Bytes, i64, i64),
+    /// `None` appends.
+    SetRange(Bytes, Option<usize>, Bytes),
     Del(Vec<Bytes>),
+    DelIfEq(Bytes, Bytes),
     Exists(Vec<Bytes>),
     StrLen(Bytes),
+    Type(Bytes),
     Add(Bytes, i64),
+    AddFloat(Bytes, Bytes),
+    Expire(Bytes, When, OnlyIf),
+    Persist(Bytes),
+    Ttl(Bytes, Unit),
     MGet(Vec<Bytes>),
     /// Keys and values, alternating.
     MSet(Vec<Bytes>),
@@ -44,59 +59,74 @@ pub(crate) enum Condition {
 }
 
 impl Command {
-    /// The number of arguments has been checked. `Err` aborts a transaction. Mistakes that Redis finds
-    /// only as it runs a command don't, and are `Answered`.
-    pub fn parse(kind: Data, mut arguments: Vec<Bytes>) -> Result<Self, Reply> {
-        Ok(match kind {
-            Data::Set => return parse_set(arguments),
-            Data::Get => Self::Get(arguments.swap_remove(0)),
-            Data::GetDel => Self::GetDel(arguments.swap_remove(0)),
-            Data::StrLen => Self::StrLen(arguments.swap_remove(0)),
-            Data::Del => Self::Del(arguments),
-            Data::Exists => Self::Exists(arguments),
-            Data::MGet => Self::MGet(arguments),
-            Data::MSet if arguments.len() % 2 == 1 => Self::failed(Reply::wrong_arity("mset")),
-            Data::MSet => Self::MSet(arguments),
-            Data::MSetNx if arguments.len() % 2 == 1 => Self::failed(Reply::wrong_arity("msetnx")),
-            Data::MSetNx | Data::SetNx => Self::MSetNx(arguments),
-            Data::Incr => Self::Add(arguments.swap_remove(0), 1),
-            Data::Decr => Self::Add(arguments.swap_remove(0), -1),
-            Data::IncrBy | Data::DecrBy => match (kind, parse_integer(&arguments[1])) {
-                (_, None) => Self::failed(NOT_AN_INTEGER),
-                (Data::IncrBy, Some(amount)) => Self::Add(arguments.swap_remove(0), amount),
-                (_, Some(i64::MIN)) => Self::failed(Reply::error("ERR decrement would overflow")),
-                (_, Some(amount)) => Self::Add(arguments.swap_remove(0), -amount),
-            },
-        })
-    }
-
-    /// An error is the same in both versions of the protocol.
-    fn failed(error: Reply) -> Self {
-        Self::Answered(error.to_bytes(Protocol::Resp2))
+    pub fn first_key(&self) -> Option<&Bytes> {
+        use Command::*;
+        match self {
+            Get(key) | GetDel(key) | GetEx(key, _) | GetRange(key, ..) | StrLen(key) | Type(key) => Some(key),
+            Set { key, .. } | SetRange(key, ..) | DelIfEq(key, _) | Add(key, _) | AddFloat(key, _) => {
+                Some(key)
+            }
+            Expire(key, ..) | Persist(key) | Ttl(key, _) => Some(key),
+            Del(keys) | Exists(keys) | MGet(keys) | MSet(keys) | MSetNx(keys) => keys.first(),
+            Answered(_) => None,
+        }
     }
 
     pub fn may_write(&self) -> bool {
-        !matches!(self, Self::Get(_) | Self::Exists(_) | Self::StrLen(_) | Self::MGet(_) | Self::Answered(_))
+        use Command::*;
+        !matches!(
+            self,
+            Get(_) | GetRange(..) | Exists(_) | StrLen(_) | Type(_) | Ttl(..) | MGet(_) | Answered(_)
+        )
     }
 
     pub fn may_return_values(&self) -> bool {
-        matches!(self, Self::Get(_) | Self::MGet(_) | Self::GetDel(_) | Self::Set { returns_old: true, .. })
+        use Command::*;
+        matches!(
+            self,
+            Get(_) | MGet(_) | GetDel(_) | GetEx(..) | GetRange(..) | Set { returns_old: true, .. }
+        )
     }
 
+    /// A new deadline does, since the value is written again with it.
     pub fn may_add_data(&self) -> bool {
-        self.may_write() && !matches!(self, Self::Del(_) | Self::GetDel(_))
+        self.may_write() && !matches!(self, Self::Del(_) | Self::GetDel(_) | Self::DelIfEq(..))
+    }
+
+    /// The zeros that it may write, beyond all that it carries and reads.
+    pub fn padding_bytes(&self) -> usize {
+        if let Self::SetRange(_, Some(offset), _) = self { MAX_VALUE_BYTES.min(*offset) } else { 0 }
     }
 
     /// A command that replies with an error has changed nothing.
     pub fn run(&self, keys: &mut Draft) -> Result<Reply, Stop> {
+        match self.try_to_run(keys) {
+            Err(Stop::Error(error)) => Ok(error),
+            outcome => outcome,
+        }
+    }
+
+    fn try_to_run(&self, keys: &mut Draft) -> Result<Reply, Stop> {
         Ok(match self {
             Self::Get(key) => get(keys, key)?,
-            Self::Set { key, value, condition, returns_old } => {
+            Self::Set { key, value, condition, returns_old, expiry } => {
                 // A plain SET never reads, so it never waits for the disk.
-                let old = if *returns_old || *condition != Condition::Always { keys.get(key)? } else { None };
+                let reads = *returns_old || *condition != Condition::Always || *expiry == Expiry::Kept;
+                let old = if reads { keys.get(key)? } else { None };
+                let new = match expiry {
+                    Expiry::Never => Some(value.clone().into()),
+                    Expiry::Kept => {
+                        Some(Value::new(value.clone(), old.as_ref().and_then(|old| old.header.deadline)))
+                    }
+                    Expiry::At(when) => {
+                        when.deadline(keys.now()?)?.map(|it| Value::new(value.clone(), Some(it)))
+                    }
+                };
+                let old = old.map(|old| old.bytes);
                 let allowed = condition.holds(old.as_ref());
-                if allowed {
-                    keys.set(key.clone(), Some(value.clone()));
+                // A time that has come deletes the key. If there was none, that is no change to a watcher.
+                if allowed && (new.is_some() || keys.get(key)?.is_some()) {
+                    keys.set(key.clone(), new);
                 }
                 match (returns_old, allowed) {
                     (true, _) => keys.reply_with(old)?,
@@ -111,10 +141,31 @@ impl Command {
                 }
                 reply
             }
-            Self::Del(names) => Reply::Integer(delete(keys, names)?),
+            Self::GetEx(key, when) => {
+                let reply = get(keys, key)?;
+                match when {
+                    Some(when) => _ = expiry::expire(keys, key, *when, OnlyIf::default())?,
+                    None => _ = expiry::persist(keys, key)?,
+                }
+                reply
+            }
+            Self::GetRange(key, first, last) => {
+                let value = keys.get(key)?.unwrap_or_default();
+                keys.reply_with(Some(edit::range_of(&value.bytes, *first, *last)))?
+            }
+            Self::SetRange(key, offset, part) => edit::set_range(keys, key, *offset, part)?,
+            Self::Del(names) => Reply::Integer(delete(keys, names, |_| true)?),
+            Self::DelIfEq(key, expected) => {
+                Reply::Integer(delete(keys, std::slice::from_ref(key), |value| value.bytes == expected)?)
+            }
             Self::Exists(names) => Reply::Integer(count_present(keys, names.iter())?),
-            Self::StrLen(key) => Reply::Integer(keys.get(key)?.map_or(0, |value| value.len() as i64)),
-            Self::Add(key, amount) => add(keys, key, *amount)?,
+            Self::StrLen(key) => Reply::Integer(keys.get(key)?.map_or(0, |value| value.size() as i64)),
+            Self::Type(key) => Reply::Status(keys.get(key)?.map_or("none", |_| "string")),
+            Self::Add(key, amount) => edit::add(keys, key, *amount)?,
+            Self::AddFloat(key, amount) => edit::add_float(keys, key, amount)?,
+            Self::Expire(key, when, only_if) => expiry::expire(keys, key, *when, *only_if)?,
+            Self::Persist(key) => Reply::Integer(expiry::persist(keys, key)?.into()),
+            Self::Ttl(key, unit) => Reply::Integer(expiry::time_to_live(keys, key, *unit)?),
             Self::MGet(names) => {
                 Reply::Array(names.iter().map(|key| get(keys, key)).collect::<Result<_, _>>()?)
             }
@@ -145,41 +196,10 @@ impl Condition {
     }
 }
 
-fn parse_set(arguments: Vec<Bytes>) -> Result<Command, Reply> {
-    let mut words = arguments.into_iter();
-    let (Some(key), Some(value)) = (words.next(), words.next()) else {
-        return Err(Reply::wrong_arity("set"));
-    };
-    let (mut condition, mut returns_old) = (Condition::Always, false);
-    while let Some(option) = words.next() {
-        let unconditional = condition == Condition::Always;
-        if is(&option, "nx") && (unconditional || condition == Condition::Absent) {
-            condition = Condition::Absent;
-        } else if is(&option, "xx") && (unconditional || condition == Condition::Present) {
-            condition = Condition::Present;
-        } else if is(&option, "ifeq")
-            && unconditional
-            && let Some(expected) = words.next()
-        {
-            condition = Condition::Equals(expected);
-        } else if is(&option, "get") {
-            returns_old = true;
-        } else if EXPIRY_OPTIONS.iter().chain(&OTHER_CONDITIONS).any(|name| is(&option, name)) {
-            return Err(Reply::error(format!(
-                "ERR Ebb does not support the option '{}' of SET: it has NX, XX, GET and IFEQ, and no expiry",
-                excerpt(&option)
-            )));
-        } else if !is(&option, "keepttl") {
-            return Ok(Command::failed(SYNTAX_ERROR));
-        }
-    }
-    Ok(Command::Set { key, value, condition, returns_old })
-}
-
-fn delete(keys: &mut Draft, names: &[Bytes]) -> Result<i64, Stop> {
+fn delete(keys: &mut Draft, names: &[Bytes], is_to_go: impl Fn(Value) -> bool) -> Result<i64, Stop> {
     let mut deleted = 0;
     for key in names {
-        if keys.get(key)?.is_some() {
+        if keys.get(key)?.is_some_and(&is_to_go) {
             keys.set(key.clone(), None);
             deleted += 1;
         }
@@ -191,24 +211,13 @@ fn count_present<'a>(keys: &mut Draft, names: impl Iterator<Item = &'a Bytes>) -
     names.map(|key| Ok(i64::from(keys.get(key)?.is_some()))).sum()
 }
 
-fn add(keys: &mut Draft, key: &Bytes, amount: i64) -> Result<Reply, Stop> {
-    let Some(old) = keys.get(key)?.map_or(Some(0), |value| parse_integer(&value)) else {
-        return Ok(NOT_AN_INTEGER);
-    };
-    let Some(sum) = old.checked_add(amount) else {
-        return Ok(Reply::error("ERR increment or decrement would overflow"));
-    };
-    keys.set(key.clone(), Some(Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes())));
-    Ok(Reply::Integer(sum))
-}
-
 fn get(keys: &mut Draft, key: &Bytes) -> Result<Reply, Stop> {
     let value = keys.get(key)?;
-    keys.reply_with(value)
+    keys.reply_with(value.map(|value| value.bytes))
 }
 
 fn set_all(keys: &mut Draft, pairs: &[Bytes]) {
     for pair in pairs.chunks_exact(2) {
-        keys.set(pair[0].clone(), Some(pair[1].clone()));
+        keys.set(pair[0].clone(), Some(pair[1].clone().into()));
     }
 }

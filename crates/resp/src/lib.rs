@@ -9,6 +9,7 @@ mod discovery;
 mod glob;
 mod hand_over;
 mod inline;
+mod join;
 mod old_receipts;
 mod once;
 mod parser;
@@ -20,12 +21,14 @@ mod session;
 mod table;
 mod topology;
 mod transaction;
+mod watch;
 
 use std::net::SocketAddr;
 
 use ebb_protocol::sharding::Sharding;
 
 pub use hand_over::migration_notice;
+pub use join::Join;
 pub use old_receipts::old_receipt_key;
 pub use parser::Skimmer;
 pub use readiness::Readiness;

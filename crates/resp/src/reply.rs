@@ -25,6 +25,8 @@ pub enum Reply {
     /// Lines for a person to read.
     Text(String),
     Null,
+    /// To an `EXEC` whose watched keys may have changed.
+    Aborted,
     Array(Vec<Reply>),
     Set(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
@@ -109,6 +111,7 @@ impl Reply {
             Self::Text(text) if resp3 => write_blob(b'=', format!("txt:{text}").as_bytes(), out),
             Self::Text(text) => write_blob(b'$', text.as_bytes(), out),
             Self::Null => out.put_slice(if resp3 { b"_\r\n" } else { b"$-1\r\n" }),
+            Self::Aborted => out.put_slice(if resp3 { b"_\r\n" } else { b"*-1\r\n" }),
             Self::Array(items) | Self::Set(items) => {
                 let marker = if resp3 && matches!(self, Self::Set(_)) { b'~' } else { b'*' };
                 write_number(marker, items.len(), out);

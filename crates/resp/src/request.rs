@@ -6,10 +6,11 @@ use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::Damage;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Command, Condition, Draft, Stop};
+use crate::command::{Command, Draft, MAX_REWRITTEN_BYTES, Stop};
 use crate::once::Once;
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
+use crate::watch::{self, States, Watched};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -22,8 +23,27 @@ pub struct Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     One(Call),
-    Transaction(Option<Box<Once>>, Vec<Call>),
+    Transaction(Option<Box<Once>>, Vec<Call>, Vec<Watched>),
     Scan(Page),
+    Watch(Vec<Bytes>, #[serde(skip)] States),
+    /// It never leaves the gateway, which sends a part to each slot.
+    #[serde(skip)]
+    AcrossSlots(Command),
+}
+
+impl Work {
+    /// The memory that it may take at a member, beyond its own and what it reads.
+    pub fn padding_bytes(&self) -> usize {
+        MAX_REWRITTEN_BYTES.min(self.calls().iter().map(|call| call.command.padding_bytes()).sum())
+    }
+
+    fn calls(&self) -> &[Call] {
+        match self {
+            Self::One(call) => std::slice::from_ref(call),
+            Self::Transaction(_, calls, _) => calls,
+            Self::Scan(_) | Self::Watch(..) | Self::AcrossSlots(_) => &[],
+        }
+    }
 }
 
 /// A command, and the `ONCE` around it if there is one.
@@ -52,7 +72,7 @@ impl Request {
     /// A plain `SET`, for a benchmark that has no connection to parse one from.
     pub fn set(key: Bytes, value: Bytes) -> Self {
         let (slot, bytes) = (slot_of(&key), key.len() + value.len());
-        let set = Command::Set { key, value, condition: Condition::Always, returns_old: false };
+        let set = Command::plain_set(key, value);
         Self { slot, protocol: Protocol::Resp2, bytes, work: Work::One(set.into()) }
     }
 
@@ -81,7 +101,7 @@ impl Request {
     }
 
     pub fn has_token(&self) -> bool {
-        matches!(self.work, Work::Transaction(Some(_), _))
+        matches!(self.work, Work::Transaction(Some(_), ..))
             || self.calls().iter().any(|call| call.once.is_some())
     }
 
@@ -91,9 +111,9 @@ impl Request {
         // For its limit on reads.
         Draft::run(keys, |keys| {
             is_needed = match &self.work {
-                Work::Transaction(Some(once), _) => keys.token(&once.token)?.is_none(),
+                Work::Transaction(Some(once), ..) => keys.token(&once.token)?.is_none(),
                 _ => self.calls().iter().try_fold(false, |is_needed, call| match &call.once {
-                    Some(once) if !is_needed => Ok(keys.token(&once.token)?.is_none()),
+                    Some(once) if !is_needed => keys.token(&once.token).map(|kept| kept.is_none()),
                     _ => Ok(is_needed || call.command.may_add_data()),
                 })?,
             };
@@ -102,12 +122,18 @@ impl Request {
         Ok(is_needed)
     }
 
+    /// The reply that makes its client start again from `WATCH`, if it is a transaction with watched keys.
+    pub fn aborted_reply(&self) -> Option<Bytes> {
+        let is_watched = matches!(&self.work, Work::Transaction(.., watched) if !watched.is_empty());
+        is_watched.then(|| Reply::Aborted.to_bytes(self.protocol))
+    }
+
+    pub fn first_key(&self) -> Option<&Bytes> {
+        self.calls().iter().find_map(|call| call.command.first_key())
+    }
+
     fn calls(&self) -> &[Call] {
-        match &self.work {
-            Work::One(call) => std::slice::from_ref(call),
-            Work::Transaction(_, calls) => calls,
-            Work::Scan(_) => &[],
-        }
+        self.work.calls()
     }
 }
 
@@ -129,7 +155,16 @@ impl Operation for Request {
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
         match &self.work {
             Work::One(call) => Draft::run(keys, |keys| call.run(keys, self.protocol)),
-            Work::Transaction(once, calls) => Draft::run(keys, |keys| {
+            Work::Transaction(once, calls, watched) => Draft::run(keys, |keys| {
+                for watched in watched {
+                    // A repeat gets its first reply, whatever has changed since. An abort leaves the token unused.
+                    if watched.has_changed(keys)? {
+                        match once {
+                            Some(once) if keys.token(&once.token)?.is_some() => break,
+                            _ => return Ok(Reply::Aborted),
+                        }
+                    }
+                }
                 let run_all = |keys: &mut Draft, protocol| {
                     calls
                         .iter()
@@ -143,6 +178,8 @@ impl Operation for Request {
                 }
             }),
             Work::Scan(page) => page.run(keys),
+            Work::Watch(names, _) => Draft::run(keys, |keys| watch::watch(keys, names)),
+            Work::AcrossSlots(_) => unreachable!("a gateway splits it"),
         }
     }
 }

@@ -13,8 +13,9 @@ use crate::parser::{self, Parsed, Parser, ProtocolError, Sender, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::request::{Call, Request, Work};
 use crate::scan::Page;
-use crate::table::{self, Control, Kind, Query, Spec, is, unknown_subcommand};
+use crate::table::{self, Control, Data, Kind, Query, Spec, is, unknown_subcommand};
 use crate::transaction::Transaction;
+use crate::watch::Watches;
 
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
 /// Asks to be shown a cluster of one node, which takes every request.
@@ -43,6 +44,7 @@ pub struct Session {
     protocol: Protocol,
     name: Option<Bytes>,
     transaction: Option<Transaction>,
+    watches: Watches,
     is_proxied: bool,
     library: Option<Bytes>,
     has_asked_for_notices: bool,
@@ -92,6 +94,10 @@ impl Session {
         self.parser.is_between_requests() && self.transaction.is_none()
     }
 
+    pub fn is_watching(&self) -> bool {
+        self.watches.slots().next().is_some()
+    }
+
     pub fn is_in_a_transaction(&self) -> bool {
         self.transaction.is_some()
     }
@@ -103,6 +109,7 @@ impl Session {
     /// The memory that an unfinished request or transaction holds.
     pub fn held_bytes(&self) -> usize {
         self.parser.held_bytes()
+            + self.watches.size.memory()
             + self.transaction.as_ref().map_or(0, |transaction| transaction.size.memory())
     }
 
@@ -149,6 +156,7 @@ impl Session {
     pub fn drop_unfinished(&mut self, most: usize, error: &'static str) -> bool {
         if self.held_bytes() > most {
             self.abort_transaction(error);
+            self.watches.spoil();
         }
         self.parser.held_bytes() > most && self.parser.skip_request()
     }
@@ -168,7 +176,15 @@ impl Session {
             return Err(Reply::error(server.readiness().refusal()));
         }
         self.logs_in_in_lower_case |= !self.authenticated && matches!(&name[..], b"auth" | b"hello");
-        let slot = common_slot(spec, &arguments)?;
+        let slot = match (common_slot(spec, &arguments), spec.kind) {
+            (Err(refusal), Kind::Data(data @ (Data::MGet | Data::Del | Data::Exists)))
+                if refusal == CROSS_SLOT && self.is_proxied && self.transaction.is_none() =>
+            {
+                let slot = slot_of(&arguments[0]);
+                return Ok(self.run(slot, size, Work::AcrossSlots(Command::parse(data, arguments)?)));
+            }
+            (slot, _) => slot?,
+        };
         if let Some(transaction) =
             self.transaction.as_mut().filter(|_| !matches!(spec.kind, Kind::Control(_)))
         {
@@ -177,6 +193,12 @@ impl Session {
         let call = match spec.kind {
             Kind::Data(data) => Command::parse(data, arguments)?.into(),
             Kind::Once => self.once(arguments)?,
+            Kind::Unwatch => {
+                if self.transaction.is_none() {
+                    self.watches = Watches::default();
+                }
+                Command::Answered(OK.to_bytes(self.protocol)).into()
+            }
             // Their replies are far larger than the requests, so a transaction could hoard memory.
             Kind::Query(Query::Cluster | Query::Command | Query::Info | Query::Config)
                 if self.transaction.is_some() =>
@@ -243,10 +265,22 @@ impl Session {
                 Some(transaction) => return Ok(self.execute(transaction)),
                 None => Reply::error("ERR EXEC without MULTI"),
             },
+            Control::Discard if self.transaction.is_none() => Reply::error("ERR DISCARD without MULTI"),
             Control::Discard => {
-                self.transaction.take().map_or(Reply::error("ERR DISCARD without MULTI"), |_| OK)
+                (self.transaction, self.watches) = Default::default();
+                OK
             }
-            Control::Multi if self.transaction.is_some() => Reply::error("ERR MULTI calls can not be nested"),
+            Control::Watch | Control::Multi if self.transaction.is_some() => {
+                return Err(Reply::error(format!(
+                    "ERR Command '{}' not allowed inside a transaction",
+                    spec.name
+                )));
+            }
+            Control::Watch => {
+                let slot = slot_of(&arguments[0]);
+                let states = self.watches.add(slot, arguments)?;
+                return Ok(self.run(slot, Size::of(arguments), Work::Watch(arguments.into(), states)));
+            }
             _ if self.transaction.is_some() => return Err(not_in_a_transaction(spec)),
             Control::Multi => {
                 self.transaction = Some(Transaction::default());
@@ -268,9 +302,10 @@ impl Session {
         Ok(self.reply(reply))
     }
 
-    fn execute(&self, transaction: Transaction) -> Step {
-        let size = transaction.size;
-        transaction.finish().map_or_else(|reply| self.reply(reply), |(slot, work)| self.run(slot, size, work))
+    fn execute(&mut self, transaction: Transaction) -> Step {
+        let size = transaction.size.plus(self.watches.size);
+        let finished = transaction.finish(std::mem::take(&mut self.watches));
+        finished.map_or_else(|reply| self.reply(reply), |(slot, work)| self.run(slot, size, work))
     }
 
     fn log_in(&mut self, user: &[u8], password: &[u8], server: &dyn Server) -> Result<Reply, Reply> {
@@ -395,7 +430,12 @@ impl Session {
     }
 
     fn run(&self, slot: u16, size: Size, work: Work) -> Step {
-        Step::Run(Request { slot, protocol: self.protocol, bytes: size.memory(), work })
+        Step::Run(Request {
+            slot,
+            protocol: self.protocol,
+            bytes: size.memory() + work.padding_bytes(),
+            work,
+        })
     }
 
     fn close(&mut self, reply: Reply) -> Step {
@@ -406,17 +446,15 @@ impl Session {
 
 /// The slot of all of a command's keys, or `None` if it has no key.
 fn common_slot(spec: &Spec, arguments: &[Bytes]) -> Result<Option<u16>, Reply> {
-    let mut common = None;
+    let (mut common, mut crosses) = (None, false);
     for key in spec.keys(arguments) {
         if key.len() > MAX_KEY_BYTES {
             return Err(Reply::error("ERR key is too large: a key may have 16 KiB"));
         }
         let slot = slot_of(key);
-        if *common.get_or_insert(slot) != slot {
-            return Err(CROSS_SLOT);
-        }
+        crosses |= *common.get_or_insert(slot) != slot;
     }
-    Ok(common)
+    if crosses { Err(CROSS_SLOT) } else { Ok(common) }
 }
 
 fn not_in_a_transaction(spec: &Spec) -> Reply {

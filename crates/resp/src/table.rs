@@ -1,7 +1,9 @@
 //! Every command that Ebb has, and what `COMMAND` says about it. Cluster clients route by these key positions.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
+use crate::command::Unit;
 use crate::reply::{Reply, excerpt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -9,12 +11,14 @@ pub(crate) enum Kind {
     Data(Data),
     /// Names the command that follows it, or its transaction.
     Once,
+    /// Needs the connection outside a transaction, and does nothing inside one.
+    Unwatch,
     Query(Query),
     Control(Control),
 }
 
 /// Runs on the shard of its keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Data {
     Get,
     Set,
@@ -30,6 +34,24 @@ pub(crate) enum Data {
     MGet,
     MSet,
     MSetNx,
+    SetEx(Unit),
+    GetEx,
+    GetSet,
+    GetRange,
+    SetRange,
+    Append,
+    IncrByFloat,
+    DelIfEq,
+    Type,
+    Expire(Unit),
+    Ttl(Unit),
+    Persist,
+}
+
+impl Data {
+    pub fn name(self) -> &'static str {
+        COMMANDS.iter().find(|spec| spec.kind == Kind::Data(self)).map_or("", |spec| spec.name)
+    }
 }
 
 /// Answered on the spot, and changes nothing.
@@ -57,6 +79,7 @@ pub(crate) enum Control {
     Multi,
     Exec,
     Discard,
+    Watch,
     Scan,
     DbSize,
 }
@@ -111,10 +134,31 @@ pub(crate) static COMMANDS: &[Spec] = &[
     data("strlen", Data::StrLen, 2, KeyLayout::First, READ),
     data("decr", Data::Decr, 2, KeyLayout::First, WRITE),
     data("decrby", Data::DecrBy, 3, KeyLayout::First, WRITE),
+    data("setex", Data::SetEx(Unit::Seconds), 4, KeyLayout::First, WRITE),
+    data("psetex", Data::SetEx(Unit::Millis), 4, KeyLayout::First, WRITE),
+    data("getex", Data::GetEx, -2, KeyLayout::First, WRITE),
+    data("getset", Data::GetSet, 3, KeyLayout::First, WRITE),
+    data("getrange", Data::GetRange, 4, KeyLayout::First, READ),
+    data("setrange", Data::SetRange, 4, KeyLayout::First, WRITE),
+    data("append", Data::Append, 3, KeyLayout::First, WRITE),
+    data("incrbyfloat", Data::IncrByFloat, 3, KeyLayout::First, WRITE),
+    data("delifeq", Data::DelIfEq, 3, KeyLayout::First, WRITE),
+    data("unlink", Data::Del, -2, KeyLayout::All, WRITE),
+    data("type", Data::Type, 2, KeyLayout::First, READ),
+    data("expire", Data::Expire(Unit::Seconds), -3, KeyLayout::First, WRITE),
+    data("pexpire", Data::Expire(Unit::Millis), -3, KeyLayout::First, WRITE),
+    data("expireat", Data::Expire(Unit::UnixSeconds), -3, KeyLayout::First, WRITE),
+    data("pexpireat", Data::Expire(Unit::UnixMillis), -3, KeyLayout::First, WRITE),
+    data("ttl", Data::Ttl(Unit::Seconds), 2, KeyLayout::First, READ),
+    data("pttl", Data::Ttl(Unit::Millis), 2, KeyLayout::First, READ),
+    data("expiretime", Data::Ttl(Unit::UnixSeconds), 2, KeyLayout::First, READ),
+    data("pexpiretime", Data::Ttl(Unit::UnixMillis), 2, KeyLayout::First, READ),
+    data("persist", Data::Persist, 2, KeyLayout::First, WRITE),
     Spec { name: "once", kind: Kind::Once, arity: -3, keys: KeyLayout::First, flags: WRITE },
     control("multi", Control::Multi, 1, ANY_TIME),
     control("exec", Control::Exec, 1, ANY_TIME),
     control("discard", Control::Discard, 1, ANY_TIME),
+    Spec { keys: KeyLayout::All, ..control("watch", Control::Watch, -2, ANY_TIME) },
     control("scan", Control::Scan, -2, READ),
     control("auth", Control::Auth, -2, NO_AUTH),
     control("hello", Control::Hello, -1, NO_AUTH),
@@ -132,7 +176,7 @@ pub(crate) static COMMANDS: &[Spec] = &[
     query("readonly", Query::Nothing, 1),
     query("readwrite", Query::Nothing, 1),
     query("asking", Query::Nothing, 1),
-    query("unwatch", Query::Nothing, 1),
+    Spec { name: "unwatch", kind: Kind::Unwatch, arity: 1, keys: KeyLayout::None, flags: ANY_TIME },
 ];
 
 pub(crate) fn is(word: &[u8], name: &str) -> bool {
@@ -187,6 +231,7 @@ impl Spec {
         let (category, access): (_, &[_]) = match self.flags[0] {
             "write" => ("@write", &["RW", "access", "update"]),
             "readonly" => ("@read", &["RO", "access"]),
+            _ if self.keys != KeyLayout::None => ("@transaction", &["RO"]),
             _ => ("@connection", &[]),
         };
         let key_specs = (self.keys != KeyLayout::None).then(|| key_spec(access, last.min(0), step));

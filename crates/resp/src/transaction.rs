@@ -10,6 +10,7 @@ use crate::once::Once;
 use crate::parser::{REQUEST_TOO_LARGE, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply};
 use crate::request::{Call, Work};
+use crate::watch::Watches;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -39,11 +40,13 @@ impl Transaction {
         if self.size.is_too_large() {
             return Err(Reply::error(REQUEST_TOO_LARGE));
         }
-        if let Some(slot) = slot {
-            self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
-        }
+        slot.into_iter().for_each(|slot| self.touch(slot));
         self.calls.push(call);
         Ok(())
+    }
+
+    fn touch(&mut self, slot: u16) {
+        self.crosses_slots |= *self.slot.get_or_insert(slot) != slot;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -64,7 +67,8 @@ impl Transaction {
     }
 
     /// The work and its slot, or the reply if no shard is needed.
-    pub fn finish(self) -> Result<(u16, Work), Reply> {
+    pub fn finish(mut self, watches: Watches) -> Result<(u16, Work), Reply> {
+        watches.slots().for_each(|slot| self.touch(slot));
         if self.crosses_slots {
             return Err(CROSS_SLOT);
         }
@@ -72,7 +76,8 @@ impl Transaction {
             return Err(Reply::error(error));
         }
         if let Some(slot) = self.slot {
-            return Ok((slot, Work::Transaction(self.once, self.calls)));
+            let watched = watches.finish().ok_or(Reply::Aborted)?;
+            return Ok((slot, Work::Transaction(self.once, self.calls, watched)));
         }
         let replies = self.calls.into_iter().map(|call| match call.command {
             Command::Answered(reply) => Reply::Encoded(reply),

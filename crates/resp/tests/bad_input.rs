@@ -110,7 +110,7 @@ fn a_short_request_cannot_ask_for_an_endless_reply() {
 fn a_transaction_that_meets_a_limit_changes_nothing() {
     let mut connection = Connection::logged_in();
     let value = bytes::Bytes::from(vec![b'x'; MAX_VALUE_BYTES]);
-    connection.keys.extend((0..200).map(|number| (format!("{{k}}{number}").into(), value.clone())));
+    connection.keys.extend((0..200).map(|number| (format!("{{k}}{number}").into(), value.clone().into())));
     let before = connection.keys.len();
     for (command, count, error) in
         [("GETDEL", 9, "reply is too large"), ("DEL", 129, "request reads too much")]
@@ -178,7 +178,8 @@ fn before_the_password_only_tiny_requests_are_read() {
 fn stored_bytes_do_not_keep_the_read_buffer_alive() {
     let mut connection = Connection::logged_in();
     connection.call(&[b"MSET", b"{k}1", b"one", b"{k}2", b"two"]);
-    assert!(connection.keys.iter().all(|(key, value)| key.is_unique() && value.is_unique()));
+    connection.written.clear();
+    assert!(connection.keys.iter().all(|(key, value)| key.is_unique() && value.bytes.is_unique()));
 }
 
 #[test]

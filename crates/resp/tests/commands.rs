@@ -44,7 +44,9 @@ fn ifeq_sets_only_over_the_expected_value() {
 
 #[test]
 fn what_ebb_lacks_is_refused_by_name_and_aborts_a_transaction() {
-    for command in ["LPUSH k v", "SET k v EX 10", "WATCH k", "CLUSTER FAILOVER", "CONFIG SET save x"] {
+    for command in
+        ["LPUSH k v", "SET k v IFNE w", "EVAL x 0", "PUBLISH k v", "CLUSTER FAILOVER", "CONFIG SET save x"]
+    {
         let mut connection = Connection::logged_in();
         let reply = connection.say(command);
         assert!(reply.starts_with("-ERR") && reply.contains("Ebb does not support"), "{reply}");

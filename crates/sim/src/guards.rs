@@ -42,6 +42,10 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
             return crate::old_quorum(seed);
         }
         Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => return tokens(seed),
+        Guard::GoneIsLogged
+        | Guard::TwoClocksAgree
+        | Guard::ExpiryGoesByUptime
+        | Guard::WatchesEndWithTheLead => return expiry(seed),
         Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
             return crate::both_sides(seed);
         }
@@ -87,6 +91,21 @@ pub fn tokens(seed: u64) -> Result<Summary, Broken> {
     let mut scenario = Scenario::random(seed);
     scenario.conditions.uses_tokens = true;
     scenario.spec.once_window = Some(ebb_api::Period(millis(4000)));
+    salvage::play(scenario)
+}
+
+/// An ordinary seed with locks and watches. Either any times of day jump, or all the clocks of one machine do.
+pub fn expiry(seed: u64) -> Result<Summary, Broken> {
+    let mut scenario = Scenario::random(seed);
+    scenario.conditions.uses_locks = true;
+    if let Plot::Storm { faults, .. } = &mut scenario.plot {
+        faults.retain(|fault| *fault != Fault::ClockJump);
+        faults.extend(match seed % 3 {
+            0 => [Fault::RunawayClock, Fault::Split(SplitFault::Sudden)],
+            1 => [Reach::Member, Reach::Everything].map(Fault::TimeOfDay),
+            _ => [Fault::TimeOfDay(Reach::Shard), Fault::PowerLoss(Reach::Shard)],
+        });
+    }
     salvage::play(scenario)
 }
 
@@ -190,6 +209,10 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             unreachable!("old quorums have a plot of their own")
         }
         Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => unreachable!("they need tokens"),
+        Guard::GoneIsLogged
+        | Guard::TwoClocksAgree
+        | Guard::ExpiryGoesByUptime
+        | Guard::WatchesEndWithTheLead => unreachable!("they need locks"),
         Guard::ServingNeedsALease | Guard::GrantsCarryRevocations | Guard::RecoveryNeedsMostToFence => {
             unreachable!("a recovery beside a cut has a plot of its own")
         }

@@ -54,6 +54,8 @@ pub struct Conditions {
     pub loses_disks_freely: bool,
     /// Writes have tokens of `ONCE`, many of which they share.
     pub uses_tokens: bool,
+    /// Requests watch their keys, and use locks that expire.
+    pub uses_locks: bool,
 }
 
 impl Conditions {
@@ -69,6 +71,7 @@ impl Conditions {
         window: None,
         loses_disks_freely: false,
         uses_tokens: false,
+        uses_locks: false,
     };
 }
 
@@ -101,6 +104,7 @@ impl Scenario {
             window: None,
             loses_disks_freely: random.random_bool(0.15),
             uses_tokens: false,
+            uses_locks: false,
         };
         let kinds = random.random_range(2..=10);
         let plot = Plot::Storm {

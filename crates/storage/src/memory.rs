@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
+use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{Checksum, Entry, Position, receipt_rank};
 use ebb_protocol::read_back::Exclusion;
@@ -52,6 +53,7 @@ struct Replica {
     entries: VecDeque<Entry>,
     base_checksum: Checksum,
     tree: Memtable,
+    clock: Option<ClockRecord>,
     holes: Holes,
     /// A read has failed, and no check has passed since.
     is_suspect: bool,
@@ -86,11 +88,16 @@ impl Replica {
                     self.base_checksum = copy.checksum;
                 }
                 (self.tree, self.padding_bytes) = (copy.tree.clone(), copy.padding_bytes);
+                self.clock.clone_from(&copy.clock);
                 (self.holes, self.is_suspect) = (copy.holes.clone(), !copy.holes.is_empty());
                 self.apply_after(copy.position.index);
             }
             Change::Pad(bytes) => self.padding_bytes = *bytes,
-            Change::Merge => self.merges += 1,
+            Change::Merge => {
+                let (millis, rows) = (self.millis(), std::mem::take(&mut self.tree));
+                self.tree.insert(rows.rows().iter().map(|row| row.clone().at(millis)));
+                self.merges += 1;
+            }
             Change::Suspect(is_suspect) => self.is_suspect = *is_suspect,
             Change::Fill(page) => self.fill(page),
             Change::Discard => *self = Self::default(),
@@ -101,12 +108,18 @@ impl Replica {
     fn apply_after(&mut self, index: u64) {
         if !self.state.log_only {
             let committed = self.offset(index)..self.offset(self.state.committed);
-            self.entries.range(committed).for_each(|entry| self.tree.apply(entry));
+            self.entries
+                .range(committed)
+                .for_each(|entry| self.tree.insert(memtable::rows_of(entry, &mut self.clock)));
         }
     }
 
     fn checksum(&self, index: u64) -> Checksum {
         self.offset(index).checked_sub(1).map_or(self.base_checksum, |place| self.entries[place].checksum())
+    }
+
+    fn millis(&self) -> u64 {
+        self.clock.as_ref().map_or(0, ClockRecord::millis)
     }
 
     /// Where the entry after `index` is.
@@ -372,6 +385,7 @@ impl Store for MemoryStore {
             bytes: replica.tree.bytes + replica.padding_bytes,
             backlog_bytes: replica.entries.iter().map(|entry| entry.size() as u64).sum(),
             keys: replica.tree.live_keys(),
+            expiring_keys: replica.tree.deadlines.count_before(u64::MAX),
         })
     }
 
@@ -430,6 +444,15 @@ impl Store for MemoryStore {
         } else {
             self.capped.remove(&shard);
         }
+    }
+
+    fn clock(&self, shard: ShardId) -> Option<&ClockRecord> {
+        self.visible.replicas.get(&shard)?.clock.as_ref()
+    }
+
+    fn next_deadline(&self, shard: ShardId) -> Option<u64> {
+        let replica = self.visible.replicas.get(&shard)?;
+        replica.tree.deadlines.next_from(replica.millis())
     }
 
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {

@@ -1,10 +1,12 @@
 //! Keys and values in memory. Writes far outnumber scans, so rows are hashed, and sorted only when asked.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::btree_map::Entry::Occupied;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use bytes::Bytes;
-use ebb_protocol::log::{Effect, Entry, receipt_rank};
+use ebb_protocol::expiry::{ClockRecord, NO_RANK};
+use ebb_protocol::log::{Entry, receipt_rank};
 use ebb_protocol::store::{KeyPage, Place as RowPlace, RowPage};
 use ebb_protocol::value::Value;
 use hashbrown::HashTable;
@@ -23,13 +25,60 @@ impl Row {
         receipt_rank(&self.key) == Some(self.rank)
     }
 
+    pub fn deadline(&self) -> Option<u64> {
+        Some(self.value.as_ref()?.header.deadline?.get())
+    }
+
+    /// One that has expired becomes a deletion, since it may hide an older value.
+    pub fn at(self, millis: u64) -> Self {
+        Self { value: self.value.filter(|value| !value.has_expired(millis)), ..self }
+    }
+
     pub fn bytes(&self) -> u64 {
         (self.key.len() + self.value.as_ref().map_or(0, Value::size)) as u64
     }
 }
 
-pub fn rows_of(entry: &Entry) -> impl Iterator<Item = Row> {
-    entry.rows().map(|(rank, Effect { key, value })| Row { rank, key, value })
+/// A record of the shard's clock goes to `clock` instead.
+pub fn rows_of(entry: &Entry, clock: &mut Option<ClockRecord>) -> impl Iterator<Item = Row> {
+    entry.rows().filter_map(move |(rank, row)| {
+        if rank == NO_RANK {
+            ClockRecord::advance(clock, &row);
+            return None;
+        }
+        Some(Row { rank, key: row.key, value: row.value })
+    })
+}
+
+/// How many rows expire in each second, by its last millisecond.
+#[derive(Clone, Debug, Default)]
+pub struct DeadlineCounts(BTreeMap<u64, u64>);
+
+impl DeadlineCounts {
+    fn second_of(row: &Row) -> Option<u64> {
+        row.deadline().map(|deadline| (deadline - deadline % 1000).saturating_add(999))
+    }
+
+    fn add(&mut self, row: &Row) {
+        Self::second_of(row).into_iter().for_each(|second| *self.0.entry(second).or_default() += 1);
+    }
+
+    fn remove(&mut self, row: &Row) {
+        if let Some(Occupied(mut count)) = Self::second_of(row).map(|second| self.0.entry(second)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    pub fn count_before(&self, millis: u64) -> u64 {
+        self.0.range(..millis).map(|(_, count)| count).sum()
+    }
+
+    pub fn next_from(&self, millis: u64) -> Option<u64> {
+        self.0.range(millis..).next().map(|(second, _)| *second)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,13 +108,10 @@ pub struct Memtable {
     pub deletions: u64,
     receipts: u64,
     pub has_deleted_receipts: bool,
+    pub deadlines: DeadlineCounts,
 }
 
 impl Memtable {
-    pub fn apply(&mut self, entry: &Entry) {
-        self.insert(rows_of(entry));
-    }
-
     pub fn within(&self, ranks: &std::ops::Range<u64>) -> Self {
         let mut part = Self::default();
         part.insert(self.rows.iter().filter(|row| ranks.contains(&row.rank)).cloned());
@@ -75,11 +121,13 @@ impl Memtable {
     pub fn insert(&mut self, rows: impl Iterator<Item = Row>) {
         for row in rows {
             self.bytes += row.bytes();
+            self.deadlines.add(&row);
             self.has_deleted_receipts |= row.value.is_none() && row.is_receipt();
             self.deletions += u64::from(row.value.is_none() && !row.is_receipt());
             if let Some(place) = self.find(row.rank, &row.key) {
                 let old = std::mem::replace(&mut self.rows[place], row);
                 self.bytes -= old.bytes();
+                self.deadlines.remove(&old);
                 self.deletions -= u64::from(old.value.is_none() && !old.is_receipt());
             } else {
                 let place = Place { tag: row.rank as u32, row: self.rows.len() as u32 };
@@ -148,8 +196,11 @@ pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, end: u64, limit: usiz
         }
         last_rank = Some(row.rank);
         bytes += row.bytes();
-        match row.value {
-            Some(_) if !row.is_receipt() => page.keys.push(row.key),
+        match &row.value {
+            Some(value) if !row.is_receipt() => {
+                page.deadlines.extend(value.header.deadline.map(|deadline| (page.keys.len(), deadline)));
+                page.keys.push(row.key)
+            }
             _ => deletions += 1,
         }
     }

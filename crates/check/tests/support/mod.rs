@@ -8,10 +8,12 @@ use std::thread;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::ClusterId;
+use ebb_protocol::expiry::Now;
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, KeyPage};
 use ebb_protocol::token::Token;
+use ebb_protocol::value::Value;
 use ebb_resp::{Reply, Request, Server, Session, Step, Topology};
 use rand::Rng;
 
@@ -169,7 +171,7 @@ impl State {
 }
 
 impl Keys for Map {
-    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
         let previous = || self.previous.get(key).cloned().flatten();
         Ok(match (self.fault, self.current.get(key)) {
             (Some(Fault::StaleRead), Some(_)) | (Some(Fault::DeletedKeyReturns), None) => previous(),
@@ -179,16 +181,25 @@ impl Keys for Map {
                 Some(bytes.into())
             }
             (_, value) => value.cloned(),
-        })
+        }
+        .map(Into::into))
     }
 
-    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+    fn put(&mut self, key: Bytes, value: Option<Value>) {
         let old = match value {
             _ if self.fault == Some(Fault::LostWrite) => return,
-            Some(value) => self.current.insert(key.clone(), value),
+            Some(value) => self.current.insert(key.clone(), value.bytes),
             None => self.current.remove(&key),
         };
         self.previous.insert(key, old);
+    }
+
+    fn now(&mut self) -> Result<Now, Damage> {
+        unreachable!("nothing expires")
+    }
+
+    fn watch(&mut self, _: &[u8]) -> u64 {
+        unreachable!("nothing is watched")
     }
 
     fn token(&mut self, _: &Token) -> Result<Option<Bytes>, Damage> {

@@ -1,4 +1,4 @@
-//! Sends the same generated commands to Ebb and to a real Redis server, and compares the replies byte for byte.
+//! Sends the same generated commands to Ebb and to a real Valkey or Redis server, and compares the replies byte for byte.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -17,10 +17,27 @@ use crate::support::{
 const COMMANDS_IN_A_SEQUENCE: usize = 200;
 const END: &str = "end-of-the-sequence";
 
-/// `K` is a key, `V` a value, and `O` an option of `SET`.
+/// `K` is a key, `V` a value, `O` an option of `SET`, and the other capitals are in [`WORDS`].
 const SHAPES: &str = "GET K; get K; SET K V; SET K V; SET K V O; SET K V O O; SET K V O O O; SETNX K V; GETDEL K; DEL K; \
     DEL K K K; EXISTS K; EXISTS K K K; STRLEN K; INCR K; DECR K; INCRBY K V; DECRBY K V; MGET K; MGET K K K; MSET K V; \
-    MSET K V K V; MSETNX K V; MSETNX K V K V; MULTI; EXEC; EXEC; PING; ECHO V";
+    MSET K V K V; MSETNX K V; MSETNX K V K V; MULTI; EXEC; EXEC; PING; ECHO V; \
+    SETEX K L V; PSETEX K L V; GETEX K; GETEX K O; GETEX K O O; EXPIRE K L; PEXPIRE K L NX; EXPIREAT K U C; \
+    PEXPIREAT K U; PEXPIREAT K U C C; TTL K; PTTL K; EXPIRETIME K; PEXPIRETIME K; PERSIST K; WATCH K; WATCH K K; \
+    UNWATCH; DELIFEQ K V; TYPE K; UNLINK K K; GETSET K V; APPEND K V; GETRANGE K I I; SETRANGE K I V; INCRBYFLOAT K V; \
+    INCRBYFLOAT K F; SET K F; MULTI; EXEC; EXEC; EXEC";
+/// Lives, Unix times, conditions, indexes and floats. No key expires while the test runs.
+const WORDS: [(&str, &str); 5] = [
+    ("L", "1000000 70000000 0 -1 x 9223372036854775807 9223372036854775 -9223372036854775808"),
+    ("U", "5000000000499 5000000000500 7000000000000 1 0 -5 1.5 9223372036854775807"),
+    ("C", "NX XX GT LT gt BOGUS"),
+    ("I", "0 1 2 5 -1 -2 -100 30 x 9223372036854775807 -9223372036854775808"),
+    (
+        "F",
+        "0.1 -0.1 .5 5. 1e 1e+2 1E-18 5e-18 1234.5678 1e30 1e4932 1e5000 1e-5000 0x1p3 0x.8 0x inf -Infinity nan . --1",
+    ),
+];
+/// Valkey 9 has changed these, or added them.
+const ONLY_AS_IN_VALKEY: [&str; 3] = ["WATCH", "DELIFEQ", "GETEX"];
 const RARE_SHAPES: &str = "GET; GET K K; SET K; SETNX K; INCRBY K; MSET K V K; MSETNX K V K; MGET; DEL; DISCARD; \
     PING V; PING V V; ECHO; SELECT 0; SELECT 1; MGET K elsewhere; DEL elsewhere K; MSET K V elsewhere V; MULTI V";
 const VALUES: &str = "0 1 7 -3 10 007 +1 -0 1.5 1e3 word '' '1 ' \"\\x00\\xff\\r\\n\" 9223372036854775807 \
@@ -39,7 +56,16 @@ struct Peer(BufReader<TcpStream>);
 fn generated_commands_get_the_replies_that_redis_gives() {
     let (ebb, url) = crate::small_cluster();
     let redis = Redis::start();
-    let mut options = vec!["NX", "XX", "GET", "nx", "KEEPTTL", "BOGUS"];
+    let mut options = vec!["NX", "XX", "GET", "nx", "KEEPTTL", "BOGUS", "PERSIST", "EX"];
+    options.extend([
+        "EX 1000000",
+        "PX 70000000",
+        "EX 0",
+        "PX x",
+        "EXAT 5000000000",
+        "PXAT 5000000000500",
+        "PXAT 1",
+    ]);
     if Peer::connect(&redis.address).exchange(&["SET probe 1 IFEQ 1".into()]) == ["$-1\r\n"] {
         options.extend(["IFEQ 1", "IFEQ 7", "IFEQ word"]);
     } else {
@@ -59,9 +85,21 @@ fn generated_commands_get_the_replies_that_redis_gives() {
         ours.exchange(&[format!("AUTH {password}"), hello.clone()]);
         theirs.exchange(&[hello]);
 
-        let commands = generate(seed, &options);
+        let commands = redis.comparable(generate(seed, &options));
         let (got, expected) = (ours.exchange(&commands), theirs.exchange(&commands));
+        let replies = expected.clone();
         for (place, (got, expected)) in got.iter().zip(&expected).enumerate() {
+            let queued =
+                commands[..place].iter().zip(&replies).rev().take_while(|(_, reply)| *reply != "+OK\r\n");
+            let mut run = queued
+                .map(|(command, _)| command)
+                .filter(|_| commands[place] == "EXEC")
+                .chain([&commands[place]]);
+            let tells_a_time = run.any(|command| {
+                ["TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"].iter().any(|it| command.starts_with(it))
+            });
+            let [got, expected] =
+                [got, expected].map(|it| if tells_a_time { without_the_time(it) } else { it.clone() });
             assert_eq!(
                 got,
                 expected,
@@ -92,11 +130,16 @@ fn a_pipeline_of_transactions_gets_the_replies_that_redis_gives_wherever_its_key
     let shapes = "MULTI; MULTI; EXEC; EXEC; DISCARD; PING; INCR H; GET H; INCR T; GET T; MGET H T; GET";
     let shapes = shapes.replace(" H", &format!(" {here}")).replace(" T", &format!(" {there}"));
     let shapes: Vec<_> = shapes.split("; ").map(String::from).collect();
-    let commands: Vec<_> = (0..2000).map(|_| shapes.choose(random).unwrap().clone()).collect();
+    let commands = redis.comparable((0..2000).map(|_| shapes.choose(random).unwrap().clone()).collect());
     let [got, expected] =
         [&mut ours, &mut theirs].map(|peer| peer.exchange(&[&commands[..], &["EXEC".into()]].concat()));
     for (place, pair) in got.iter().zip(&expected).enumerate() {
-        assert_eq!(pair.0, pair.1, "after {:#?}", &commands[place.saturating_sub(12)..place.min(1999) + 1]);
+        assert_eq!(
+            pair.0,
+            pair.1,
+            "after {:#?}",
+            &commands[place.saturating_sub(12)..commands.len().min(place + 1)]
+        );
     }
     assert!(got.len() == expected.len());
 }
@@ -143,6 +186,17 @@ fn a_transaction_for_another_node_runs_or_is_redirected_as_in_redis() {
     assert_eq!(log_in_as_proxy(&url).call(&["GET", "k"]).unwrap().number(), Some(14));
 }
 
+/// Rounds the lives, and the Unix times that came from lives, since the two servers run a command at different instants.
+fn without_the_time(reply: &str) -> String {
+    let rounded = |line: &str| match line.strip_prefix(':').and_then(|number| number.parse::<i64>().ok()) {
+        Some(number @ (900..4_000_000_000 | 60_000_000_000..4_000_000_000_000)) => {
+            format!(":about {:.0e}", number as f64)
+        }
+        _ => line.into(),
+    };
+    Vec::from_iter(reply.split("\r\n").map(rounded)).join("\r\n")
+}
+
 /// Inline commands on a few keys in one slot.
 fn generate(seed: u64, options: &[&str]) -> Vec<String> {
     let random = &mut SmallRng::seed_from_u64(seed);
@@ -156,7 +210,10 @@ fn generate(seed: u64, options: &[&str]) -> Vec<String> {
             "K" => format!("{{{seed}}}{}", random.random_range(0..4)),
             "V" => values.choose(random).unwrap().clone(),
             "O" => options.choose(random).unwrap().to_string(),
-            word => word.into(),
+            word => match WORDS.iter().find(|(name, _)| *name == word) {
+                Some((_, choices)) => Vec::from_iter(choices.split(' ')).choose(random).unwrap().to_string(),
+                None => word.into(),
+            },
         });
         let command = words.collect::<Vec<_>>().join(" ");
         // Redis lets a second condition follow IFEQ. Valkey, like Ebb, calls that a syntax error.
@@ -186,6 +243,21 @@ impl Redis {
         [first, second]
     }
 
+    /// All of them for Valkey 9. Other servers also let a transaction go on after a second `MULTI`.
+    fn comparable(&self, mut commands: Vec<String>) -> Vec<String> {
+        if Peer::connect(&self.address).ask("DELIFEQ probe 1") != ":0\r\n" {
+            eprintln!("Valkey 9 isn't on PATH, so {ONLY_AS_IN_VALKEY:?} are not compared");
+            let mut is_open = false;
+            commands.retain(|command| {
+                let was_open = is_open;
+                is_open = command == "MULTI" || (is_open && command != "EXEC" && command != "DISCARD");
+                !(was_open && command == "MULTI"
+                    || ONLY_AS_IN_VALKEY.iter().any(|name| command.starts_with(name)))
+            });
+        }
+        commands
+    }
+
     fn await_cluster(&self) {
         let mut peer = Peer::connect(&self.address);
         eventually("Redis to serve", || {
@@ -197,7 +269,8 @@ impl Redis {
         let folder = tempfile::tempdir().unwrap();
         let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [port, bus_port] = listeners.map(|listener| listener.local_addr().unwrap().port().to_string());
-        let process = Command::new("redis-server")
+        let has_valkey = Command::new("valkey-server").arg("--version").output().is_ok();
+        let process = Command::new(if has_valkey { "valkey-server" } else { "redis-server" })
             .args(["--bind", "127.0.0.1", "--port", &port, "--cluster-port", &bus_port])
             .args(["--cluster-enabled", "yes", "--save", ""])
             .current_dir(folder.path())

@@ -276,6 +276,7 @@ impl Director {
         self.note_lag(member, heartbeat.commits_lag);
         self.facts.health.note_heartbeat(self.facts.now, &self.facts.roster, member, heartbeat.waits);
         let Some(presence) = self.facts.roster.get_mut(member) else { return };
+        presence.clock_jump = heartbeat.clock_jump;
         if presence.disk.replace(heartbeat.disk).is_none() {
             self.copies.look_again();
         }

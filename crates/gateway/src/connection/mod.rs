@@ -13,6 +13,7 @@ mod gathering;
 mod greeting;
 mod hold;
 mod input;
+mod joins;
 mod library;
 mod pauses;
 pub mod replies;

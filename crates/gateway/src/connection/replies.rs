@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::Time;
+use ebb_resp::Join;
 
+use super::joins::Joins;
 use crate::forward::{Tag, Unread};
 
 /// A connection may have this many requests under way, or bytes of them. Its replies leave in order, so its rate is at
@@ -58,6 +60,7 @@ pub struct Replies {
     entered: usize,
     long_replies: VecDeque<Range<usize>>,
     places: VecDeque<Place>,
+    joins: Joins,
     first_tag: Tag,
     awaited_bytes: usize,
     ready_bytes: usize,
@@ -80,6 +83,7 @@ impl Default for Replies {
             entered: 0,
             long_replies,
             places,
+            joins: Joins::default(),
             first_tag: 0,
             awaited_bytes: 0,
             ready_bytes: 0,
@@ -108,6 +112,7 @@ impl Replies {
 
     pub fn held_bytes(&self) -> usize {
         self.ready_bytes
+            + self.joins.held_bytes()
             + self.output.len()
             + self.places.len().saturating_sub(FREE_PLACES) * size_of::<Place>()
     }
@@ -121,6 +126,7 @@ impl Replies {
     pub fn is_window_open(&self) -> bool {
         self.open() < self.window.min(self.share)
             && self.awaited_reads < self.read_window
+            && !self.joins.hold_up_the_next()
             && self.awaited_bytes + self.ready_bytes < WINDOW_BYTES
     }
 
@@ -139,6 +145,11 @@ impl Replies {
         self.awaited_reads += usize::from(is_read);
         self.awaited_bytes += request_bytes;
         self.first_tag + self.places.len() as Tag - 1
+    }
+
+    /// Has the next replies that are reserved leave as one.
+    pub fn join(&mut self, parts: usize, join: Join) {
+        self.joins.add(self.first_tag + self.places.len() as Tag, parts, join);
     }
 
     pub fn note_write(&mut self, tag: Tag) {
@@ -213,6 +224,7 @@ impl Replies {
     /// Returns when the request came.
     pub fn fill(&mut self, tag: Tag, reply: Bytes) -> Time {
         self.window = (self.window + 1).min(WINDOW_BYTES / 2 / reply.len().max(1)).clamp(1, WINDOW);
+        let reply = self.joins.pass(tag, reply);
         self.ready_bytes += reply.len();
         self.open_scan.take_if(|(page, _)| *page == tag && reply.starts_with(LAST_PAGE));
         let may_drop = self.may_drop(tag);

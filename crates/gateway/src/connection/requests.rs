@@ -63,11 +63,17 @@ impl<S: Socket> Connection<S> {
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
                 Some(Step::Run(request)) => match self.gate(&request, begins_a_send, backend, came, now) {
+                    Gate::Open if request.needs_a_join() => {
+                        let (parts, join) = request.split();
+                        self.replies.join(parts.len(), join);
+                        burst.extend(parts.into_iter().map(|part| self.submission(part, since, now)));
+                    }
                     Gate::Open => burst.push(self.submission(request, since, now)),
                     Gate::Wait => self.defer(request, came, now),
                     Gate::Close => self.end(),
                     Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
-                    Gate::SendAway(reply) => self.replies.push(reply),
+                    // A client that followed a redirect would run its transaction with no watch.
+                    Gate::SendAway(reply) => self.replies.push(request.aborted_reply().unwrap_or(reply)),
                 },
             }
         }
@@ -90,7 +96,9 @@ impl<S: Socket> Connection<S> {
         if self.library.is_redirected {
             for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
                 *is_elsewhere = is_lone && backend.is_elsewhere(operation.slot());
-                *is_redirectable = !operation.is_scan();
+                *is_redirectable = !operation.is_scan()
+                    && !self.session.is_watching()
+                    && operation.aborted_reply().is_none();
             }
         }
         let patience = self.library.patience;

@@ -173,9 +173,11 @@ fn verdict(receipt: Receipt) -> Verdict {
 mod tests {
     use std::time::Duration;
 
+    use ebb_protocol::expiry::Now;
     use ebb_protocol::operation::{Lifetime, Serials, Session, Turn};
     use ebb_protocol::store::KeyPage;
     use ebb_protocol::token::Token;
+    use ebb_protocol::value::Value;
 
     use super::*;
 
@@ -188,12 +190,20 @@ mod tests {
     }
 
     impl Keys for Shard {
-        fn get(&mut self, _: &[u8]) -> Result<Option<Bytes>, Damage> {
-            Ok(self.value.clone())
+        fn value(&mut self, _: &[u8]) -> Result<Option<Value>, Damage> {
+            Ok(self.value.clone().map(Into::into))
         }
 
-        fn set(&mut self, _: Bytes, _: Option<Bytes>) {
+        fn put(&mut self, _: Bytes, _: Option<Value>) {
             self.is_deleted = true;
+        }
+
+        fn now(&mut self) -> Result<Now, Damage> {
+            unreachable!("nothing expires")
+        }
+
+        fn watch(&mut self, _: &[u8]) -> u64 {
+            unreachable!("nothing is watched")
         }
 
         fn token(&mut self, _: &Token) -> Result<Option<Bytes>, Damage> {

@@ -215,6 +215,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             copied_bytes,
             pace_percent,
             answered,
+            clock_jump: self.node.clock_jump(),
             waits,
         })
     }

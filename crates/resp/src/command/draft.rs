@@ -3,14 +3,17 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
+use ebb_protocol::expiry::Now;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::store::Damage;
 use ebb_protocol::token::Token;
+use ebb_protocol::value::Value;
 
 use crate::reply::Reply;
 
 /// A short request can name a large value many times, so the values in one reply have their own cap.
-const MAX_REPLY_BYTES: usize = 64 << 20;
+pub(crate) const MAX_REPLY_BYTES: usize = 64 << 20;
+pub(crate) const REPLY_TOO_LARGE: &str = "ERR reply is too large: ask for at most 64 MiB of values at once";
 /// A member does nothing else while it reads, and a value is read whole even to see that it exists.
 const MAX_READ_BYTES: usize = 1 << 30;
 /// Values are read once, however often they are named, until the request has read this much. Short ones always are.
@@ -18,19 +21,30 @@ const REMEMBERED_BYTES: usize = 32 << 20;
 const SHORT_VALUE_BYTES: usize = 64;
 /// The replies that one request keeps with tokens. Any one value fits.
 const MAX_KEPT_BYTES: usize = 9 << 20;
+/// A value is logged whole, however little of it changes. This keeps an entry about as small as a request.
+pub(crate) const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 
 /// Why a request ends early.
 pub(crate) enum Stop {
     Damage(Damage),
     Limit(&'static str),
+    /// This ends only the command, as its reply.
+    Error(Reply),
+}
+
+impl From<Reply> for Stop {
+    fn from(error: Reply) -> Self {
+        Self::Error(error)
+    }
 }
 
 pub(crate) struct Draft<'a> {
     keys: &'a mut dyn Keys,
-    written: HashMap<Bytes, Option<Bytes>>,
-    read: HashMap<Bytes, Option<Bytes>>,
+    written: HashMap<Bytes, Option<Value>>,
+    read: HashMap<Bytes, Option<Value>>,
     tokens: HashMap<Token, Bytes>,
     kept_bytes: usize,
+    rewritten_bytes: usize,
     read_bytes: usize,
     reply_bytes: usize,
 }
@@ -47,26 +61,28 @@ impl<'a> Draft<'a> {
             read: HashMap::new(),
             tokens: HashMap::new(),
             kept_bytes: 0,
+            rewritten_bytes: 0,
             read_bytes: 0,
             reply_bytes: 0,
         };
         match request(&mut draft) {
             Ok(reply) => {
                 draft.tokens.into_iter().try_for_each(|(token, kept)| draft.keys.keep_token(&token, kept))?;
-                draft.written.into_iter().for_each(|(key, value)| draft.keys.set(key, value));
+                draft.written.into_iter().for_each(|(key, value)| draft.keys.put(key, value));
                 Ok(reply)
             }
             Err(Stop::Limit(error)) => Ok(Reply::error(error)),
+            Err(Stop::Error(error)) => Ok(error),
             Err(Stop::Damage(damage)) => Err(damage),
         }
     }
 
-    pub fn get(&mut self, key: &Bytes) -> Result<Option<Bytes>, Stop> {
+    pub fn get(&mut self, key: &Bytes) -> Result<Option<Value>, Stop> {
         if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
             return Ok(value.clone());
         }
-        let value = self.keys.get(key).map_err(Stop::Damage)?;
-        let bytes = value.as_ref().map_or(0, Bytes::len);
+        let value = self.keys.value(key).map_err(Stop::Damage)?;
+        let bytes = value.as_ref().map_or(0, Value::size);
         self.count_read(bytes)?;
         if bytes <= SHORT_VALUE_BYTES || self.read_bytes <= REMEMBERED_BYTES {
             self.read.insert(key.clone(), value.clone());
@@ -75,8 +91,27 @@ impl<'a> Draft<'a> {
     }
 
     /// `None` deletes.
-    pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+    pub fn set(&mut self, key: Bytes, value: Option<Value>) {
         self.written.insert(key, value);
+    }
+
+    /// The same for a value that the request didn't carry, and that may be large.
+    pub fn rewrite(&mut self, key: &Bytes, value: Option<Value>) -> Result<(), Stop> {
+        let bytes = value.as_ref().map_or(0, Value::size);
+        let replaced = self.written.insert(key.clone(), value).flatten().map_or(0, |value| value.size());
+        self.rewritten_bytes += bytes.saturating_sub(replaced);
+        if self.rewritten_bytes > MAX_REWRITTEN_BYTES {
+            return Err(Stop::Limit("ERR request writes too much: change at most 32 MiB of values at once"));
+        }
+        Ok(())
+    }
+
+    pub fn now(&mut self) -> Result<Now, Stop> {
+        self.keys.now().map_err(Stop::Damage)
+    }
+
+    pub fn watch(&mut self, key: &[u8]) -> u64 {
+        self.keys.watch(key)
     }
 
     pub fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Stop> {
@@ -102,7 +137,7 @@ impl<'a> Draft<'a> {
         Ok(Reply::optional(value))
     }
 
-    fn count_read(&mut self, bytes: usize) -> Result<(), Stop> {
+    pub fn count_read(&mut self, bytes: usize) -> Result<(), Stop> {
         self.read_bytes += bytes;
         if self.read_bytes > MAX_READ_BYTES {
             return Err(Stop::Limit("ERR request reads too much: name at most 1 GiB of values at once"));
@@ -113,7 +148,7 @@ impl<'a> Draft<'a> {
     pub fn count_reply(&mut self, bytes: usize) -> Result<(), Stop> {
         self.reply_bytes += bytes;
         if self.reply_bytes > MAX_REPLY_BYTES {
-            return Err(Stop::Limit("ERR reply is too large: ask for at most 64 MiB of values at once"));
+            return Err(Stop::Limit(REPLY_TOO_LARGE));
         }
         Ok(())
     }

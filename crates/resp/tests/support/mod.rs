@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::ClusterId;
+use ebb_protocol::expiry::Now;
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{rank_of, shard_of, slot_of};
 use ebb_protocol::store::{Damage, KeyPage};
 use ebb_protocol::token::Token;
-use ebb_resp::{Server, Session, Step, Topology};
+use ebb_protocol::value::Value;
+use ebb_resp::{Request, Server, Session, Step, Topology};
 
 const SHARDS: usize = 4;
 
@@ -19,7 +21,9 @@ const SHARDS: usize = 4;
 pub struct Connection {
     pub session: Session,
     pub input: BytesMut,
-    pub keys: BTreeMap<Bytes, Bytes>,
+    pub keys: BTreeMap<Bytes, Value>,
+    pub written: Vec<Bytes>,
+    pub now: Now,
     pub tokens: BTreeMap<Token, Bytes>,
     pub closed: bool,
 }
@@ -29,7 +33,9 @@ struct Member;
 struct Shard<'a> {
     slot: u16,
     writable: bool,
-    keys: &'a mut BTreeMap<Bytes, Bytes>,
+    keys: &'a mut BTreeMap<Bytes, Value>,
+    written: &'a mut Vec<Bytes>,
+    now: Now,
     tokens: &'a mut BTreeMap<Token, Bytes>,
 }
 
@@ -61,19 +67,24 @@ impl Connection {
                     self.closed = true;
                 }
                 Step::CountKeys => output.extend_from_slice(b":42\r\n"),
-                Step::Run(request) => {
-                    let mut shard = Shard {
-                        slot: request.slot(),
-                        writable: request.may_write(),
-                        keys: &mut self.keys,
-                        tokens: &mut self.tokens,
-                    };
-                    let reply = request.run(&mut shard).unwrap();
-                    ebb_resp::encode(&Outcome::Done(reply), request.protocol(), &mut output);
+                Step::Run(request) if request.needs_a_join() => {
+                    let (parts, mut join) = request.split();
+                    let parts = parts.iter().enumerate().rev();
+                    output.extend(parts.filter_map(|(place, part)| join.add(place, self.run(part))));
                 }
+                Step::Run(request) => output.extend_from_slice(&self.run(&request)),
             }
         }
         output
+    }
+
+    fn run(&mut self, request: &Request) -> Bytes {
+        let Self { keys, tokens, written, now, .. } = self;
+        let mut shard =
+            Shard { slot: request.slot(), writable: request.may_write(), keys, tokens, written, now: *now };
+        let mut reply = BytesMut::new();
+        ebb_resp::encode(&Outcome::Done(request.run(&mut shard).unwrap()), request.protocol(), &mut reply);
+        reply.freeze()
     }
 }
 
@@ -110,17 +121,26 @@ impl Server for Member {
 
 /// Also holds each request to what it declared: its slot, and whether it writes.
 impl Keys for Shard<'_> {
-    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
         assert!(slot_of(key) == self.slot);
-        Ok(self.keys.get(key).cloned())
+        Ok(self.keys.get(key).filter(|value| !value.has_expired(self.now.millis)).cloned())
     }
 
-    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+    fn put(&mut self, key: Bytes, value: Option<Value>) {
         assert!(self.writable && slot_of(&key) == self.slot);
+        self.written.push(key.clone());
         match value {
             Some(value) => self.keys.insert(key, value),
             None => self.keys.remove(&key),
         };
+    }
+
+    fn now(&mut self) -> Result<Now, Damage> {
+        Ok(self.now)
+    }
+
+    fn watch(&mut self, key: &[u8]) -> u64 {
+        self.written.iter().filter(|written| *written == key).count() as u64
     }
 
     fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
@@ -141,6 +161,6 @@ impl Keys for Shard<'_> {
         keys.sort_by_key(|key| rank_of(key));
         let next_rank = keys.get(limit).map(|key| rank_of(key));
         keys.truncate(limit);
-        Ok(KeyPage { keys, next_rank })
+        Ok(KeyPage { keys, next_rank, ..KeyPage::default() })
     }
 }

@@ -268,7 +268,7 @@ mod tests {
         let mut history = History::default();
         history.show(&KEY, 5, 5);
         history.sent(
-            &Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None },
+            &Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None, uses_lock: false },
             Default::default(),
         );
         let seen = Seen {
@@ -276,6 +276,7 @@ mod tests {
             found: Version { count, writer: count, has_twin: true },
             wrote: false,
             counted: None,
+            lock: None,
         };
         if is_answered_before {
             history.note_answer(seen);
@@ -294,13 +295,21 @@ mod tests {
             history.start_over(|_| false);
             history.give_up(&KEY);
             history.start_over(|_| false);
-            let access = Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None };
+            let access = Access {
+                ticket: 9,
+                key: KEY,
+                kind: Kind::Read,
+                value_bytes: 0,
+                token: None,
+                uses_lock: false,
+            };
             history.sent(&access, Default::default());
             let seen = Seen {
                 ticket: 9,
                 found: Version { count, writer, has_twin: true },
                 wrote: false,
                 counted: None,
+                lock: None,
             };
             let reply = Reply::Done(postcard::to_stdvec(&seen).unwrap().into());
             crate::verdict::catch(|| history.answered(9, &reply)).is_ok()

@@ -1,5 +1,6 @@
 //! The promises, checked by an observer that sees everything and trusts no process.
 
+mod expiry;
 mod history;
 mod logs;
 mod proof_ages;
@@ -34,6 +35,7 @@ use crate::world::World;
 pub struct Checks {
     pub history: History,
     pub first_replies: tokens::FirstReplies,
+    pub expiries: expiry::Expiries,
     pub logs: Logs,
     pub reports: reports::Reports,
     /// As of the last entry that any coordinator has applied.
@@ -74,6 +76,7 @@ impl Checks {
             (Logs::new(scenario.shards()), scenario.spec.required_coordinator_zones());
         Checks {
             first_replies: tokens::FirstReplies::new(),
+            expiries: Default::default(),
             history,
             logs,
             reports: Default::default(),

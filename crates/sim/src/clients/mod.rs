@@ -4,6 +4,7 @@
 //! in the same entry, and the key's value says which it did.
 
 pub mod gateways;
+pub mod locks;
 pub mod pipelines;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -79,6 +80,7 @@ pub struct Access {
     pub value_bytes: usize,
     /// It also adds one to a counter beside the key, once for each such number.
     pub token: Option<u64>,
+    pub uses_lock: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +90,7 @@ pub struct Seen {
     pub wrote: bool,
     /// The request's token, and what its first run made of the counter.
     pub counted: Option<(Token, u64)>,
+    pub lock: Option<locks::Lock>,
 }
 
 impl Operation for Access {
@@ -111,7 +114,11 @@ impl Operation for Access {
             keys.set(twin_of(&self.key), has_twin.then(|| version.encode(0)));
         }
         let counted = self.token.filter(|_| wrote).map(|number| self.count_once(keys, number)).transpose()?;
-        Ok(Seen { ticket: self.ticket, found, wrote, counted })
+        let lock = self
+            .uses_lock
+            .then(|| locks::try_lock(keys, &self.key, wrote.then_some(self.ticket)))
+            .transpose()?;
+        Ok(Seen { ticket: self.ticket, found, wrote, counted, lock })
     }
 }
 

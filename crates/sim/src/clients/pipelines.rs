@@ -156,7 +156,9 @@ impl World {
             let (key, value_bytes) = (step.key.clone(), self.env.conditions.value_bytes);
             let has_token = self.env.conditions.uses_tokens && step.kind != Kind::Read;
             let token = has_token.then(|| token_of(since.saturating_sub(self.env.up_to(millis(5000)))));
-            let operation = Access { ticket, key, kind: step.kind, value_bytes, token };
+            let uses_lock = self.env.conditions.uses_locks;
+            self.checks.expiries.sent.extend(uses_lock.then_some((ticket, since)));
+            let operation = Access { ticket, key, kind: step.kind, value_bytes, token, uses_lock };
             debug!("{operation:?}, at {place} in pipeline {id}, goes to gateway {to}");
             self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
@@ -183,6 +185,7 @@ impl World {
         require!(Convergence, is_served || !is_only_a_delay, "request {ticket} got {reply:?} in a shrink");
         self.checks.history.answered(ticket, &reply);
         self.check_token(&reply);
+        self.check_expiry(&reply);
         self.checks.logs.answered(ticket, None);
         let pipeline = self.clients.pipelines.get_mut(&id).expect("only an open request is answered");
         let step =

@@ -1,5 +1,6 @@
 //! What goes wrong, and when. Each fault is aimed near one member, at a random time or at a delicate moment.
 
+mod clocks;
 mod control;
 mod disks;
 mod gateways;
@@ -41,6 +42,9 @@ pub enum Fault {
     BreakSession,
     LateOrders(Reach),
     ClockJump,
+    /// These two are drawn only where keys expire.
+    TimeOfDay(Reach),
+    RunawayClock,
     ConfigDrift,
     CrashOperator,
     PauseOperator,
@@ -200,6 +204,7 @@ pub enum Repair {
 
 #[derive(Default)]
 pub struct Nemesis {
+    pub clocks: clocks::Clocks,
     pub count: u32,
     /// When the last fault so far will have been repaired.
     pub repaired_at: Time,
@@ -295,6 +300,8 @@ impl World {
             Fault::Scheme(scheme) => self.begin_scheme(scheme),
             Fault::Control(scheme) => self.begin_control_scheme(scheme, member),
             Fault::ClockJump => self.jump_a_clock(member),
+            Fault::TimeOfDay(reach) => self.set_time_of_day(reach, member),
+            Fault::RunawayClock => self.let_a_clock_run_away(member),
             Fault::ConfigDrift => {
                 let config = ebb_protocol::MemberConfig { cache_size: 12_345_678, ..Default::default() };
                 self.members.get_mut(&member).expect("it exists").drift = Some(config);

@@ -18,6 +18,7 @@ const PIECES: u32 = 4;
 const POLL: Duration = millis(50);
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "copies are few")]
 pub enum CopyInput {
     /// At the source: who asks, and how long that has waited.
     Wanted((MemberId, BootId), CopyRequest, Duration),

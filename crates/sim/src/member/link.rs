@@ -124,7 +124,9 @@ impl World {
     }
 
     pub(super) fn heartbeat(&mut self, id: MemberId) {
+        let clock = self.nemesis.clocks.read(self.env.hosts[&id], self.env.now);
         let (process, env) = self.running(id);
+        process.node.set_machine_clock(clock);
         env.remind(process.id, HEARTBEAT_INTERVAL, Input::Heartbeat);
         process.send_heartbeat(env);
         process.node.sweep_receipts(|| true);

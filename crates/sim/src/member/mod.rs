@@ -213,6 +213,9 @@ impl World {
     /// Some of what wasn't synced survives, and the last write may be torn.
     pub fn stop_member(&mut self, id: MemberId, end: End) {
         let Some(member) = self.members.get_mut(&id) else { return };
+        if end == End::PowerLost {
+            self.nemesis.clocks.restart(member.host, self.env.now);
+        }
         let Some(mut process) = member.process.take() else { return };
         member.marks.commits = process.node.commits().all().clone();
         member.disk.commits_lag = process.node.commits().suspects_lag;
@@ -241,6 +244,7 @@ impl World {
         let Some((since, waiting)) = process.paused.take() else { return };
         if clock_stood_still {
             process.clock.stood_still(now - since);
+            self.nemesis.clocks.hidden += now - since;
         }
         waiting.into_iter().for_each(|input| self.deliver(id, None, input));
     }

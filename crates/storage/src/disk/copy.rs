@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
+use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::value::Value;
@@ -50,6 +51,7 @@ pub(super) struct Offer {
     pub shard: ShardId,
     pub position: Position,
     pub checksum: Checksum,
+    pub clock: Option<ClockRecord>,
     pub row_bytes: u64,
     /// Of the memtables.
     pub shadow: Shadow,
@@ -68,6 +70,7 @@ pub struct Export {
     pub(super) shard: ShardId,
     pub(super) position: Position,
     pub(super) checksum: Checksum,
+    pub(super) clock: Option<ClockRecord>,
     pub(super) bytes: u64,
     pub(super) memtables: Vec<Arc<Memtable>>,
     pub(super) runs: Vec<Run>,
@@ -124,6 +127,7 @@ impl Export {
             shard: self.shard,
             position: self.position,
             checksum: self.checksum,
+            clock: self.clock.clone(),
             row_bytes,
             shadow,
             runs,

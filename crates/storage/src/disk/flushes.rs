@@ -164,7 +164,12 @@ impl DiskStore {
         let (applied, checksum, cost) =
             (replica.tree.applied, replica.tree.applied_checksum, replica.unflushed_cost);
         let plan = FlushPlan { memtables: memtables.len(), cost, applied, checksum, committed, started };
-        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
+        let subject = Subject {
+            shard,
+            ranks: self.sharding.ranks(shard),
+            incarnation: replica.incarnation,
+            millis: replica.tree.millis(),
+        };
         let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
         (subject, plan, FlushInput { memtables, applied, older_runs, spilled })
     }

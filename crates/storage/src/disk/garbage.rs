@@ -6,7 +6,7 @@
 use super::tree::{Run, Tree};
 
 /// Deleted data, over live data, at which a tree is merged however little else is written.
-const DELETED_RATIO: f64 = 0.25;
+pub const DELETED_RATIO: f64 = 0.25;
 /// Garbage, over live data, at which writes begin to pay, and at which they pay in full. With the tables' own
 /// overhead, the log and a merge's output, the second still leaves a member under twice its live data.
 const PRICED_GARBAGE: (f64, f64) = (0.40, 0.55);
@@ -36,9 +36,9 @@ impl Space {
 
 impl Tree {
     /// Whether much of its garbage has no new value in its place. Overwrites come with flushes and merges that give
-    /// their space back. After a deletion, there may be none for days.
+    /// their space back. After a deletion or an expiry, there may be none for days.
     pub fn has_shrunk(&self) -> bool {
-        self.would_shrink_with(0)
+        self.would_shrink_with(self.expired_bytes())
     }
 
     /// The same, if this much more were found gone.
@@ -59,7 +59,8 @@ impl Tree {
         let hidden: u64 = self.tables().map(|table| table.most_bytes_of(is_in_memory)).sum();
         let gone = hidden.saturating_sub(self.memtables.iter().map(|memtable| memtable.bytes).sum());
         let has_deletions = self.memtables.iter().any(|it| it.deletions > 0 || it.has_deleted_receipts);
-        !self.runs.is_empty() && (has_deletions || (gone > 0 && self.would_shrink_with(gone)))
+        self.has_expired_in_memory()
+            || !self.runs.is_empty() && (has_deletions || (gone > 0 && self.would_shrink_with(gone)))
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::copy::{CopyFailure, End};
+use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::log::receipt_rank;
 use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
@@ -54,6 +55,7 @@ pub struct DiskCopy {
     pub(super) shard: ShardId,
     pub(super) position: Position,
     pub(super) checksum: Checksum,
+    pub(super) clock: Option<ClockRecord>,
     pub(super) runs: Vec<Run>,
     /// Those that were damaged at the source.
     pub(super) bad_tables: Vec<BadTable>,
@@ -225,6 +227,7 @@ impl Import {
             shard: self.shard,
             position: offer.position,
             checksum: offer.checksum,
+            clock: offer.clock.clone(),
             runs,
             bad_tables,
         })

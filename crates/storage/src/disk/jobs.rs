@@ -55,10 +55,12 @@ pub struct Subject {
     pub shard: ShardId,
     pub ranks: Range<u64>,
     pub incarnation: u64,
+    /// The shard's time, as committed.
+    pub millis: u64,
 }
 
 impl Subject {
-    /// Of rows in order, leaves out those that a split has given to other shards.
+    /// Of rows in order, leaves out those that a split has given to other shards, and deletes those that have expired.
     fn own(
         &self,
         rows: impl Iterator<Item = Result<Row, BadTable>>,
@@ -66,6 +68,7 @@ impl Subject {
         let rank = |row: &Result<Row, BadTable>| row.as_ref().ok().map(|row| row.rank);
         rows.skip_while(move |row| rank(row).is_some_and(|rank| rank < self.ranks.start))
             .take_while(move |row| rank(row).is_none_or(|rank| rank < self.ranks.end))
+            .map(|row| Ok(row?.at(self.millis)))
     }
 }
 

@@ -92,6 +92,7 @@ impl DiskStore {
 
     pub(super) fn go_on_salvaging(&mut self, shard: ShardId, position: Position) -> Salvage<DiskCopy> {
         let checksum = self.replica(shard).tree.applied_checksum;
+        let clock = self.replicas[&shard].tree.clock.clone();
         let applied = self.replicas[&shard].tree.applied;
         let Some(mend) = self.mend_of(shard).filter(|mend| mend.is_salvage && mend.flushed == applied) else {
             self.mends.remove(&shard);
@@ -105,8 +106,14 @@ impl DiskStore {
             return mend.wanted.clone().map_or(Salvage::Writing, Salvage::Needs);
         };
         self.mends.remove(&shard);
-        let copy =
-            |run| DiskCopy { shard, position, checksum, runs: Vec::from_iter(run), bad_tables: Vec::new() };
+        let copy = |run| DiskCopy {
+            shard,
+            position,
+            checksum,
+            clock,
+            runs: Vec::from_iter(run),
+            bad_tables: Vec::new(),
+        };
         result.map(copy).map_or(Salvage::Impossible, Salvage::Ready)
     }
 
@@ -129,7 +136,8 @@ impl DiskStore {
         let mend =
             Mend { incarnation, is_salvage, result: None, flushed, wanted: None, layers: Vec::new(), pages };
         self.mends.insert(shard, mend);
-        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation };
+        let subject =
+            Subject { shard, ranks: self.sharding.ranks(shard), incarnation, millis: tree.millis() };
         self.jobs.mend(Mender { subject, tree, pages: taken });
     }
 

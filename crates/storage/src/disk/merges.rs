@@ -6,6 +6,7 @@ use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
+use super::garbage::DELETED_RATIO;
 use super::housekeeping::Activity;
 use super::jobs::{Lane, MergePlan, Subject};
 use super::table::Fault;
@@ -110,11 +111,14 @@ impl DiskStore {
                 choices.push(Choice { need, runs: place..place + 1, input_bytes, output_bytes });
             }
         }
-        if tree.runs.len() > 1 {
+        let is_compact = self.housekeeping.kept_compact.contains(&shard);
+        let has_expired = tree.has_expired_by(if is_compact { COMPACT_GARBAGE_RATIO } else { DELETED_RATIO });
+        if tree.runs.len() > 1 || has_expired {
             let (policy, space) = (self.housekeeping.merge_policy, tree.space());
             let jitter = self.jitter(shard, tree.runs.last().map_or(0, |run| run.id));
             let priced_ratio = policy.priced_percent.map(|percent| percent as f64 / 100.0);
-            let garbage_ratio = match self.housekeeping.kept_compact.contains(&shard) {
+            let garbage_ratio = match is_compact {
+                _ if has_expired => 0.0,
                 // Its writes may be refused, and an estimate that is too low would keep them so for good.
                 true if policy.is_idle && tree.tables().any(|table| table.meta.deletions > 0) => 0.0,
                 true => COMPACT_GARBAGE_RATIO,
@@ -132,7 +136,11 @@ impl DiskStore {
             for runs in tree.runs_to_merge(garbage_ratio, fan_in, has_holes).into_iter().flatten() {
                 let input_bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
                 // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
-                let output_bytes = if runs.len() == tree.runs.len() { space.live } else { input_bytes };
+                let output_bytes = if runs.len() == tree.runs.len() {
+                    space.live.saturating_sub(tree.expired_bytes())
+                } else {
+                    input_bytes
+                };
                 choices.push(Choice { need, runs, input_bytes, output_bytes });
             }
         }
@@ -142,7 +150,12 @@ impl DiskStore {
 
     fn start_merge(&mut self, shard: ShardId, lane: Lane, choice: Choice) {
         let replica = self.replicas.change(shard);
-        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
+        let subject = Subject {
+            shard,
+            ranks: self.sharding.ranks(shard),
+            incarnation: replica.incarnation,
+            millis: replica.tree.millis(),
+        };
         let all_runs = replica.tree.runs.len();
         let runs = &mut replica.tree.runs[choice.runs.clone()];
         runs.iter_mut().for_each(|run| run.merging = true);

@@ -11,6 +11,7 @@ mod block;
 mod copy;
 mod direct;
 mod entry;
+mod expiry;
 mod flushes;
 mod fragments;
 mod garbage;
@@ -261,6 +262,7 @@ impl DiskStore {
             shard,
             position,
             checksum: tree.applied_checksum,
+            clock: tree.clock.clone(),
             bytes,
             memtables,
             runs,

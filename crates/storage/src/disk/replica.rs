@@ -67,7 +67,10 @@ impl Replica {
         let mut replica = Self {
             treeless: manifest.state.log_only,
             state: manifest.state,
-            tree: Tree::new(runs, manifest.flushed).with_checksum(manifest.checksum),
+            tree: Tree {
+                clock: manifest.clock,
+                ..Tree::new(runs, manifest.flushed).with_checksum(manifest.checksum)
+            },
             backlog: Backlog::new(tables(manifest.spills)),
             ..Self::default()
         };
@@ -80,6 +83,7 @@ impl Replica {
             state: ReplicaState { log_only: self.treeless, ..self.state.clone() },
             flushed: self.tree.flushed,
             checksum: self.tree.flushed_checksum,
+            clock: self.tree.clock.clone(),
             runs: self.tree.runs.iter().map(Run::meta).collect(),
             spills: self.backlog.spills.iter().map(|spill| spill.meta).collect(),
         }

@@ -96,6 +96,7 @@ impl Replica {
             memtables: self.tree.memtables.iter().map(|memtable| Arc::new(memtable.within(own))).collect(),
             runs: self.tree.runs.iter().filter_map(|run| run.within(own, old_end)).collect(),
             own: Some(own.clone()),
+            clock: self.tree.clock.clone(),
             ..self.tree
         };
         let bytes = |tree: &Tree| tree.memtables.iter().map(|memtable| memtable.bytes).sum();

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
+use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{Checksum, Entry, Position, receipt_rank};
 use ebb_protocol::read_back::Exclusion;
@@ -76,7 +77,8 @@ impl Store for DiskStore {
         ReplicaUsage {
             bytes: tree.map_or(0, Tree::bytes),
             backlog_bytes: replica.backlog.bytes(),
-            keys: tree.map_or(0, Tree::estimated_keys),
+            keys: tree.map_or(0, |tree| tree.estimated_keys().saturating_sub(tree.expired_keys())),
+            expiring_keys: tree.map_or(0, Tree::expiring_keys),
         }
     }
 
@@ -151,6 +153,14 @@ impl Store for DiskStore {
         if !tables.is_empty() {
             spawn("ebb-cool", move || tables.iter().for_each(|table| table.uncache()));
         }
+    }
+
+    fn clock(&self, shard: ShardId) -> Option<&ClockRecord> {
+        self.replicas.get(&shard)?.tree.clock.as_ref()
+    }
+
+    fn next_deadline(&self, shard: ShardId) -> Option<u64> {
+        self.replicas.get(&shard)?.tree.next_deadline()
     }
 
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {
@@ -277,6 +287,7 @@ impl Store for DiskStore {
     fn install(&mut self, shard: ShardId, copy: DiskCopy) {
         assert_eq!(shard, copy.shard, "a copy is installed as the shard that it was made of");
         self.replica(shard).install(copy.runs, copy.position, copy.checksum);
+        self.replica(shard).tree.clock = copy.clock;
         self.log_manifest(shard);
         copy.bad_tables.iter().for_each(|bad| self.suspect(bad));
         if self.last_unreadable_entry(shard) > copy.position.index {

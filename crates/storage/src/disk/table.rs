@@ -33,6 +33,7 @@ use self::footer::Tail;
 use self::unindexed::Blocks;
 pub use self::writer::TableWriter;
 use super::direct::{self, open_for_small_reads};
+use super::expiry::Deadlines;
 use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTables};
 use super::volume::{Kind, Volume, is_io_error, stop};
@@ -63,6 +64,9 @@ pub struct TableMeta {
     /// These two leave receipts out.
     pub rows: u64,
     pub deletions: u64,
+    /// Stored by the run.
+    #[serde(skip)]
+    pub deadlines: Option<Deadlines>,
 }
 
 /// A table failed a checksum or couldn't be read.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::log::Checksum;
 use ebb_protocol::store::{KeyPage, Place, RowPage};
 use ebb_protocol::value::Value;
@@ -23,6 +24,7 @@ pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, BadTable>> + 'a>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunMeta {
+    #[serde(with = "super::expiry")]
     pub tables: Vec<TableMeta>,
     pub shadow: Shadow,
     pub clip: Option<Clip>,
@@ -130,6 +132,8 @@ pub struct Tree {
     /// The last entry in the runs or the memtables.
     pub applied: u64,
     pub applied_checksum: Checksum,
+    /// The latest that it has had. After a restart that may be from an entry which it has yet to apply again.
+    pub clock: Option<ClockRecord>,
     /// The ranks that the memtables are confined to, once they are.
     pub own: Option<Range<u64>>,
 }
@@ -173,7 +177,8 @@ impl Tree {
             self.memtables.insert(0, Arc::default());
         }
         let is_own = |row: &Row| self.own.as_ref().is_none_or(|own| own.contains(&row.rank));
-        Arc::make_mut(&mut self.memtables[0]).insert(memtable::rows_of(&entry).filter(is_own));
+        Arc::make_mut(&mut self.memtables[0])
+            .insert(memtable::rows_of(&entry, &mut self.clock).filter(is_own));
         stored.head().cost
     }
 

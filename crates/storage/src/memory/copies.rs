@@ -3,6 +3,7 @@
 use std::io;
 
 use ebb_protocol::copy::CopyProgress;
+use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::store::Store;
 use ebb_protocol::{DiskId, ShardId};
@@ -19,6 +20,7 @@ pub struct MemoryCopy {
     pub(super) position: Position,
     pub(super) checksum: Checksum,
     pub(super) tree: Memtable,
+    pub(super) clock: Option<ClockRecord>,
     pub(super) holes: Holes,
     pub(super) padding_bytes: u64,
     files: FilesName,
@@ -38,6 +40,7 @@ impl Replica {
             position,
             checksum,
             tree,
+            clock: self.clock.clone(),
             holes,
             padding_bytes: self.padding_bytes,
             files: (disk, self.merges),

@@ -5,6 +5,7 @@ mod aside;
 mod copies;
 mod damage;
 mod device;
+mod expiry;
 mod failing_disk;
 mod gaps;
 mod holes;

@@ -131,6 +131,11 @@ fn cluster(sheet: &mut Sheet, status: &Status) {
         status.safety == Safety::AtRisk,
     );
     sheet.gauge("cluster_converged", "Whether the newest spec is met in full", status.converged);
+    sheet.gauge(
+        "cluster_clock_jumped",
+        "Whether the time of day has jumped on several hosts",
+        status.clock_jump_seconds != 0,
+    );
     sheet.gauge("cluster_paused", "Whether drains, restarts and removals are held", status.paused);
     sheet.gauge(
         "cluster_rolled_back",

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
@@ -16,7 +17,7 @@ use crate::disk::tree::RunMeta;
 
 /// All that is known about a replica, apart from the contents of its recent entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest<Run = RunMeta, Sum = Checksum> {
+pub struct Manifest<Run = RunMeta, Sum = Checksum, Clock = Option<ClockRecord>> {
     /// Here `log_only` means that the tree is missing or damaged, never that it is catching up.
     #[serde(with = "StoredState")]
     pub state: ReplicaState,
@@ -24,6 +25,7 @@ pub struct Manifest<Run = RunMeta, Sum = Checksum> {
     pub flushed: u64,
     /// The log's, at that entry.
     pub checksum: Sum,
+    pub clock: Clock,
     /// Newest first.
     pub runs: Vec<Run>,
     /// Committed entries that have left the log, oldest first.
@@ -36,6 +38,7 @@ impl Default for Manifest {
             state: ReplicaState::default(),
             flushed: 0,
             checksum: Checksum::default(),
+            clock: None,
             runs: Vec::new(),
             spills: Vec::new(),
         }
@@ -43,25 +46,33 @@ impl Default for Manifest {
 }
 
 /// As the first release wrote it, whose shards never split.
-type ManifestV1 = Manifest<(Vec<TableMeta>, Shadow), ()>;
+type ManifestV1 = Manifest<(Vec<TableMeta>, Shadow), (), ()>;
 /// From before a run recorded its last entry.
-type ManifestV2 = Manifest<(Vec<TableMeta>, Shadow, Option<Clip>), ()>;
-/// From before logs had checksums.
-type ManifestV3 = Manifest<RunMeta, ()>;
+type ManifestV2 = Manifest<(Vec<TableMeta>, Shadow, Option<Clip>), (), ()>;
+/// From before logs had checksums, and keys deadlines.
+type ManifestV3 = Manifest<(Vec<TableMeta>, Shadow, Option<Clip>, Option<u64>), (), ()>;
 
-fn upgrade_v1(Manifest { state, flushed, checksum, runs, spills }: ManifestV1) -> Manifest {
+fn upgrade_v1(Manifest { state, flushed, checksum, clock, runs, spills }: ManifestV1) -> Manifest {
     let runs = runs.into_iter().map(|(tables, shadow)| (tables, shadow, None)).collect();
-    upgrade_v2(Manifest { state, flushed, checksum, runs, spills })
+    upgrade_v2(Manifest { state, flushed, checksum, clock, runs, spills })
 }
 
-fn upgrade_v2(Manifest { state, flushed, checksum, runs, spills }: ManifestV2) -> Manifest {
+fn upgrade_v2(Manifest { state, flushed, checksum, clock, runs, spills }: ManifestV2) -> Manifest {
     let mut newest = Some(flushed);
-    let run = |(tables, shadow, clip)| RunMeta { tables, shadow, clip, last_entry: newest.take() };
-    upgrade_v3(Manifest { state, flushed, checksum, runs: runs.into_iter().map(run).collect(), spills })
+    let run = |(tables, shadow, clip)| (tables, shadow, clip, newest.take());
+    upgrade_v3(Manifest {
+        state,
+        flushed,
+        checksum,
+        clock,
+        runs: runs.into_iter().map(run).collect(),
+        spills,
+    })
 }
 
 fn upgrade_v3(Manifest { state, flushed, runs, spills, .. }: ManifestV3) -> Manifest {
-    Manifest { state, flushed, checksum: Checksum::default(), runs, spills }
+    let run = |(tables, shadow, clip, last_entry)| RunMeta { tables, shadow, clip, last_entry };
+    Manifest { state, flushed, runs: runs.into_iter().map(run).collect(), spills, ..Manifest::default() }
 }
 
 #[derive(Serialize, Deserialize)]

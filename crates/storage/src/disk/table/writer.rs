@@ -12,6 +12,7 @@ use super::footer::Tail;
 use super::{
     BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, TableMeta, parity, to_io, to_item,
 };
+use crate::disk::expiry::Sampler;
 use crate::disk::volume::{WRITE_BEHIND_BYTES, write_behind};
 use crate::memtable::Row;
 
@@ -36,6 +37,7 @@ struct Unfinished {
     last_rank: u64,
     written_behind: u64,
     index_bytes: usize,
+    deadlines: Sampler,
 }
 
 impl TableWriter {
@@ -76,6 +78,7 @@ impl TableWriter {
         // The table before it is taken to reach this far.
         open.table.meta.first_rank = crossed.unwrap_or(open.table.meta.first_rank);
         open.index_bytes += index_bytes(&row);
+        open.deadlines.add(&row);
         let meta = &mut open.table.meta;
         if !row.is_receipt() {
             meta.rows += 1;
@@ -101,7 +104,8 @@ impl TableWriter {
 
     fn finish_table(&mut self) -> io::Result<()> {
         if let Some(open) = self.current.take() {
-            let Unfinished { writer, file, mut table, .. } = open.end_block()?;
+            let Unfinished { writer, file, mut table, deadlines, .. } = open.end_block()?;
+            table.meta.deadlines = deadlines.finish();
             let (_, written) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
             let found = add_parity(&file, written.into_u128(), &mut table.meta)?;
             table.is_outdated = false.into();
@@ -171,6 +175,7 @@ impl Unfinished {
             last_rank: first.rank,
             written_behind: 0,
             index_bytes: 0,
+            deadlines: Sampler::default(),
         })
     }
 }

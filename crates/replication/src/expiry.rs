@@ -1,0 +1,209 @@
+//! A primary's view of the clock by which its shard's keys expire.
+//!
+//! **A key never returns.** It counts as gone only once the log has a [`ClockRecord`] past its deadline, and a reply that
+//! says so waits for that record's commit. Records only rise, and a store keeps the last wherever the shard's rows go.
+//!
+//! **A key never goes early.** The shard's time begins at Unix time, and from then on follows no time of day. Each record
+//! has the uptimes of the replicas' machines, and the time now is the record's plus what two of them have counted since. So
+//! it runs on through failovers and restarts, and no one machine can hurry or stop it. If all those machines have
+//! restarted, nothing tells an outage from a jump of their clocks, and the shard goes on from the record.
+//!
+//! The time of day only translates Unix times in commands, by an offset in the record. That follows the middle one of the
+//! replicas' clocks, except through a large jump, which is reported. Until that has lasted for a day, or is undone, a
+//! Unix time is read by whichever of the two clocks gives the key longer.
+
+mod readings;
+
+use ebb_protocol::expiry::{Bounds, ClockRecord, Micros, Now, Uptime};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Effect;
+use ebb_protocol::map::{Epoch, Replica};
+use ebb_protocol::store::Store;
+use ebb_protocol::{MemberId, ShardId};
+
+pub use self::readings::MachineClock;
+pub(crate) use self::readings::{ClockMessage, Readings};
+use crate::local::{Local, Output};
+use crate::message::Message;
+
+const SECOND: Micros = 1_000_000;
+/// While keys expire or get deadlines, a record is logged this often. Stores give back room by it.
+const BUSY_RECORD_GAP: Micros = SECOND;
+/// The same while any key has a deadline. A power cut adds this much to their lives at most, beyond its own length.
+const RECORD_GAP: Micros = 60 * SECOND;
+/// The offset stays as it is within this, so that `EXPIRETIME` gives back what `EXPIREAT` was given.
+const DRIFT_MILLIS: i64 = 1000;
+const LARGE_JUMP_MILLIS: i64 = 10_000;
+const JUMP_IS_DOUBTED_FOR: Micros = 24 * 3600 * SECOND;
+
+/// Includes uncommitted entries, so it must not outlive the primary's log.
+#[derive(Default)]
+pub(crate) struct ShardClock {
+    /// The last in the log. `None` until a key gets a deadline.
+    record: Option<ClockRecord>,
+    /// Of that record's entry, or 0 if it was committed before this primary served.
+    pub index: u64,
+    latest: Micros,
+    /// How far the time of day has jumped, in milliseconds, while that is in doubt.
+    pub jump: Option<i64>,
+}
+
+/// The shard's clock as it was read for one request.
+#[derive(Clone, Copy)]
+pub(crate) struct Instant {
+    time: Micros,
+    offset_millis: i64,
+    /// Since when, and by how many milliseconds.
+    jump: Option<(Micros, i64)>,
+    /// Otherwise a later primary could make more of the last record, and so cut a deadline short.
+    follows_from_record: bool,
+}
+
+impl Instant {
+    pub fn now(self) -> Now {
+        let step_back = self.jump.map_or(0, |(_, millis)| millis.min(0));
+        Now { millis: self.time as u64 / 1000, unix_offset_millis: self.offset_millis + step_back }
+    }
+}
+
+impl ShardClock {
+    pub fn new(committed: Option<ClockRecord>) -> Self {
+        Self { record: committed, ..Self::default() }
+    }
+
+    /// Takes in the hidden rows of an entry of an earlier primary.
+    pub fn inherit(&mut self, index: u64, rows: &[Effect]) {
+        if rows.iter().any(|row| ClockRecord::advance(&mut self.record, row)) {
+            self.index = index;
+        }
+    }
+
+    pub fn logged_millis(&self) -> u64 {
+        self.record.as_ref().map_or(0, ClockRecord::millis)
+    }
+
+    /// `None` until the other machines have said what their clocks show.
+    pub fn read<S: Store, R>(&mut self, local: &mut Local<S, R>, replicas: &[Replica]) -> Option<Instant> {
+        let members = || replicas.iter().map(|replica| replica.member);
+        let recorded = || self.record.iter().flat_map(|record| &record.uptimes).map(|then| then.member);
+        ask_for_readings(local, members().chain(recorded()));
+        let (readings, now) = (&local.readings, local.now);
+        let is_up = |member| local.routing.peer(member).is_some_and(|peer| peer.up);
+        if members().any(|member| readings.of(member, now).is_none())
+            || recorded().any(|member| readings.is_awaited(member, now) && is_up(member))
+        {
+            return None;
+        }
+        let unix_times = members().filter_map(|member| Some(readings.of(member, now)?.unix));
+        let own_unix = readings.of(local.me, now)?.unix.least;
+        let unix = agreed(Some(own_unix), unix_times).unwrap_or(own_unix);
+        let Some(record) = &self.record else {
+            return Some(Instant {
+                time: unix.max(0),
+                offset_millis: 0,
+                jump: None,
+                follows_from_record: false,
+            });
+        };
+
+        let counted_by = |then: &Uptime| {
+            let reading = readings.of(then.member, now).filter(|it| it.kernel_boot == then.kernel_boot)?;
+            Some(reading.uptime.minus(then.bounds))
+        };
+        let counts = || record.uptimes.iter().filter_map(counted_by);
+        let own = record.uptimes.iter().find(|then| then.member == local.me).and_then(counted_by);
+        let by_time_of_day = unix - record.unix_offset_millis * 1000 - record.time;
+        let elapsed = agreed(own.map(|own| own.least), counts())
+            .or_else(|| Some(counts().next()?.least.min(by_time_of_day)));
+        let elapsed = if Guard::ExpiryGoesByUptime.holds() { elapsed } else { Some(by_time_of_day) };
+        let time = self.latest.max(record.time + elapsed.unwrap_or(0).max(0));
+        self.latest = time;
+
+        let skew_millis = (unix - time) / 1000 - record.unix_offset_millis;
+        let since = record.jumped_at.unwrap_or(time);
+        let is_in_doubt =
+            elapsed.is_some() && skew_millis.abs() > LARGE_JUMP_MILLIS && time - since < JUMP_IS_DOUBTED_FOR;
+        let correction = if is_in_doubt || skew_millis.abs() <= DRIFT_MILLIS { 0 } else { skew_millis };
+        Some(Instant {
+            time,
+            offset_millis: record.unix_offset_millis + correction,
+            jump: is_in_doubt.then_some((since, skew_millis)),
+            follows_from_record: own == Some(Bounds::exactly(time - record.time))
+                && correction == 0
+                && is_in_doubt == record.jumped_at.is_some()
+                && members().eq(record.uptimes.iter().map(|then| then.member)),
+        })
+    }
+
+    /// Whether an entry that gives a key a deadline must follow a new record.
+    pub fn is_record_due(&self, instant: Instant) -> bool {
+        self.is_older_than(BUSY_RECORD_GAP, instant)
+    }
+
+    fn is_older_than(&self, gap: Micros, instant: Instant) -> bool {
+        !instant.follows_from_record || self.record.as_ref().is_none_or(|it| instant.time - it.time >= gap)
+    }
+
+    /// The row must go into the log's next entry.
+    pub fn record<S: Store, R>(
+        &mut self,
+        local: &Local<S, R>,
+        (shard, replicas): (ShardId, &[Replica]),
+        instant: Instant,
+    ) -> Effect {
+        let uptime = |&Replica { member, .. }: &Replica| {
+            let reading = local.readings.of(member, local.now)?;
+            Some(Uptime { member, kernel_boot: reading.kernel_boot, bounds: reading.uptime })
+        };
+        let record = ClockRecord {
+            time: instant.time.max(self.record.as_ref().map_or(0, |last| last.time + 1)),
+            unix_offset_millis: instant.offset_millis,
+            jumped_at: instant.jump.map(|(since, _)| since),
+            uptimes: replicas.iter().filter_map(uptime).collect(),
+        };
+        self.index = local.log(shard).last().index + 1;
+        self.record.insert(record).row()
+    }
+
+    /// Keeps the clock going with no client. Due with each heartbeat. The row must go into the log's next entry.
+    pub fn sweep<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        (shard, replicas): (ShardId, &[Replica]),
+    ) -> Option<Effect> {
+        let is_in_doubt = self.record.as_ref()?.jumped_at.is_some();
+        let next_deadline = local.store.next_deadline(shard).or(is_in_doubt.then_some(u64::MAX));
+        self.jump.take_if(|_| next_deadline.is_none());
+        let (next_deadline, instant) = (next_deadline?, self.read(local, replicas)?);
+        self.jump = instant.jump.map(|(_, millis)| millis);
+        let gap = if next_deadline < instant.now().millis { BUSY_RECORD_GAP } else { RECORD_GAP };
+        (self.index <= local.committed(shard) && self.is_older_than(gap, instant))
+            .then(|| self.record(local, (shard, replicas), instant))
+    }
+}
+
+/// For an epoch that is about to serve, so that no request has to wait for its clocks.
+pub(crate) fn prepare<S: Store, R>(local: &mut Local<S, R>, shard: ShardId, epoch: &Epoch) {
+    if let Some(record) = local.store.clock(shard) {
+        let recorded = Vec::from_iter(record.uptimes.iter().map(|then| then.member));
+        ask_for_readings(local, epoch.replicas.iter().map(|replica| replica.member).chain(recorded));
+    }
+}
+
+fn ask_for_readings<S, R>(local: &mut Local<S, R>, members: impl Iterator<Item = MemberId>) {
+    for member in members {
+        let ask = local.readings.ask_if_due(member, local.now);
+        local.outputs.extend(ask.map(|ask| Output::Send(member, Message::about_clocks(ask))));
+    }
+}
+
+/// A time that two clocks have reached: this machine's if that will do, since it alone is exact. `None` with fewer than two.
+fn agreed(own: Option<Micros>, clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Micros> {
+    let second_highest = |bound: fn(Bounds) -> Micros| {
+        let top_two =
+            |(first, second): (Option<_>, Option<_>), new| (first.max(new), second.max(first.min(new)));
+        clocks.clone().map(bound).map(Some).fold((None, None), top_two).1
+    };
+    let (least, most) = (second_highest(|it| it.least)?, second_highest(|it| it.most)?);
+    Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(least))
+}

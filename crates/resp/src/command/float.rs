@@ -1,0 +1,52 @@
+//! `INCRBYFLOAT`'s numbers. They are x86's `long double` on every machine, so that sums come out as Valkey's usually do.
+
+use num_bigint::BigUint;
+use rustc_apfloat::ieee::X87DoubleExtended as Number;
+use rustc_apfloat::{Float, Round, Status};
+
+use crate::reply::Reply;
+
+const LONGEST_TEXT: usize = (5 << 10) - 1;
+const DECIMALS: usize = 17;
+
+pub(super) fn sum(first: &[u8], second: &[u8]) -> Result<String, Reply> {
+    let parse = |text| parse(text).ok_or(Reply::error("ERR value is not a valid float"));
+    let sum = Some((parse(first)? + parse(second)?).value).filter(|sum| sum.is_finite());
+    sum.map(print).ok_or(Reply::error("ERR increment would produce NaN or Infinity"))
+}
+
+fn parse(text: &[u8]) -> Option<Number> {
+    let text =
+        str::from_utf8(Some(text).filter(|text| text.len() <= LONGEST_TEXT)?).ok()?.to_ascii_lowercase();
+    let unsigned = text.strip_prefix(['+', '-']).unwrap_or(&text);
+    let parsed = match unsigned {
+        "inf" | "infinity" => Status::OK.and(Number::INFINITY),
+        _ if !unsigned.starts_with(|first: char| first == '.' || first.is_ascii_digit()) => return None,
+        // The library takes some forms that C doesn't, such as `1e`, and wants an exponent after hexadecimal digits.
+        _ if unsigned.starts_with("0x") => {
+            let exponent = if unsigned.contains('p') { "" } else { "p0" };
+            Number::from_str_r(&format!("{unsigned}{exponent}"), Round::NearestTiesToEven).ok()?
+        }
+        _ => unsigned.parse::<f64>().ok().and(Number::from_str_r(unsigned, Round::NearestTiesToEven).ok())?,
+    };
+    let is_out_of_range = parsed.status.contains(Status::OVERFLOW)
+        || (parsed.status.contains(Status::UNDERFLOW) && parsed.value.is_zero());
+    (!is_out_of_range).then_some(if text.starts_with('-') { -parsed.value } else { parsed.value })
+}
+
+/// As `%.17Lf` does, without trailing zeros.
+fn print(number: Number) -> String {
+    let mut exponent = 0;
+    let mantissa = number.abs().frexp(&mut exponent).scalbn(64).to_u128(64).value;
+    let scaled = mantissa * 10u128.pow(DECIMALS as u32);
+    let scaled = match 64 - exponent {
+        ..=0 => BigUint::from(scaled) << (exponent - 64),
+        // A tie goes to the even neighbour.
+        shift @ ..128 => ((scaled + (1 << (shift - 1)) - 1 + (scaled >> shift & 1)) >> shift).into(),
+        _ => BigUint::ZERO,
+    };
+    let sign = if number.is_negative() && scaled != BigUint::ZERO { "-" } else { "" };
+    let digits = format!("{scaled:0width$}", width = DECIMALS + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - DECIMALS);
+    format!("{sign}{whole}.{}", fraction.trim_end_matches('0')).trim_end_matches('.').into()
+}

@@ -1,0 +1,129 @@
+//! The commands whose reply a gateway makes from those of shards: `WATCH`, and those whose keys are in several slots.
+
+use std::collections::BTreeMap;
+
+use bytes::{Bytes, BytesMut};
+use ebb_protocol::slots::slot_of;
+
+use crate::command::{Command, MAX_REPLY_BYTES, REPLY_TOO_LARGE};
+use crate::parser::{Size, parse_integer};
+use crate::reply::{OK, Protocol, Reply};
+use crate::request::{Call, Request, Work};
+use crate::watch::States;
+
+const PARTLY_DELETED: &str =
+    "UNCERTAIN only some of the keys, which are in several slots, may have been deleted";
+
+/// Collects the replies to the parts of one command.
+pub struct Join {
+    kind: Kind,
+    replies: Vec<Bytes>,
+    missing: usize,
+    bytes: usize,
+}
+
+enum Kind {
+    Watch(States),
+    /// With the part that has each key.
+    Values(Vec<usize>),
+    Count,
+    Deletion,
+}
+
+impl Request {
+    /// Whether it must go through [`Self::split`] before it is sent.
+    pub fn needs_a_join(&self) -> bool {
+        matches!(self.work, Work::Watch(..) | Work::AcrossSlots(_))
+    }
+
+    pub fn split(self) -> (Vec<Request>, Join) {
+        let (parts, kind) = match &self.work {
+            Work::Watch(_, states) => {
+                let kind = Kind::Watch(states.clone());
+                (vec![self], kind)
+            }
+            Work::AcrossSlots(Command::Del(keys)) => (self.parts(keys, Command::Del), Kind::Deletion),
+            Work::AcrossSlots(Command::Exists(keys)) => (self.parts(keys, Command::Exists), Kind::Count),
+            Work::AcrossSlots(Command::MGet(keys)) => {
+                let parts = self.parts(keys, Command::MGet);
+                let part_of = |slot| parts.partition_point(|part| part.slot < slot);
+                let kind = Kind::Values(keys.iter().map(|key| part_of(slot_of(key))).collect());
+                (parts, kind)
+            }
+            work => unreachable!("{work:?} needs no join"),
+        };
+        let join = Join { kind, replies: vec![Bytes::new(); parts.len()], missing: parts.len(), bytes: 0 };
+        (parts, join)
+    }
+
+    /// In the order of their slots.
+    fn parts(&self, keys: &[Bytes], command: fn(Vec<Bytes>) -> Command) -> Vec<Request> {
+        let mut by_slot = BTreeMap::<_, Vec<_>>::new();
+        keys.iter().for_each(|key| by_slot.entry(slot_of(key)).or_default().push(key.clone()));
+        let part = |(slot, keys): (u16, Vec<Bytes>)| {
+            let bytes = Size::of(&keys).memory();
+            Request { slot, bytes, work: Work::One(Call::from(command(keys))), ..*self }
+        };
+        by_slot.into_iter().map(part).collect()
+    }
+}
+
+impl Join {
+    /// Whether the connection's next command may need its outcome.
+    pub fn holds_up_the_next(&self) -> bool {
+        matches!(self.kind, Kind::Watch(_))
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes the reply to one part. The last to come gets the command's.
+    pub fn add(&mut self, part: usize, reply: Bytes) -> Option<Bytes> {
+        let fits = self.bytes + reply.len() <= MAX_REPLY_BYTES;
+        self.bytes += if fits { reply.len() } else { 0 };
+        self.replies[part] = if fits { reply } else { encoded(Reply::error(REPLY_TOO_LARGE)) };
+        self.missing -= 1;
+        (self.missing == 0).then(|| self.finish())
+    }
+
+    fn finish(&mut self) -> Bytes {
+        let replies = &mut self.replies;
+        if let Some(error) = replies.iter().find(|reply| reply.starts_with(b"-")) {
+            let is_partial =
+                matches!(self.kind, Kind::Deletion) && replies.iter().any(|reply| reply != error);
+            return if is_partial { encoded(Reply::error(PARTLY_DELETED)) } else { error.clone() };
+        }
+        let sum = replies.iter_mut().map(|reply| number(&take_line(reply))).sum();
+        match &self.kind {
+            Kind::Count | Kind::Deletion => encoded(Reply::Integer(sum)),
+            Kind::Watch(states) => {
+                states.0.get_or_init(|| Bytes::copy_from_slice(&replies[0][..sum as usize]));
+                encoded(OK)
+            }
+            Kind::Values(parts) => {
+                let mut joined = BytesMut::from(format!("*{}\r\n", parts.len()).as_bytes());
+                for &part in parts {
+                    let line = take_line(&mut replies[part]);
+                    let rest = usize::try_from(number(&line)).map_or(0, |length| length + 2);
+                    joined.extend([line, replies[part].split_to(rest)]);
+                }
+                joined.freeze()
+            }
+        }
+    }
+}
+
+/// For a reply that is the same in both versions of the protocol.
+fn encoded(reply: Reply) -> Bytes {
+    reply.to_bytes(Protocol::Resp2)
+}
+
+fn take_line(reply: &mut Bytes) -> Bytes {
+    reply.split_to(reply.iter().position(|byte| *byte == b'\n').expect("a reply has whole lines") + 1)
+}
+
+/// What follows a line's marker. A null gives -1.
+fn number(line: &[u8]) -> i64 {
+    parse_integer(line[1..].trim_ascii_end()).unwrap_or(-1)
+}

@@ -1,0 +1,97 @@
+//! `WATCH`. A shard's primary gives each key a version, which the connection keeps and its `EXEC` brings back.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Draft, Stop};
+use crate::parser::Size;
+use crate::reply::Reply;
+
+/// A version, and whether the key had a deadline.
+const STATE_BYTES: usize = 9;
+
+/// Takes the states of one `WATCH`'s keys when its reply arrives. It stays empty if the command fails.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Option<Bytes>", into = "Option<Bytes>")]
+pub(crate) struct States(pub Arc<OnceLock<Bytes>>);
+
+impl From<Option<Bytes>> for States {
+    fn from(states: Option<Bytes>) -> Self {
+        Self(Arc::new(states.map(OnceLock::from).unwrap_or_default()))
+    }
+}
+
+impl From<States> for Option<Bytes> {
+    fn from(states: States) -> Self {
+        states.0.get().cloned()
+    }
+}
+
+/// A connection's `WATCH` commands since its last transaction.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Watches {
+    each: Vec<(u16, Vec<Bytes>, States)>,
+    pub size: Size,
+}
+
+/// The keys of one `WATCH`, and how it found them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Watched {
+    keys: Vec<Bytes>,
+    states: Bytes,
+}
+
+impl Watches {
+    pub fn add(&mut self, slot: u16, keys: &[Bytes]) -> Result<States, Reply> {
+        let (size, states) = (self.size.plus(Size::of(keys)), States::default());
+        if size.is_too_large() {
+            self.spoil();
+            return Err(Reply::error("ERR too many keys are watched: they may have 32 MiB, in 650,000 keys"));
+        }
+        self.size = size;
+        self.each.push((slot, keys.into(), states.clone()));
+        Ok(states)
+    }
+
+    /// Frees the keys. If there were any, the next transaction aborts.
+    pub fn spoil(&mut self) {
+        let failed = self.each.first().map(|(slot, ..)| (*slot, Vec::new(), States::default()));
+        *self = Self { each: Vec::from_iter(failed), size: Size::default() };
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = u16> {
+        self.each.iter().map(|(slot, ..)| *slot)
+    }
+
+    /// `None` if any of them failed.
+    pub fn finish(self) -> Option<Vec<Watched>> {
+        let watched =
+            |(_, keys, states): (_, _, States)| Some(Watched { keys, states: Option::from(states)? });
+        self.each.into_iter().map(watched).collect()
+    }
+}
+
+pub(crate) fn watch(keys: &mut Draft, names: &[Bytes]) -> Result<Reply, Stop> {
+    let mut states = Vec::with_capacity(names.len() * STATE_BYTES);
+    for key in names {
+        states.put_u64(keys.watch(key));
+        states.put_u8(keys.get(key)?.is_some_and(|value| value.header.deadline.is_some()).into());
+    }
+    Ok(Reply::bulk(states))
+}
+
+impl Watched {
+    pub fn has_changed(&self, keys: &mut Draft) -> Result<bool, Stop> {
+        let (states, _) = self.states.as_chunks::<STATE_BYTES>();
+        for (key, [version @ .., had_deadline]) in self.keys.iter().zip(states) {
+            if keys.watch(key) != u64::from_be_bytes(*version)
+                || (*had_deadline == 1 && keys.get(key)?.is_none())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(states.len() != self.keys.len())
+    }
+}
