@@ -412,6 +412,10 @@ pub enum Write {
     Finish,
     /// Every member that the coordinators know has its volume again: clears `requests.adopted`.
     ConfirmAdoption,
+    /// See [`crate::Volume::is_kept`].
+    KeepVolume {
+        member: MemberId,
+    },
     /// The coordinators have heard of a request that neither the store nor any host has: pauses the cluster.
     HoldForLostRequest {
         number: u64,

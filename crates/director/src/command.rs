@@ -7,7 +7,7 @@ use std::time::Duration;
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
 use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{EntryId, Position};
-use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
+use ebb_protocol::map::{Activation, CopyOrder, Epoch, PassedOver, Proposal};
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::store::Ranks;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
@@ -88,6 +88,9 @@ pub(crate) enum Step {
     Committed(Vec<(ShardId, EntryId)>),
     /// A member's disk has epochs of this count, from a restart by force that the map doesn't know.
     HeardOf(Count),
+    PassOver(Vec<(ShardId, PassedOver)>),
+    /// A member that was passed over has no more of these shards than they went on from.
+    Returned(MemberId, Vec<ShardId>),
 }
 
 /// A shard that goes on without witnesses.

@@ -138,6 +138,8 @@ impl Observer<'_> {
             proof_stretch: crate::proof::stretch(self.view),
             rest_limits: self.view.map.rest_limits.clone(),
             given_up: self.view.map.given_up.clone(),
+            awaited_witnesses: self.view.map.awaited_witnesses.clone(),
+            passed_over: self.view.map.passed_over.values().flatten().map(|it| it.member).collect(),
             weighed: weights.members().collect(),
             all_know_weights: (self.view.map.member_ids().filter(|id| self.view.map.may_be_serving(*id)))
                 .all(|id| self.view.roster.session(id).is_some_and(|it| it.weights == weights.digest())),

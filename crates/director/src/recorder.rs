@@ -64,6 +64,12 @@ impl Recorder {
                 proposer.push(Step::Recorded(ended));
             }
         }
+        let third = |&shard: &ShardId| Some((shard, view.situation(shard).third_to_pass_over()?));
+        let thirds = Vec::from_iter(view.unfinished.iter().filter_map(third));
+        if !thirds.is_empty() {
+            tracing::warn!(shards = thirds.len(), "shards go on without a replica that hasn't come back");
+            proposer.push(Step::PassOver(thirds));
+        }
     }
 
     /// A leader that has lost its quorum, or whose disks hang, goes on sending pulses.

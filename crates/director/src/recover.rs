@@ -3,7 +3,7 @@
 use ebb_protocol::admin::Refusal;
 use ebb_protocol::control::Obstacle;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::Replica;
+use ebb_protocol::map::{PassedOver, Replica};
 use ebb_protocol::recovery::{Decision, Impasse, Impasses};
 use ebb_protocol::{EpochNumber, MemberId, lineage};
 
@@ -67,6 +67,18 @@ impl Situation<'_> {
     fn awaited_third(&self) -> Option<MemberId> {
         let mut others = self.replicas().iter().filter(|it| self.witnessed(it).is_none()).map(|it| it.member);
         others.next().filter(|third| others.next().is_none() && !self.roster.is_up(*third))
+    }
+
+    /// That replica, once it counts as lost, if the other two reach a record that was kept until the epoch ended.
+    pub fn third_to_pass_over(&self) -> Option<PassedOver> {
+        let epoch =
+            self.record.proposed.as_ref().filter(|_| self.map.is_recorded(self.record.id))?.epoch.number;
+        let (member, active) = (self.awaited_third()?, self.active()?.number);
+        let reached = self.replicas().iter().filter_map(|replica| self.witnessed(replica)).max()?;
+        let is_awaited = self.map.awaited_witnesses.contains(&member);
+        let is_due = self.map.members.get(&member)?.lost && !is_awaited && !self.has_only_old_witnesses();
+        let is_done = self.map.passed_over(self.record.id).any(|it| it.member == member && it.epoch > active);
+        (is_due && !is_done).then_some(PassedOver { member, reached, epoch })
     }
 
     /// A full copy from before the recovery that goes further than the one that was chosen, if nothing was written since.
@@ -166,8 +178,8 @@ impl Situation<'_> {
                 };
                 let (name, host) = (named(third.spec.id), &third.spec.host);
                 return Some(format!(
-                    "{lacks} after a reboot; waiting for {name}. If its host is gone for good, `ebb forget {host}` goes \
-                     on from the other two, which is safe unless both their disks are old copies"
+                    "{lacks} after a reboot; waiting for {name}. If its host stays down, the other two go on within \
+                     minutes, or at once after `ebb forget {host}`"
                 ));
             }
             (Some(primary), _) if self.has(primary, Fault::Unfit) => {

@@ -42,6 +42,7 @@ mod status;
 mod step;
 mod target;
 mod waits;
+mod witnesses;
 mod world;
 mod zones;
 

@@ -176,6 +176,7 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     let mut warnings = Vec::new();
     warnings.extend(blockers::reported(world).filter(|_| converged).map(|wait| wait.text));
     warnings.extend(disks::warnings(world));
+    warnings.extend(crate::witnesses::alarms(world).map(|(_, text)| text));
     warnings.extend(crate::gateways::warnings(world));
     warnings.extend(converged.then(|| crate::balance::warning(world)).flatten());
     warnings.extend(crate::canary::warning(world));

@@ -191,6 +191,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     take_up_request(world, &mut draft);
     keep_books(world, &mut draft);
     announce_sidelined(world, seen, &mut draft);
+    keep_passed_over(world, seen, &mut draft);
     // Sizes aren't known while members register, so it may only seem that the data fits.
     let awaits_sizes = seen.is_registering() && plan.gives_up_room(world);
     resize_volumes(world, plan.obstacle.is_none() && !awaits_sizes, &mut draft);
@@ -274,6 +275,16 @@ fn announce_sidelined(world: &World, seen: &Observation, draft: &mut Draft) {
                 draft.event("Reinstated", format!("{} is no longer sidelined", world.name(member.id)));
             }
             _ => {}
+        }
+    }
+}
+
+fn keep_passed_over(world: &World, seen: &Observation, draft: &mut Draft) {
+    draft.writes.extend(crate::witnesses::volumes_to_keep(world, seen));
+    draft.state.returned_with_more.retain(|member| seen.passed_over.contains(member));
+    for (member, message) in crate::witnesses::alarms(world) {
+        if draft.state.returned_with_more.insert(member) {
+            draft.writes.push(Write::Event { warning: true, reason: "ReturnedWithMore".into(), message });
         }
     }
 }
@@ -401,6 +412,7 @@ fn orders(
     let specs = seen.members.iter().map(|view| &view.spec);
     let given_up = BTreeSet::from_iter(specs.filter(is_gone).map(|spec| spec.id));
     changes.extend((given_up != seen.given_up).then_some(Change::GiveUp(given_up)));
+    changes.extend(crate::witnesses::awaited(world, seen));
     let differs =
         |member: &&Member| !member.is_retired() && member.view.is_none_or(|view| view.spec != member.spec());
     // A pending volume may be lost with the store, and then nothing must wait for it.

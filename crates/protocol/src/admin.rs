@@ -94,6 +94,8 @@ pub enum Change {
     MarkProved(BTreeSet<MemberId>),
     /// How long tokens of `ONCE` are remembered. Until this is first set, none is forgotten.
     SetOnceWindow(Duration),
+    /// Members that are down on hosts that run, and so are not [passed over](crate::map::PassedOver). Replaces the whole set.
+    AwaitWitnesses(BTreeSet<MemberId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +174,10 @@ pub struct Observation {
     /// What is left of [`Change::LimitRests`].
     pub rest_limits: BTreeMap<MemberId, Duration>,
     pub given_up: BTreeSet<MemberId>,
+    /// See [`Change::AwaitWitnesses`].
+    pub awaited_witnesses: BTreeSet<MemberId>,
+    /// They were [passed over](crate::map::PassedOver), and are either still unheard or have come back with more.
+    pub passed_over: BTreeSet<MemberId>,
     /// The members that have [weight](crate::lease::Weights).
     pub weighed: BTreeSet<MemberId>,
     /// Every member that may be running goes by just these.

@@ -6,6 +6,7 @@ pub enum Guard {
     ReserveAtReceiver,
     TwoRestartedWitnesses,
     ThirdWitnessIsAwaited,
+    ThirdKeepsItsEntries,
     CopiesTakeNewIds,
     BootIds,
     ActivationBeforeServing,
@@ -109,10 +110,11 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 103] = [
+    pub const ALL: [Guard; 104] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
+        Guard::ThirdKeepsItsEntries,
         Guard::CopiesTakeNewIds,
         Guard::BootIds,
         Guard::ActivationBeforeServing,

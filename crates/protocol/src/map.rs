@@ -159,6 +159,23 @@ impl ShardRecord {
     }
 }
 
+/// A replica that didn't return from a power cut, and for which the other two no longer wait. Part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassedOver {
+    pub member: MemberId,
+    /// How far the others' logs went.
+    pub reached: Position,
+    /// The first that may go on without its word.
+    pub epoch: EpochNumber,
+}
+
+impl PassedOver {
+    /// Whether a log that ends here has entries that the shard went on without.
+    pub fn is_exceeded_by(&self, last: Position) -> bool {
+        last > self.reached && last.epoch < self.epoch
+    }
+}
+
 /// A member, as its peers and clients need to know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
@@ -204,4 +221,6 @@ pub struct MapUpdate {
     pub commits: Vec<(ShardId, EntryId)>,
     /// Those whose entries may be of any age, since they may have served while nothing was recorded.
     pub commits_lag: Vec<ShardId>,
+    /// For all of those records.
+    pub passed_over: Vec<(ShardId, PassedOver)>,
 }

@@ -313,12 +313,19 @@ impl Candidate {
                 return Some(self.best_full_copy_before(unwritten_from));
             }
         };
+        let is_given_up = |member| {
+            local.routing.peer(member).is_some_and(|peer| peer.given_up)
+                || local
+                    .commits
+                    .passed_over(self.term.shard, member)
+                    .is_some_and(|it| it.epoch > old.epoch.number)
+        };
         let word_of = |Replica { member, .. }: &Replica| match self.witness(*member) {
             Some(witness) if self.refused_primary() == Some(*member) => {
                 Word::Answered(Witness { last: Position::default(), ..witness })
             }
             Some(witness) => Word::Answered(witness),
-            None if local.routing.peer(*member).is_some_and(|peer| peer.given_up) => Word::GivenUp,
+            None if is_given_up(*member) => Word::GivenUp,
             None => Word::Awaited,
         };
         let heard = self.testimonies.values().map(Testimony::witness).chain(self.relayed.values().copied());

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::log::{EntryId, Position};
-use ebb_protocol::{EpochNumber, ShardId, Time};
+use ebb_protocol::map::PassedOver;
+use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 #[derive(Default)]
 pub struct Commits {
@@ -18,6 +19,7 @@ pub struct Commits {
     pub suspects_lag: bool,
     /// The shards for which the leader says that it may be.
     pub(crate) may_lag: BTreeSet<ShardId>,
+    pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
     /// Since when a commit of this session's leader has been slow.
     pub slow_since: Option<Time>,
 }
@@ -41,6 +43,10 @@ impl Commits {
 
     pub(crate) fn of(&self, shard: ShardId) -> Position {
         self.latest.get(&shard).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn passed_over(&self, shard: ShardId, member: MemberId) -> Option<&PassedOver> {
+        self.passed_over.get(&shard)?.iter().find(|it| it.member == member)
     }
 
     /// An active epoch's first entry says more than any earlier one.

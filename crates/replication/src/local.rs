@@ -241,9 +241,12 @@ impl<S: Store, Reply> Local<S, Reply> {
     }
 
     /// Comes before anything that drops the replica's entries for those of `term`. A copy from before a recovery may
-    /// have acknowledged writes that no other has, so it is set aside first.
+    /// have acknowledged writes that no other has, so it is set aside first. So may one that was passed over.
     pub fn may_destroy(&mut self, Term { shard, epoch }: Term) -> bool {
-        !predates_recovery(self.log(shard).last(), epoch) || self.store.set_aside(shard)
+        let last = self.log(shard).last();
+        let has_more = self.commits.passed_over(shard, self.me).is_some_and(|it| it.is_exceeded_by(last));
+        !(predates_recovery(last, epoch) || has_more && Guard::ThirdKeepsItsEntries.holds())
+            || self.store.set_aside(shard)
     }
 
     /// Makes the log equal to another from `previous` to the end of `entries`. Returns false, and

@@ -367,6 +367,10 @@ impl<S: Store, O: Operation> Node<S, O> {
         local.commits.recorded.extend(update.commits);
         update.shards.iter().for_each(|record| _ = local.commits.may_lag.remove(&record.id));
         local.commits.may_lag.extend(update.commits_lag);
+        update.shards.iter().for_each(|record| _ = local.commits.passed_over.remove(&record.id));
+        for (shard, replica) in update.passed_over {
+            local.commits.passed_over.entry(shard).or_default().push(replica);
+        }
         for record in update.shards {
             record.active.iter().for_each(|it| local.commits.forget_before(record.id, it.epoch.number));
             self.shards.touch(record.id).learn(local, record);

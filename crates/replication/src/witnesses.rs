@@ -8,7 +8,7 @@
 //! | Took no writes | One witness. Or any log with its first entry, once every replica is sealed or has restarted |
 //! | Took writes | One witness whose mark shows that its disk is current |
 //! | | Three witnesses |
-//! | | Two, once the third has answered or been given up, unless the record of commits may be behind |
+//! | | Two, once the third has answered, or been given up or passed over, unless the record of commits may be behind |
 //!
 //! In every case they must reach the latest entry that anyone knows to be committed.
 

@@ -49,6 +49,9 @@ pub struct OperatorState {
     /// Slow members that the coordinators keep out of the epochs, as last announced in an event.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub sidelined: BTreeSet<MemberId>,
+    /// Members that came back with entries that their shards went on without, as announced in an event.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub returned_with_more: BTreeSet<MemberId>,
     /// The bytes a second that a receiver took in the last drain that kept all of them busy, with no cap.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copy_rate: Option<u64>,

@@ -161,6 +161,9 @@ impl Director {
         let Registration { member, boot, disk, address, config, holdings, sharding, sidelined, .. } =
             registration;
         self.met.insert(member);
+        map.step_for_return(member, &holdings, sharding)
+            .into_iter()
+            .for_each(|step| self.proposer.push(step));
         if map.switched_off.contains(&member) {
             let is_away = |other: &MemberId| !self.met.contains(other) && map.may_vote(*other);
             self.facts.roster.last_return = map.switched_off.iter().any(is_away).then_some(self.facts.now);

@@ -46,6 +46,10 @@ impl ClusterMap {
                 self.give_up(members, outcome);
                 Ok(())
             }
+            Change::AwaitWitnesses(members) => {
+                self.awaited_witnesses = members;
+                Ok(())
+            }
             Change::NoteRequest(number) => {
                 self.request = self.request.max(number);
                 Ok(())
@@ -255,6 +259,7 @@ impl ClusterMap {
         for &member in members {
             self.members.remove(&member);
             self.proved.remove(&member);
+            self.clear_passed_over(member, Vec::from_iter(self.passed_over.keys().copied()), outcome);
             self.forgotten.insert(member);
             outcome.members.insert(member);
         }

@@ -2,6 +2,7 @@
 //! so every rule that safety rests on is checked again here, in log order.
 
 mod changes;
+mod passed_over;
 mod recovery;
 mod rivals;
 mod shards;
@@ -15,7 +16,7 @@ use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::lease::Weights;
 use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{Checksum, Position};
-use ebb_protocol::map::{Forced, ShardRecord};
+use ebb_protocol::map::{Forced, PassedOver, ShardRecord};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Ranks;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
@@ -76,6 +77,9 @@ pub struct ClusterMap {
     known_counts: Option<BTreeSet<Count>>,
     /// Of the epochs for which the shards were last blanked, if they were another recovery's.
     pub(crate) rival: Option<Count>,
+    pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
+    /// See [`ebb_protocol::admin::Change::AwaitWitnesses`].
+    pub(crate) awaited_witnesses: BTreeSet<MemberId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,7 +135,7 @@ impl Shard {
 impl ClusterMap {
     /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 17 fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 17]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 19]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -311,6 +315,8 @@ impl ClusterMap {
                 outcome.members.extend(&known);
                 self.switched_off.extend(known);
             }
+            Step::PassOver(replicas) => self.pass_over(replicas, outcome),
+            Step::Returned(member, shards) => self.clear_passed_over(member, shards, outcome),
             Step::Disown => self.disown_shards(outcome),
             Step::HeardOf(count) => self.hear_of(count, outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
@@ -387,7 +393,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=17).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=19).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

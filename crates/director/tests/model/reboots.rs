@@ -39,8 +39,9 @@ fn primary_has(cluster: &Cluster, entry: Position) -> bool {
 }
 
 #[test]
-fn two_old_disks_wait_for_the_third_however_long_it_is_away() {
+fn two_old_disks_wait_for_the_third_however_long_it_is_away_while_its_host_runs() {
     let (mut cluster, [first, second, third], written) = power_cut(2);
+    cluster.change(Change::AwaitWitnesses([third].into()));
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(600));
     assert!(!cluster.is_readable());
@@ -52,19 +53,52 @@ fn two_old_disks_wait_for_the_third_however_long_it_is_away() {
     cluster.settle();
 }
 
-/// An open bug. Nothing tells these two from old disks.
 #[test]
-#[should_panic(expected = "two current disks wait for a person")]
-fn two_current_disks_wait_for_a_third_that_does_not_return_from_a_power_cut() {
-    let (mut cluster, [first, second, _], _) = power_cut(0);
+fn two_disks_that_lack_a_recorded_commit_wait_for_a_dead_third_however_long() {
+    let (mut cluster, [first, second, third], written) = power_cut_after(seconds(2), 2, ORDERS[0]);
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(600));
-    assert!(cluster.is_readable(), "two current disks wait for a person");
+    assert!(!cluster.is_readable());
+    cluster.start(third);
+    cluster.run_until(Cluster::is_readable);
+    assert!(primary_has(&cluster, written));
+}
+
+/// The third is away until its shard is whole without it. Gives whether the shard has the last write, whether the
+/// third kept its copy, and whether that is reported.
+fn after_a_late_third(old: usize, places: [usize; 3]) -> (bool, bool, bool) {
+    let (mut cluster, [first, second, third], written) = power_cut_after(millis(30), old, places);
+    [first, second].into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(10));
+    assert!(!cluster.is_readable());
+    assert!(cluster.run_until(Cluster::is_writable) < seconds(10));
+    let has_it = primary_has(&cluster, written);
+    cluster.run_until(Cluster::is_whole);
+    cluster.change_leader();
+    cluster.start(third);
+    cluster.run_for(seconds(10));
+    (has_it, !cluster.store(third).set_aside.is_empty(), cluster.observe().passed_over.contains(&third))
+}
+
+#[test]
+fn two_disks_go_on_by_themselves_once_the_third_is_lost_though_one_is_old() {
+    for (old, places) in [0, 1].into_iter().flat_map(|old| ORDERS.map(|places| (old, places))) {
+        assert_eq!(after_a_late_third(old, places), (true, false, false));
+    }
+}
+
+/// Two snapshots of the last moment are outside the fault model.
+#[test]
+fn a_third_that_was_passed_over_keeps_whatever_more_it_has_and_is_reported() {
+    assert_eq!(after_a_late_third(2, ORDERS[0]), (false, true, true));
+    Guard::switch_off(Some(Guard::ThirdKeepsItsEntries));
+    assert_eq!(after_a_late_third(2, ORDERS[0]), (false, false, true));
 }
 
 #[test]
 fn two_disks_go_on_once_a_person_gives_up_the_third() {
     let (mut cluster, [first, second, third], written) = power_cut(1);
+    cluster.change(Change::AwaitWitnesses([third].into()));
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(60));
     cluster.change(Change::GiveUp([third].into()));
@@ -76,6 +110,7 @@ fn two_disks_go_on_once_a_person_gives_up_the_third() {
 #[test]
 fn an_outage_of_the_coordinators_during_the_wait_for_a_third_casts_no_doubt() {
     let (mut cluster, [first, second, third], written) = power_cut(1);
+    cluster.change(Change::AwaitWitnesses([third].into()));
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(30));
     cluster.lose_leader(seconds(10));
@@ -89,6 +124,7 @@ fn an_outage_of_the_coordinators_during_the_wait_for_a_third_casts_no_doubt() {
 fn a_third_that_returns_after_it_was_given_up_sets_its_copy_aside() {
     for is_given_up_first in [false, true] {
         let (mut cluster, [first, second, third], _) = power_cut(2);
+        cluster.change(Change::AwaitWitnesses([third].into()));
         if is_given_up_first {
             cluster.change(Change::GiveUp([third].into()));
         }

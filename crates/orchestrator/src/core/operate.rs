@@ -141,6 +141,10 @@ impl Transaction<'_> {
                 cluster.requests.called_back.clear();
                 self.finish_rebalance(cluster)?;
             }
+            Write::KeepVolume { member } => {
+                cluster.requests.kept.insert(member);
+                self.mark_kept_volumes(cluster);
+            }
             Write::ConfirmAdoption => cluster.requests.adopted = false,
             Write::HoldForLostRequest { number } => {
                 (cluster.requests.paused, cluster.requests.count) = (true, number);

@@ -141,6 +141,7 @@ impl ToyDatabase {
             Change::SetPolicy(policy) => self.seen.policy = policy,
             Change::SetOnceWindow(window) => self.seen.once_window = Some(window),
             Change::LimitRests(limits) => self.seen.rest_limits = limits,
+            Change::AwaitWitnesses(members) => self.seen.awaited_witnesses = members,
             Change::GiveUp(members) => self.seen.given_up = members,
             Change::ProveAndRetire(members) => {
                 let proof = self.prove(&members)?;
