@@ -77,5 +77,12 @@ impl<M: Machine> Quorum<M> {
             now,
             Record { promises, commit: at.index, checkpoint: Some(checkpoint), ..Record::default() },
         );
+        self.founding_write = self.node.last_write();
+        self.askers.clear();
+    }
+
+    /// False while a crash could undo this node's start of it.
+    pub fn is_lineage_durable(&self) -> bool {
+        self.node.is_durable(self.founding_write)
     }
 }

@@ -14,7 +14,11 @@ impl<M: Machine> Quorum<M> {
     pub(crate) fn receive(&mut self, now: Time, from: MemberId, message: PeerMessage) {
         self.hear_of(now, message.lineage);
         if message.lineage < self.node.lineage {
-            return self.node.tell(from, Body::IAm(self.node.id()));
+            // They would set their logs aside for a lineage that a crash can still undo.
+            if self.is_lineage_durable() {
+                self.node.tell(from, Body::IAm(self.node.id()));
+            }
+            return;
         }
         match &message.body {
             Body::LogSummary { summary, .. } => self.compare_with_commit(summary.applied),
@@ -32,7 +36,7 @@ impl<M: Machine> Quorum<M> {
             (Body::Ask(question), ..) => self.receive_question(from, question),
             (Body::AskForCheckpoint(theirs), ..) => self.give_checkpoint(from, &theirs),
             (Body::Checkpoint(checkpoint), ..) => self.take_checkpoint(now, checkpoint),
-            (Body::LogSummary { nonce, summary }, Some(rejoin), _) => rejoin.hear(nonce, summary),
+            (Body::LogSummary { nonce, summary }, Some(rejoin), _) => rejoin.hear(now, nonce, summary),
             (Body::Vouch { nonce, fresh }, Some(rejoin), _) => rejoin.vouched(nonce, fresh),
             _ => {}
         }
@@ -73,7 +77,7 @@ impl<M: Machine> Quorum<M> {
             return self.node.tell(member_of(from), Body::IAm(self.node.id()));
         }
         if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.floor().is_none()) {
-            return rejoin.called_by(member_of(from));
+            return rejoin.also_ask([member_of(from)]);
         }
         if self.is_contradicted_by(&message) {
             tracing::error!(

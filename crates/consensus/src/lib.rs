@@ -2,7 +2,8 @@
 //!
 //! The nodes keep one history. No committed command is lost, and no two nodes lead in one term, through any crash,
 //! pause or partition, with any disks empty or damaged, and with one that is an old copy and doesn't show it.
-//! Where too few logs are left to be sure of that, they elect no one until a person restarts the quorum.
+//! Where too few logs are left to be sure of that, they elect no one until the quorum is restarted in a new lineage,
+//! by a person or `unaided`.
 //!
 //! `node` turns what Raft has ready into writes and messages, and reaches the library only through `adapter`.
 //! `election` says when to stand. `leadership` proposes, confirms the lead and changes the `voters`. `rejoin` keeps
@@ -32,6 +33,7 @@ mod stalls;
 mod store;
 #[cfg(test)]
 mod tests;
+mod unaided;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,7 +48,7 @@ use election::Election;
 use leadership::Leadership;
 pub use log::{Integrity, LogError, LogPosition, Recovered};
 use log::{Promises, Record};
-pub use machine::{Home, Machine};
+pub use machine::{Home, Machine, Respondent};
 use membership::node_id;
 pub use membership::{Membership, NodeId, member_of, members_of};
 pub use message::PeerMessage;
@@ -75,6 +77,8 @@ pub enum Input {
         has_grown: bool,
         /// The one that the host registers with, if it does.
         disk: Option<DiskId>,
+        /// See [`Respondent::version`].
+        version: u64,
     },
     /// This write and all before it are durable, and its mark is in place.
     Written(WriteId),
@@ -114,7 +118,11 @@ pub struct Quorum<M: Machine> {
     named_voters: BTreeSet<MemberId>,
     has_grown: bool,
     disk: Option<DiskId>,
+    version: u64,
     asked_for_checkpoint: Time,
+    candidacy: Option<unaided::Candidacy<M>>,
+    /// The write that made it a sole voter.
+    founding_write: WriteId,
 }
 
 impl<M: Machine> Quorum<M> {
@@ -161,7 +169,10 @@ impl<M: Machine> Quorum<M> {
             named_voters: BTreeSet::new(),
             has_grown: false,
             disk: None,
+            version: 0,
             asked_for_checkpoint: now,
+            candidacy: None,
+            founding_write: 0,
             member,
             random,
             node,
@@ -193,11 +204,12 @@ impl<M: Machine> Quorum<M> {
                     self.node.step_down();
                 }
             }
-            (Input::Directory { members, voters, has_grown, disk }, _) => {
+            (Input::Directory { members, voters, has_grown, disk, version }, _) => {
                 if let Some(rejoin) = &mut self.rejoin {
                     rejoin.read_directory(members, &voters, has_grown, self.node.machine());
                 }
-                (self.named_voters, self.has_grown, self.disk) = (voters, has_grown, disk);
+                (self.named_voters, self.has_grown, self.disk, self.version) =
+                    (voters, has_grown, disk, version);
                 self.enter_least_term();
             }
             (Input::Written(id), _) => self.node.written(id),
@@ -273,6 +285,9 @@ impl<M: Machine> Quorum<M> {
     }
 
     fn pursue_rejoin(&mut self, now: Time) {
+        if self.rejoin.as_ref().is_none_or(|rejoin| now >= rejoin.deadline()) {
+            self.consider_unaided_restart(now);
+        }
         let Some(rejoin) = &mut self.rejoin else { return };
         if rejoin.floor().is_none_or(|floor| self.node.last() < floor) {
             for (member, question) in rejoin.questions(now, M::LAST_RESORT) {
@@ -293,6 +308,7 @@ impl<M: Machine> Quorum<M> {
             named_voters: self.named_voters.clone(),
             has_grown: self.has_grown,
             disk: self.disk,
+            version: self.version,
             ..summary(&self.node)
         }
     }
@@ -427,6 +443,8 @@ fn summary(node: &Node<impl Machine>) -> LogSummary {
         applied: node.store().applied,
         membership: node.membership().clone(),
         integrity: node.integrity,
+        has_leader: node.leader().is_some(),
+        version: 0,
         has_grown: false,
         disk: None,
         named_voters: BTreeSet::new(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::{DiskId, MemberId};
+use ebb_protocol::{DiskId, Lineage, MemberId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -10,6 +10,14 @@ use serde::de::DeserializeOwned;
 pub struct Home {
     pub zone: String,
     pub disk: Option<DiskId>,
+}
+
+/// A member that has just answered a node which has no leader.
+pub struct Respondent {
+    pub has_log: bool,
+    pub disk: Option<DiskId>,
+    /// The latest of the machine that its host was sent, for a machine that has versions.
+    pub version: u64,
 }
 
 /// The default is the state of a node that has had no snapshot yet.
@@ -41,6 +49,13 @@ pub trait Machine: Default {
     fn homes(&self) -> BTreeMap<MemberId, Home> {
         BTreeMap::new()
     }
+
+    /// Whether to go on from this state, which may lack the last commits. Everyone in [`Self::homes`] was asked.
+    fn may_restart_unaided(&self, _respondents: &BTreeMap<MemberId, Respondent>) -> bool {
+        false
+    }
+
+    fn restart_unaided(&mut self, _lineage: Lineage) {}
 
     /// Called on every node, in the log's order, when the membership changes.
     fn set_quorum(&mut self, _voters: BTreeSet<MemberId>, _learners: BTreeSet<MemberId>) {}

@@ -65,6 +65,9 @@ pub(crate) struct LogSummary {
     /// Its host holds something that no sole voter could have brought about.
     pub has_grown: bool,
     pub disk: Option<DiskId>,
+    /// See [`crate::Respondent::version`].
+    pub version: u64,
+    pub has_leader: bool,
 }
 
 impl LogSummary {

@@ -91,6 +91,8 @@ pub(crate) enum Step {
     PassOver(Vec<(ShardId, PassedOver)>),
     /// A member that was passed over has no more of these shards than they went on from.
     Returned(MemberId, Vec<ShardId>),
+    /// The member has these entries of proposed epochs, which a lost commit may have activated.
+    MustReach(MemberId, Vec<(ShardId, Position)>),
 }
 
 /// A shard that goes on without witnesses.

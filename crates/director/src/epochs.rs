@@ -44,6 +44,7 @@ impl Situation<'_> {
     /// The step that the shard's epochs need now, if any.
     pub fn epoch_step(&self) -> Option<ShardStep> {
         match &self.record.proposed {
+            _ if self.map.unconfirmed.is_some() => None,
             Some(proposal) => self.follow_up(proposal),
             None => self.record_fullness().or_else(|| self.change_epoch()),
         }

@@ -204,6 +204,7 @@ impl Publisher {
             let may_lag =
                 view.roster.commits_lag && record.proposed.is_some() && !view.map.is_recorded(shard);
             update.commits_lag.extend(may_lag.then_some(shard));
+            update.must_reach.extend(view.map.must_reach.get(&shard).map(|entry| (shard, *entry)));
             update.passed_over.extend(view.map.passed_over(shard).map(|replica| (shard, replica)));
             if record.is_settled() && !mentioned(record).any(|other| other == member) {
                 released.push((member, shard));

@@ -140,6 +140,13 @@ impl Situation<'_> {
         if self.is_unrecovered() {
             return Some("the coordinators came back on old disks or were restarted by force, and can't prove the latest state".into());
         }
+        if let Some(unconfirmed) = &self.map.unconfirmed {
+            return Some(format!(
+                "the coordinators restarted after a power cut, and the disks of all zones but one must confirm their \
+                 map; waiting for {}",
+                list_members(&Vec::from_iter(unconfirmed.unheard.keys().copied()))
+            ));
+        }
         if self.record.active.is_none()
             || (self.is_serving() && self.record.proposed.is_none() && self.live_copies() > 0)
         {

@@ -141,7 +141,7 @@ impl<'a> Situation<'a> {
 
     /// A restarted quorum has one voter, and like a new cluster's it must have the others before any write.
     pub fn awaits_coordinators(&self) -> bool {
-        self.needs_trees() && self.map.voters.len() == 1
+        (self.needs_trees() || self.map.epoch_floor > 0) && self.map.voters.len() == 1
     }
 
     /// The zones with a member that may join, counted up to [`COPIES`].

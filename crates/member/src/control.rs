@@ -39,6 +39,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
         let latest = member.node.borrow().suspects_lag();
         commits_lag.send_if_modified(|kept| std::mem::replace(kept, latest) != latest);
         member.control.note_shards(|| member.node.borrow().knows_of_shards());
+        member.control.note_map_version(*map_version.borrow());
         let event = tokio::select! {
             event = events.recv() => Some(event.expect("the link to the coordinators runs as long as the process")),
             () = &mut heartbeat_due => None,
@@ -71,7 +72,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             }
             Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
             Some(LinkEvent::Lineage(lineage)) => {
-                info!(lineage, "the coordinators were restarted by force, so earlier epochs are over");
+                info!(lineage, "the coordinators were restarted, so earlier epochs are over");
                 member.feed().enter_lineage(lineage);
             }
             Some(LinkEvent::Order(order)) => {

@@ -7,6 +7,8 @@ pub enum Guard {
     TwoRestartedWitnesses,
     ThirdWitnessIsAwaited,
     ThirdKeepsItsEntries,
+    DisksConfirmTheMap,
+    ProposalsMayHaveServed,
     CopiesTakeNewIds,
     BootIds,
     ActivationBeforeServing,
@@ -110,11 +112,13 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 104] = [
+    pub const ALL: [Guard; 106] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
         Guard::ThirdKeepsItsEntries,
+        Guard::DisksConfirmTheMap,
+        Guard::ProposalsMayHaveServed,
         Guard::CopiesTakeNewIds,
         Guard::BootIds,
         Guard::ActivationBeforeServing,

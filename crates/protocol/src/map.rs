@@ -223,4 +223,6 @@ pub struct MapUpdate {
     pub commits_lag: Vec<ShardId>,
     /// For all of those records.
     pub passed_over: Vec<(ShardId, PassedOver)>,
+    /// Entries that a shard's next primary needs besides what its witnesses have, after an unaided restart of the quorum.
+    pub must_reach: Vec<(ShardId, Position)>,
 }

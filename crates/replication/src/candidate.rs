@@ -335,7 +335,9 @@ impl Candidate {
             committed: commits.filter(|committed| committed.epoch == old.epoch.number).max(),
             commits_lag: local.commits.may_lag.contains(&self.term.shard),
         };
-        witnesses::required_position(old, word_of, context).filter(|_| !self.lacks_recorded_commit)
+        let besides = local.commits.must_reach.get(&self.term.shard).copied().unwrap_or_default();
+        let witnessed = witnesses::required_position(old, word_of, context).filter(|_| !self.lacks_recorded_commit)?;
+        Some(witnessed.max(besides))
     }
 
     fn best_full_copy_before(&self, epoch: EpochNumber) -> Position {

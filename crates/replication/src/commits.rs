@@ -20,6 +20,8 @@ pub struct Commits {
     /// The shards for which the leader says that it may be.
     pub(crate) may_lag: BTreeSet<ShardId>,
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
+    /// See [`ebb_protocol::map::MapUpdate::must_reach`].
+    pub(crate) must_reach: BTreeMap<ShardId, Position>,
     /// Since when a commit of this session's leader has been slow.
     pub slow_since: Option<Time>,
 }

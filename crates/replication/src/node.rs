@@ -368,6 +368,8 @@ impl<S: Store, O: Operation> Node<S, O> {
         update.shards.iter().for_each(|record| _ = local.commits.may_lag.remove(&record.id));
         local.commits.may_lag.extend(update.commits_lag);
         update.shards.iter().for_each(|record| _ = local.commits.passed_over.remove(&record.id));
+        update.shards.iter().for_each(|record| _ = local.commits.must_reach.remove(&record.id));
+        local.commits.must_reach.extend(update.must_reach);
         for (shard, replica) in update.passed_over {
             local.commits.passed_over.entry(shard).or_default().push(replica);
         }

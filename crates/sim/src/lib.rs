@@ -10,6 +10,7 @@ mod checks;
 mod clients;
 pub mod connections;
 pub mod controllers;
+mod dead_machine;
 mod environment;
 mod faults;
 pub mod fleet;
@@ -31,6 +32,7 @@ mod verdict;
 mod world;
 
 pub use aftermath::aftermath;
+pub use dead_machine::dead_machine;
 pub use old_quorum::old_quorum;
 pub use recovery::{both_sides, wipes};
 pub use rough::rough;

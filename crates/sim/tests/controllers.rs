@@ -44,8 +44,15 @@ fn a_controller_with_an_old_or_empty_disk_catches_up_unaided() {
 }
 
 #[test]
-fn an_old_disk_beside_empty_ones_waits_for_a_person() {
+fn a_power_cut_that_one_machine_does_not_survive_needs_no_person_and_loses_nothing() {
+    let tallies = hold(&[ControllerFault::FatalPowerLoss]);
+    assert!(tallies.iter().all(|tally| tally.recoveries == 0));
+    assert!(tallies.iter().any(|tally| tally.unaided_restarts > 0));
+}
+
+#[test]
+fn an_old_disk_beside_empty_ones_goes_on_only_in_a_new_lineage() {
     let faults = [ControllerFault::OldDiskBesideEmptyOnes];
-    assert!(hold(&faults).iter().all(|tally| tally.recoveries > 0));
+    assert!(hold(&faults).iter().all(|tally| tally.recoveries + tally.unaided_restarts > 0));
     assert_needs(Guard::OldVoterIsDiscounted, &faults, "finds version");
 }

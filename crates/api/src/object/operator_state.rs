@@ -78,6 +78,7 @@ impl Default for OperatorState {
             restart: None,
             displaced: BTreeSet::new(),
             sidelined: BTreeSet::new(),
+            returned_with_more: BTreeSet::new(),
             copy_rate: None,
         }
     }

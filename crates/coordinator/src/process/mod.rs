@@ -10,7 +10,7 @@ mod service;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -70,6 +70,7 @@ struct Shared {
     /// When a leader that serves this member last spoke to it.
     heard: Mutex<Option<Instant>>,
     holds_shards: AtomicBool,
+    map_version: AtomicU64,
 }
 
 impl Shared {
@@ -111,6 +112,7 @@ impl ControlPlane {
             highest: Highest::default(),
             heard: Mutex::default(),
             holds_shards: AtomicBool::new(false),
+            map_version: AtomicU64::new(0),
         });
         let file = LineageFile::open(launch);
         shared.highest.raise(file.kept);
@@ -162,6 +164,11 @@ impl ControlPlane {
         if !self.shared.holds_shards.load(Ordering::Relaxed) && holds_shards() {
             self.shared.holds_shards.store(true, Ordering::Relaxed);
         }
+    }
+
+    /// The latest that this member was sent. No quorum restarts unaided from an earlier one.
+    pub fn note_map_version(&self, version: u64) {
+        self.shared.map_version.store(version, Ordering::Relaxed);
     }
 
     /// Dropped when there is no session.

@@ -262,6 +262,7 @@ impl Service {
                     voters,
                     has_grown,
                     disk: Some(self.shared.disk),
+                    version: self.shared.map_version.load(Ordering::Relaxed),
                 }),
             );
         }

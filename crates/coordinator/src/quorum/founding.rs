@@ -63,7 +63,8 @@ impl Coordinator {
     /// For its host to keep and to tell others. `None` while a crash could still undo the restart that began it, or if
     /// it may be an earlier quorum's.
     pub fn lineage(&self) -> Option<Lineage> {
-        let is_durable = self.founders.is_empty() || self.serving_term().is_some();
+        let is_durable =
+            self.founders.is_empty() && self.quorum.is_lineage_durable() || self.serving_term().is_some();
         (is_durable && !self.quorum.has_idle_lineage()).then(|| self.quorum.lineage())
     }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_consensus::{Home, Machine};
+use ebb_consensus::{Home, Machine, Respondent};
 use ebb_director::{ClusterMap, Command, Outcome};
-use ebb_protocol::MemberId;
+use ebb_protocol::{Lineage, MemberId};
 
 /// A new leader sends every member the whole map. Meanwhile it may be silent for one more tick for each
 /// so many shards.
@@ -40,6 +40,16 @@ impl Machine for Map {
 
     fn homes(&self) -> BTreeMap<MemberId, Home> {
         self.0.disks().map(|(spec, disk)| (spec.id, Home { zone: spec.zone.clone(), disk })).collect()
+    }
+
+    fn may_restart_unaided(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
+        self.0.may_restart_unaided(|member| {
+            respondents.get(&member).and_then(|it| Some((it.disk?, it.version)))
+        })
+    }
+
+    fn restart_unaided(&mut self, lineage: Lineage) {
+        self.0.restart_unaided(lineage);
     }
 
     fn set_quorum(&mut self, voters: BTreeSet<MemberId>, learners: BTreeSet<MemberId>) {

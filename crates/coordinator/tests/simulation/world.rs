@@ -135,6 +135,7 @@ impl World {
                     members: ids(1..=MEMBERS),
                     voters: &machine.named_voters | &ids([1]),
                     has_grown: machine.holds_shards,
+                    version: 0,
                     disk: Some(machine.disk),
                 }),
             );

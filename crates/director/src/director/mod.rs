@@ -144,7 +144,7 @@ impl Director {
         if was_registering && self.facts.roster.registration_deadline().is_none() {
             self.dirty.extend(&self.facts.unfinished);
         }
-        if !self.facts.roster.has_met_most {
+        if !self.facts.roster.has_met_most && map.unconfirmed.is_none() {
             let weights = map.weights();
             self.facts.roster.has_met_most =
                 weights.most(|member| self.met.contains(&member)) || weights.is_empty();

@@ -93,6 +93,11 @@ impl Director {
             self.facts.roster.note_registration(self.facts.now, true);
             return self.refuse(session, "the map is taking in a recovery that it never knew of".into());
         }
+        if map.is_refuted_by(&registration) {
+            tracing::error!(%member, "the coordinators restarted from an old log, so every shard waits");
+            self.proposer.push(Step::Disown);
+            return self.refuse(session, "the map is older than this member's disk".into());
+        }
         let Some(presence) = self.facts.roster.get(member).filter(|_| registration.member == member) else {
             let why =
                 if map.forgotten.contains(&member) { "was removed for good" } else { "is not admitted" };
@@ -158,6 +163,7 @@ impl Director {
         let epochs = registration.commits.iter().map(|(_, committed)| committed.epoch);
         self.newest_commit = epochs.fold(self.newest_commit, Ord::max);
         self.note_lag(registration.member, registration.commits_lag);
+        map.step_for_proposals_held(&registration).into_iter().for_each(|step| self.proposer.push(step));
         let Registration { member, boot, disk, address, config, holdings, sharding, sidelined, .. } =
             registration;
         self.met.insert(member);

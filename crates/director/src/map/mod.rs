@@ -7,6 +7,7 @@ mod recovery;
 mod rivals;
 mod shards;
 mod split;
+mod unconfirmed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -80,6 +81,10 @@ pub struct ClusterMap {
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
     /// See [`ebb_protocol::admin::Change::AwaitWitnesses`].
     pub(crate) awaited_witnesses: BTreeSet<MemberId>,
+    /// No shard gets an epoch meanwhile.
+    pub(crate) unconfirmed: Option<unconfirmed::Unconfirmed>,
+    /// See [`ebb_protocol::map::MapUpdate::must_reach`].
+    pub(crate) must_reach: BTreeMap<ShardId, Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,9 +138,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 17 fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 21 fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 19]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 21]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -189,6 +194,7 @@ impl ClusterMap {
     pub(crate) fn is_registered(&self, id: MemberId, start: Start) -> bool {
         self.member(id).is_ok_and(|it| it.start == Some(start) && !it.lost)
             && !self.switched_off.contains(&id)
+            && !self.awaits_word_of(id, start.disk)
     }
 
     /// Whether it has run, can still be in an epoch, and nobody has said that its machine is off.
@@ -283,6 +289,8 @@ impl ClusterMap {
                     self.check_ruling(salvage.shard, *active)?;
                     self.check_epoch(salvage.shard, &salvage.epoch).map_err(|_| Refusal::Conflict)?;
                 }
+                // Every shard was at an impasse, so the decisions cover them all.
+                self.unconfirmed.take_if(|_| shards.len() == self.shards.len());
                 let shards =
                     shards.into_iter().map(|(salvage, _, decision)| (salvage, Forced::From(decision)));
                 self.recover(newest_epoch, shards, outcome)
@@ -317,6 +325,7 @@ impl ClusterMap {
             }
             Step::PassOver(replicas) => self.pass_over(replicas, outcome),
             Step::Returned(member, shards) => self.clear_passed_over(member, shards, outcome),
+            Step::MustReach(holder, entries) => self.require_entries(holder, entries, outcome),
             Step::Disown => self.disown_shards(outcome),
             Step::HeardOf(count) => self.hear_of(count, outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
@@ -335,6 +344,7 @@ impl ClusterMap {
 
     fn register(&mut self, member: MemberId, start: Start) -> Result<(), Refusal> {
         self.switched_off.remove(&member);
+        self.take_word_of(member, start.disk);
         let member = self.member_mut(member)?;
         if member.start.is_none_or(|earlier| earlier.boot != start.boot) {
             member.copied_bytes = 0;
@@ -393,7 +403,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=19).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=21).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

@@ -71,13 +71,14 @@ impl ClusterMap {
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
         (self.plan_basis, self.rival) = (0, None);
         self.unwritten.clear();
+        (self.unconfirmed, self.must_reach) = Default::default();
         self.given_up_ranks.clear();
     }
 
     /// Moves the version and the epoch numbers past any that members have seen. Both leap together, so an epoch
     /// in a member's log also tells how high a version it has seen. The extra leap is for a restart that was lost
     /// before any shard had an epoch from it.
-    fn leap(&mut self, past: EpochNumber) {
+    pub(super) fn leap(&mut self, past: EpochNumber) {
         self.epoch_floor = (self.version.max(self.epoch_floor).max(past) / LEAP + 2) * LEAP;
         self.version = self.epoch_floor;
         if let Some(known) = &mut self.known_counts {

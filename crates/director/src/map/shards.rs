@@ -16,7 +16,9 @@ impl ClusterMap {
             ShardStep::Activate { epoch, activation, full } => {
                 let record = &mut self.shard_mut(id).record;
                 activate(record, epoch, activation, &full)?;
-                if record.active.as_ref().is_some_and(|active| active.epoch.takes_writes()) {
+                let takes_writes = record.active.as_ref().is_some_and(|active| active.epoch.takes_writes());
+                self.must_reach.remove(&id);
+                if takes_writes {
                     self.recovering.remove(&id);
                     self.unwritten.remove(&id);
                     self.given_up_ranks.remove(&id);

@@ -23,6 +23,11 @@ impl ClusterMap {
             let (first, most) = (before.first(), before.most());
             return Err(Refusal::Invalid(format!("{first} shards can split into {most} at most")));
         }
+        if count > self.shards.len() && (self.unconfirmed.is_some() || !self.must_reach.is_empty()) {
+            return Err(Refusal::Waiting(
+                "shards split only once they have gone on from the power cut".into(),
+            ));
+        }
         let mut halves = std::collections::BTreeSet::new();
         while let Some(parent) = self.sharding().next_to_split().filter(|_| self.shards.len() < count) {
             let child = ShardId(self.shards.len() as u16);

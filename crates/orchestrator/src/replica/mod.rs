@@ -243,7 +243,7 @@ impl Replica {
             if members.len() > 1 || !Guard::LoneReplicaWaits.holds() {
                 self.quorum.handle(
                     now,
-                    consensus::Input::Directory { members, voters, has_grown: false, disk: None },
+                    consensus::Input::Directory { members, voters, has_grown: false, disk: None, version: 0 },
                 );
             }
         }

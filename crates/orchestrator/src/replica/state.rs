@@ -8,7 +8,7 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use ebb_api::{Change, ControllerPlace, RequestRecord, Subject, records_of_old_row};
-use ebb_consensus::Machine;
+use ebb_consensus::{Machine, Respondent};
 use ebb_protocol::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -153,5 +153,11 @@ impl Machine for State {
 
     fn members(&self) -> BTreeSet<MemberId> {
         self.ids.clone()
+    }
+
+    /// A new lineage's first leader takes the store for an old one, and gets what it lacks from the keepers.
+    fn may_restart_unaided(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
+        let logs = self.ids.iter().filter(|id| respondents.get(id).is_some_and(|it| it.has_log)).count();
+        logs > 1 && 2 * logs > self.ids.len()
     }
 }

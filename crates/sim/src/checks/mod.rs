@@ -116,6 +116,14 @@ impl Checks {
         self.leaders.clear();
     }
 
+    /// A restarted quorum has one voter, and takes no write until it has the others.
+    fn is_seating_voters(&self) -> bool {
+        let mut epochs = self.records.iter().flat_map(|record| &record.active).map(|active| &active.epoch);
+        self.lineage > 0
+            && self.voters.len() == 1
+            && !epochs.any(|it| it.number > self.lineage && it.takes_writes())
+    }
+
     pub fn last_applied(&self) -> u64 {
         self.applied.last_key_value().map_or(0, |(index, _)| *index)
     }
@@ -150,7 +158,14 @@ impl Checks {
 
     /// Returns whether this coordinator is the first to have come this far.
     fn agrees(&mut self, id: MemberId, core: &Coordinator) -> bool {
-        if self.lineage > 0 && core.survivor().is_none_or(|survivor| survivor.lineage != self.lineage) {
+        // A person's restart is followed from its start, and an unaided one once it leads.
+        if core.serving_term().is_some() && core.lineage() > Some(self.lineage) {
+            info!("member {id} has restarted the quorum unaided");
+            self.follow_lineage(core.lineage().unwrap_or_default());
+        }
+        if (self.lineage > 0 || core.lineage() != Some(0))
+            && core.survivor().is_none_or(|survivor| survivor.lineage != self.lineage)
+        {
             return false;
         }
         if let Some(term) = core.serving_term() {
@@ -278,7 +293,7 @@ impl World {
         let zones = self.zones_of(voters.iter().copied()).len() as u32;
         require!(
             ZoneSpread,
-            records.is_empty() || zones >= *coordinator_zones,
+            records.is_empty() || zones >= *coordinator_zones || self.checks.is_seating_voters(),
             "{voters:?} span {zones} zones"
         );
         for &member in destroyed {

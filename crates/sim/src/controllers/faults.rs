@@ -36,10 +36,12 @@ pub enum ControllerFault {
     ForgetfulMajority,
     /// The same, but the rest return at once on empty disks.
     OldDiskBesideEmptyOnes,
+    /// The power fails everywhere, and one machine is destroyed.
+    FatalPowerLoss,
 }
 
 impl ControllerFault {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 15] = [
         Self::Crash,
         Self::PowerLoss,
         Self::PowerLossEverywhere,
@@ -54,6 +56,7 @@ impl ControllerFault {
         Self::MachineDestroyed,
         Self::ForgetfulMajority,
         Self::OldDiskBesideEmptyOnes,
+        Self::FatalPowerLoss,
     ];
 
     pub(super) fn draw(random: &mut Random) -> Vec<Self> {
@@ -70,6 +73,8 @@ pub struct Losses {
     pub has_grown: bool,
     /// A power cut came before either, so too little may be left to prove the latest state.
     pub may_be_stuck: bool,
+    /// The loss that is unrepaired, or was the last, put back an old disk.
+    has_old_disk: bool,
 }
 
 /// The second step of a fault that has a bare majority commit.
@@ -137,7 +142,12 @@ impl Group {
                 first.into_iter().for_each(|disk| self.swap_disk(1, disk, false));
             }
             ControllerFault::EmptyDisk => self.swap_disk(id, Disk::default(), false),
-            ControllerFault::MachineDestroyed => {
+            ControllerFault::MachineDestroyed | ControllerFault::FatalPowerLoss => {
+                let hit = self.machines.keys().copied().filter(|_| fault == ControllerFault::FatalPowerLoss);
+                for id in Vec::from_iter(hit) {
+                    self.kill(id, length);
+                    self.machine(id).mark.clear();
+                }
                 let new = self.machines.keys().max().expect("there are machines") + 1;
                 self.machines.remove(&id);
                 self.machines.insert(new, Machine::default());
@@ -171,10 +181,20 @@ impl Group {
     fn may_lose_disk(&mut self) -> bool {
         let may = self.losses.unrepaired.is_none() && self.is_whole();
         if may {
-            self.losses.unrepaired = Some(self.now);
+            (self.losses.unrepaired, self.losses.has_old_disk) = (Some(self.now), false);
             self.tally.disks_lost += 1;
         }
         may
+    }
+
+    /// With an old disk the store may go back, which the keepers make good. With none, nothing may be lost.
+    pub(super) fn note_unaided_restart(&mut self, id: MachineId) {
+        info!("{id} restarts the quorum unaided");
+        self.tally.unaided_restarts += 1;
+        self.losses.has_grown = false;
+        if self.losses.has_old_disk {
+            self.callers = super::Callers::after_loss(self.now);
+        }
     }
 
     pub(super) fn note_repairs(&mut self) {
@@ -194,6 +214,7 @@ impl Group {
     fn swap_disk(&mut self, id: MachineId, disk: Disk, keeps_mark: bool) {
         let length = self.up_to(millis(500));
         self.kill(id, length);
+        self.losses.has_old_disk |= !disk.log.is_empty();
         let machine = self.machine(id);
         machine.disk = disk;
         if !keeps_mark {

@@ -214,7 +214,11 @@ impl Group {
 
     fn poll(&mut self, id: MachineId) {
         let (now, own_now) = (self.now, self.read_clocks(id).monotonic);
-        let outputs = self.process(id).replica.poll(own_now);
+        let replica = &mut self.process(id).replica;
+        let (lineage, outputs) = (replica.log().lineage, replica.poll(own_now));
+        if replica.log().lineage > lineage {
+            self.note_unaided_restart(id);
+        }
         if let Some(enrolled) = self.process(id).replica.enrolled() {
             self.machine(id).disk.listed = enrolled;
         }

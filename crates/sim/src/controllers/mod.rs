@@ -43,6 +43,7 @@ pub struct Tally {
     pub tickets_voided: u64,
     pub disks_lost: u64,
     pub recoveries: u64,
+    pub unaided_restarts: u64,
 }
 
 impl From<Tally> for Summary {

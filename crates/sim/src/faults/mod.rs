@@ -319,7 +319,7 @@ impl World {
         }
     }
 
-    fn expect_repair_within(&mut self, length: Duration) {
+    pub fn expect_repair_within(&mut self, length: Duration) {
         self.nemesis.repaired_at = self.nemesis.repaired_at.max(self.env.now + length);
     }
 

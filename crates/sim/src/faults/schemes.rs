@@ -274,7 +274,7 @@ impl World {
         }
     }
 
-    fn isolate(&mut self, members: &[MemberId], length: Duration) {
+    pub fn isolate(&mut self, members: &[MemberId], length: Duration) {
         let side = Side::of(members);
         for (from, to) in [(side, Side::Everyone), (Side::Everyone, side)] {
             let cut = Cut { from, to, holds: false };

@@ -198,9 +198,13 @@ impl World {
             let member = &self.members[&id];
             let (members, voters) = (member.directory.clone(), member.named_coordinators.clone());
             let node = &self.running(id).0.node;
-            let (has_grown, disk) = (node.knows_of_shards(), Some(node.store().disk_id()));
+            let (has_grown, disk, version) =
+                (node.knows_of_shards(), Some(node.store().disk_id()), node.map_version());
             let (seat, now, _) = self.take_seat(id);
-            seat.handle(now, quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown, disk }));
+            seat.handle(
+                now,
+                quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown, disk, version }),
+            );
         }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;

@@ -1,0 +1,125 @@
+//! The map of a quorum that has restarted unaided, until the members' disks bear it out.
+//!
+//! One coordinator's log may have been an old snapshot, so any of the last commits may be lost. But an epoch that took
+//! writes is on disks in three zones. With one of those old and one zone unheard, the third still shows it. A member
+//! that registers has ended every earlier lineage's epochs, so no more can open behind the leader's back.
+//!
+//! An epoch that the map lacks stops every shard for `ebb recover`. One that the map has only as a proposal may have been
+//! activated, so its shard's next primary must reach the furthest entry that anyone has of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::control::Registration;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Position;
+use ebb_protocol::{DiskId, Lineage, MemberId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, shards};
+use crate::command::{Outcome, Step};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unconfirmed {
+    /// The map's before the restart.
+    version: u64,
+    /// Those that haven't registered since on the disk that they had, if they had one.
+    pub unheard: BTreeMap<MemberId, Option<DiskId>>,
+}
+
+impl ClusterMap {
+    /// Whether a restart is likely to be confirmed. `answer_of` gives a member's disk and the latest version that it was sent.
+    pub fn may_restart_unaided(&self, answer_of: impl Fn(MemberId) -> Option<(DiskId, u64)>) -> bool {
+        let mut unheard = self.possible_holders();
+        unheard.retain(|member, had| {
+            answer_of(*member).is_none_or(|(disk, _)| had.is_some_and(|had| had != disk))
+        });
+        // An epoch that only served reads may be on no disk at hand. But it had a lease from most members.
+        let weights = self.weights();
+        let may_hide_an_epoch = |old: &MemberId| weights.most(|it| it == *old || unheard.contains_key(&it));
+        !self.shards.is_empty()
+            && self.records().all(|record| record.active.is_some())
+            && self.share_a_zone(&unheard)
+            && !self.voters.iter().any(may_hide_an_epoch)
+            && self.member_ids().filter_map(answer_of).all(|(_, version)| version <= self.version)
+    }
+
+    pub fn restart_unaided(&mut self, lineage: Lineage) {
+        let mut unconfirmed = Unconfirmed { version: self.version, unheard: self.possible_holders() };
+        // A disk that was emptied before an earlier restart still proves nothing.
+        unconfirmed.unheard.extend(self.unconfirmed.take().into_iter().flat_map(|earlier| earlier.unheard));
+        self.unconfirmed = Some(unconfirmed).filter(|_| Guard::DisksConfirmTheMap.holds());
+        self.leap(self.records().map(shards::latest_epoch).fold(lineage, u64::max));
+    }
+
+    fn possible_holders(&self) -> BTreeMap<MemberId, Option<DiskId>> {
+        self.disks()
+            .map(|(spec, disk)| (spec.id, disk))
+            .filter(|(member, _)| self.may_vote(*member))
+            .collect()
+    }
+
+    fn share_a_zone<T>(&self, members: &BTreeMap<MemberId, T>) -> bool {
+        BTreeSet::from_iter(members.keys().filter_map(|id| Some(&self.members.get(id)?.spec.zone))).len() <= 1
+    }
+
+    pub(crate) fn is_refuted_by(&self, registration: &Registration) -> bool {
+        let Some(unconfirmed) = &self.unconfirmed else { return false };
+        let is_unknown = |(shard, entry): (ShardId, Position)| {
+            self.shards
+                .get(usize::from(shard.0))
+                .is_none_or(|it| entry.epoch > shards::latest_epoch(&it.record))
+        };
+        entries_shown_by(registration).any(is_unknown)
+            || registration.sharding.count() > self.shards.len()
+            || (unconfirmed.version + 1..self.epoch_floor).contains(&registration.map_version)
+    }
+
+    /// For a registration that doesn't refute the map. It must be applied first.
+    pub(crate) fn step_for_proposals_held(&self, registration: &Registration) -> Option<Step> {
+        self.unconfirmed.as_ref().filter(|_| Guard::ProposalsMayHaveServed.holds())?;
+        let is_later = |(shard, entry): &(ShardId, Position)| {
+            self.shard(*shard).record.active.as_ref().is_some_and(|it| entry.epoch > it.epoch.number)
+        };
+        let entries = Vec::from_iter(entries_shown_by(registration).filter(is_later));
+        (!entries.is_empty()).then_some(Step::MustReach(registration.member, entries))
+    }
+
+    pub(super) fn require_entries(
+        &mut self,
+        holder: MemberId,
+        entries: Vec<(ShardId, Position)>,
+        outcome: &mut Outcome,
+    ) {
+        if self.unconfirmed.is_none() || !self.may_vote(holder) {
+            return;
+        }
+        for (shard, entry) in entries {
+            let required = self.must_reach.entry(shard).or_default();
+            *required = entry.max(*required);
+            let record = &mut self.shard_mut(shard).record;
+            let is_replica = record.active.as_ref().is_some_and(|it| it.epoch.replica(holder).is_some());
+            if !is_replica && !record.former.contains(&holder) {
+                record.former.push(holder);
+            }
+            outcome.records.insert(shard);
+        }
+    }
+
+    pub(super) fn awaits_word_of(&self, member: MemberId, disk: DiskId) -> bool {
+        let had = self.unconfirmed.as_ref().and_then(|it| it.unheard.get(&member));
+        had.is_some_and(|had| had.is_none_or(|had| had == disk))
+    }
+
+    pub(super) fn take_word_of(&mut self, member: MemberId, disk: DiskId) {
+        if self.awaits_word_of(member, disk)
+            && let Some(mut unconfirmed) = self.unconfirmed.take()
+        {
+            unconfirmed.unheard.remove(&member);
+            self.unconfirmed = Some(unconfirmed).filter(|it| !self.share_a_zone(&it.unheard));
+        }
+    }
+}
+
+fn entries_shown_by(registration: &Registration) -> impl Iterator<Item = (ShardId, Position)> {
+    registration.holdings.iter().map(|it| (it.shard, it.last)).chain(registration.commits.iter().copied())
+}
