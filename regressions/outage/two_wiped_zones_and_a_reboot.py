@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
-"""Two zones lose their disks, and the host of one other coordinator reboots. The cluster must come back unaided.
+"""Two zones lose their disks, and the host of one other coordinator reboots. That disk may be an old snapshot, so the
+cluster must wait and say why. `ebb recover` must then lose nothing.
 
-With --control no host reboots.
+With --control no host reboots, and it needs no person.
 """
 
 from harness import *
@@ -16,5 +16,9 @@ with Lab() as lab:
     if "--control" not in sys.argv:
         lab.ebb("chaos", "drop-marks", voter)
     lab.ebb("chaos", "heal")
+    if "--control" not in sys.argv:
+        lab.expect(lab.ebb("wait", "db", "--timeout", "35s", check=False).returncode, "it doesn't go on by itself")
+        lab.expect("ebb recover" in lab.complaints(), "`status` names the way out")
+        lab.recovery()
     lab.converges(60, 15)
     lab.figure = f"the state is {lab.status()['state']}"

@@ -336,7 +336,8 @@ impl Candidate {
             commits_lag: local.commits.may_lag.contains(&self.term.shard),
         };
         let besides = local.commits.must_reach.get(&self.term.shard).copied().unwrap_or_default();
-        let witnessed = witnesses::required_position(old, word_of, context).filter(|_| !self.lacks_recorded_commit)?;
+        let witnessed =
+            witnesses::required_position(old, word_of, context).filter(|_| !self.lacks_recorded_commit)?;
         Some(witnessed.max(besides))
     }
 

@@ -1,0 +1,76 @@
+# A power cut with one dead machine
+
+## The problem
+
+After a reboot, nothing on a disk shows that its blocks weren't rolled back. So two replicas waited for the third, and two logs of
+three elected no leader. One machine that didn't boot stopped 24 of 120 shards until `ebb forget`, or all 120 until `ebb recover` if it
+had one of three coordinators (`power_cut_with_one_machine_dead.py`). If 1% of machines fail to boot, that is 6 clusters in 10, at 90 members.
+
+## Shards
+
+The wait guarded against two snapshots that both lack only the last second's writes, since stamps expose copied files, and the
+coordinators' record anything older. The fault model already leaves that out.
+
+| Option | Verdict |
+|---|---|
+| Go on at once | A third that is merely slow to boot would never be heard. |
+| Go on once the third counts as lost | `two_old_disks_after_a_reboot.py` would lose writes, though that third's machine is running. |
+| **The same, unless the operator says that its host is up** | Chosen. The operator only adds a wait, so shards go on without it too. |
+| Begin an era, as `ebb forget` does | A third that came 20 s late would set aside every copy that it drops, which is up to 200 GB. |
+| **Note in the map how far the two went** | Chosen. The third sets a copy aside only if its log goes further. |
+
+A third that goes further is reported, but needn't have an acknowledged write: a primary often logs an entry that nobody else got. Its commit
+point trails, so it can't tell which. A third that is replaced before it is heard has its whole volume set aside.
+
+A damaged last frame that a trailer or a stamp exposes gives its disk a new id, so the shard still waits. Within a second of the cut, it
+can pass for a torn write. Waiting on every torn frame was considered, and dropped, since a cut under load tears frames as a matter of course.
+
+## Coordinators and controllers
+
+A and B return, and C is dead. If A is a snapshot and B lagged, a commit is on C alone. That is one old disk, and inside the fault model.
+
+| Option | Verdict |
+|---|---|
+| Count both logs, and elect as usual | If C returns, two nodes have applied different entries at one index. |
+| Commit on all three, or first note the laggard on most members | Exact, but every commit waits for the slowest disk, and every failover of a voter for the note. |
+| The operator runs `ebb recover` | It takes each shard's best copy with no witnesses, and does nothing for controllers. |
+| **The best log starts a new lineage, and keeps its map** | Chosen. Lineages already fence C, and shards go on by the ordinary rule of witnesses. |
+
+Only the last was built. Controllers need no more, since a new lineage's leader reads the keepers as after any start.
+
+Coordinators open no epoch until all zones but one have registered, on the disks that they had. That check comes after the restart, because only
+a member that knows the new lineage has stopped following the old. The same is asked beforehand, so that a quorum which would be refuted waits for C.
+
+The first design checked only for epochs that the map lacks. But the lost commit may be an activation: the map then has the epoch as a proposal,
+while its replicas have taken writes. Proposals are always under way in a shrink, so they can't count as an alarm. The shard's next primary must
+instead reach the furthest entry that anyone holds of one.
+
+A sole voter is a majority too. So a power cut just after this restart, or after a recovery whose shards have opened, is covered as well.
+
+## What still waits, or isn't covered
+
+**Three members.** B is down, and A and C serve reads from an epoch of two. That shows a write which was in flight, and never acknowledged.
+
+1. The power fails as B goes down, and C is dead.
+2. A and C serve those reads first. Then the power fails, C is dead, and A is rolled back.
+
+A and B have the same bytes in both, and going on in the second undoes a value that was read. Such an epoch needs a lease from most members, and
+they note the map's version. So the quorum restarts only if the unheard members and any one voter are at most half of the weight. A cluster of
+three members waits for a person. The notes trail by a second, so a read-only epoch from the very last second can still
+go unnoticed, and the fault model says so. Holding its reads until most have synced the note would add up to a second to every loss of a zone.
+
+**Two zones wiped or silent.** The third may be the snapshot.
+
+## Figures
+
+Fifteen members, on a machine with a load of about 100 on 32 cores. Each is one run.
+
+| After the power returns | Before | Every shard takes writes after |
+|---|---|---|
+| Five coordinators | A person | 17 s |
+| Three, one of them dead | A person | 26 s |
+| Three controllers, one of them dead | A person | 13 s until they lead |
+
+Of those, 15 s is the time until a member is lost, which grows to 5 minutes with its data, and 10 s is the wait for the third log. A shrink from 15 to 9 under
+checked load ended 51 s after the cut, with `replaceAfter` at 30 s (`shrink_through_a_fatal_power_cut.py`). Writes, restarts and drains do no more work than before.
+After a new lineage, every proof covers all shards, and a copy from before it is set aside when it is dropped, as after `ebb recover`.
