@@ -185,8 +185,8 @@ impl Situation<'_> {
                 };
                 let (name, host) = (named(third.spec.id), &third.spec.host);
                 return Some(format!(
-                    "{lacks} after a reboot; waiting for {name}. If its host stays down, the other two go on within \
-                     minutes, or at once after `ebb forget {host}`"
+                    "{lacks} after a reboot; waiting for {name}. If its host is gone for good, `ebb forget {host}` goes \
+                     on from the other two at once. They do that by themselves within minutes, if it stays down"
                 ));
             }
             (Some(primary), _) if self.has(primary, Fault::Unfit) => {

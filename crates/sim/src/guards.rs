@@ -11,7 +11,8 @@ use crate::{Broken, Summary, fleet, salvage};
 
 /// These take faults that random runs would hardly ever line up. The tests of `replication`, `director` and `orchestrator` do,
 /// with each guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 13] = [
+pub const STAGED_ELSEWHERE: [Guard; 14] = [
+    Guard::ProposalsMayHaveServed,
     Guard::ThirdKeepsItsEntries,
     Guard::FinalizeIsSavedFirst,
     Guard::PassesFollowTheExclusion,
@@ -42,7 +43,7 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
             return crate::old_quorum(seed);
         }
-        Guard::DisksConfirmTheMap | Guard::ProposalsMayHaveServed => return crate::dead_machine(seed),
+        Guard::DisksConfirmTheMap => return crate::dead_machine(seed),
         Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => return tokens(seed),
         Guard::GoneIsLogged
         | Guard::TwoClocksAgree
@@ -222,6 +223,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::WitnessHasItsDisk
         | Guard::WitnessesReachKnownCommit
         | Guard::ThirdKeepsItsEntries
+        | Guard::ProposalsMayHaveServed
         | Guard::LearnerAwaitsReplicas
         | Guard::PassesFollowTheExclusion
         | Guard::OnlyReplicasOnDiskVouch
@@ -231,7 +233,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::UnrecordedCommitsAreKnown
         | Guard::MostMembersAreHeard
         | Guard::ChecksumsAgree => unreachable!("they are staged elsewhere"),
-        Guard::DisksConfirmTheMap | Guard::ProposalsMayHaveServed => {
+        Guard::DisksConfirmTheMap => {
             unreachable!("a dead machine has a plot of its own")
         }
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],

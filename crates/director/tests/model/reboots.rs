@@ -288,3 +288,44 @@ fn an_emptied_member_still_knows_that_there_were_shards_until_its_host_reboots()
     cluster.start(second);
     assert_eq!([first, second].map(|member| cluster.process(member).core.knows_of_shards()), [true, false]);
 }
+
+/// A stand-in's epoch takes a write. The coordinators restart from a log that has only its proposal, on the machine of one
+/// replica, which is rolled back too. Another replica is dead.
+fn keeps_a_write_whose_epoch_is_only_proposed() -> bool {
+    let mut cluster = Cluster::new(&[2; 5], 1, MIB);
+    let replicas = &cluster.epochs().next().unwrap().replicas;
+    let [dead, old, left_out] = [0, 1, 2].map(|place| replicas[place].member);
+    let snapshot = cluster.store(old).disk().clone();
+    cluster.kill(left_out);
+    while cluster.map.records().all(|record| record.proposed.is_none()) {
+        cluster.run_for(Duration::from_micros(100));
+    }
+    let mut old_map = cluster.map.clone();
+    cluster.run_for(millis(300));
+    for _ in 0..20 {
+        cluster.write_after(0, millis(0));
+        cluster.run_for(millis(20));
+    }
+    let written = cluster.members[&dead].state(SHARD).log.last();
+
+    for member in cluster.ids() {
+        cluster.stop(member);
+        cluster.member(member).map_version = 0;
+    }
+    cluster.member(old).disk = snapshot;
+    old_map.restart_unaided(ebb_protocol::lineage::after(0, 0));
+    cluster.change_leader();
+    cluster.map = old_map;
+    cluster.change_leader();
+    cluster.ids().into_iter().filter(|member| *member != dead).for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(30));
+    assert!(cluster.is_writable());
+    cluster.members[&cluster.epochs().next().unwrap().primary].state(SHARD).log.last().index > written.index
+}
+
+#[test]
+fn after_an_unaided_restart_a_proposal_counts_as_if_it_had_served() {
+    assert!(keeps_a_write_whose_epoch_is_only_proposed());
+    Guard::switch_off(Some(Guard::ProposalsMayHaveServed));
+    assert!(!keeps_a_write_whose_epoch_is_only_proposed());
+}

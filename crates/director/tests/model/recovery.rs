@@ -192,6 +192,7 @@ fn a_restarted_quorum_lets_shards_serve_reads_but_no_writes_until_it_has_more_vo
 fn two_holders_that_both_have_a_fault_do_not_take_turns_to_lead() {
     let mut cluster = Cluster::new(&[1; 3], 1, MIB);
     let (lost, holders) = (cluster.epochs().next().unwrap().primary, cluster.ids());
+    cluster.change(ebb_protocol::admin::Change::AwaitWitnesses([lost].into()));
     holders.iter().for_each(|member| cluster.kill(*member));
     let holders = Vec::from_iter(holders.into_iter().filter(|member| *member != lost));
     holders.iter().for_each(|member| cluster.start(*member));
