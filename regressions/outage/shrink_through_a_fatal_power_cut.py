@@ -35,4 +35,6 @@ with Lab() as lab:
         lab.ebb("chaos", "revive", dead)
     lab.converges(60 + size // 2, size * 3 // 5)
     lab.say(f"set aside: {[str(it.relative_to(lab.home)) for it in lab.home.glob('hosts/*/volumes/**/set-aside')]}")
-    lab.figure = f"all shards took writes after {served:.0f} s, and the shrink ended after {time.monotonic() - cut:.0f} s"
+    lab.figure = (
+        f"all shards took writes after {served:.0f} s, and the shrink ended after {time.monotonic() - cut:.0f} s"
+    )

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
 use ebb_protocol::control::Order;
-use ebb_protocol::map::{MapUpdate, Peer, ShardRecord};
+use ebb_protocol::map::{Caveat, MapUpdate, Peer, ShardRecord};
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::Action;
@@ -203,9 +203,10 @@ impl Publisher {
             update.commits.extend(committed.map(|committed| (shard, committed)));
             let may_lag =
                 view.roster.commits_lag && record.proposed.is_some() && !view.map.is_recorded(shard);
-            update.commits_lag.extend(may_lag.then_some(shard));
-            update.must_reach.extend(view.map.must_reach.get(&shard).map(|entry| (shard, *entry)));
-            update.passed_over.extend(view.map.passed_over(shard).map(|replica| (shard, replica)));
+            let caveats = (view.map.passed_over(shard).map(Caveat::PassedOver))
+                .chain(view.map.must_reach.get(&shard).copied().map(Caveat::MustReach))
+                .chain(may_lag.then_some(Caveat::CommitsLag));
+            update.caveats.extend(caveats.map(|caveat| (shard, caveat)));
             if record.is_settled() && !mentioned(record).any(|other| other == member) {
                 released.push((member, shard));
             }

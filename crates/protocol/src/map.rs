@@ -219,10 +219,16 @@ pub struct MapUpdate {
     pub shards: Vec<ShardRecord>,
     /// For those of them that have a proposal, the latest entry that the coordinators know to be committed.
     pub commits: Vec<(ShardId, EntryId)>,
-    /// Those whose entries may be of any age, since they may have served while nothing was recorded.
-    pub commits_lag: Vec<ShardId>,
-    /// For all of those records.
-    pub passed_over: Vec<(ShardId, PassedOver)>,
-    /// Entries that a shard's next primary needs besides what its witnesses have, after an unaided restart of the quorum.
-    pub must_reach: Vec<(ShardId, Position)>,
+    /// For all of those records. They replace the earlier ones.
+    pub caveats: Vec<(ShardId, Caveat)>,
+}
+
+/// What bears on a shard's witnesses, besides its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caveat {
+    /// Its recorded commit may be of any age, since it may have served while nothing was recorded.
+    CommitsLag,
+    PassedOver(PassedOver),
+    /// Its next primary needs this entry too, after an unaided restart of the quorum.
+    MustReach(Position),
 }

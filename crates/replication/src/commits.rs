@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::log::{EntryId, Position};
-use ebb_protocol::map::PassedOver;
+use ebb_protocol::map::{Caveat, PassedOver};
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 #[derive(Default)]
@@ -20,7 +20,7 @@ pub struct Commits {
     /// The shards for which the leader says that it may be.
     pub(crate) may_lag: BTreeSet<ShardId>,
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
-    /// See [`ebb_protocol::map::MapUpdate::must_reach`].
+    /// See [`Caveat::MustReach`].
     pub(crate) must_reach: BTreeMap<ShardId, Position>,
     /// Since when a commit of this session's leader has been slow.
     pub slow_since: Option<Time>,
@@ -45,6 +45,25 @@ impl Commits {
 
     pub(crate) fn of(&self, shard: ShardId) -> Position {
         self.latest.get(&shard).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn replace_caveats(
+        &mut self,
+        shards: impl Iterator<Item = ShardId>,
+        caveats: Vec<(ShardId, Caveat)>,
+    ) {
+        for shard in shards {
+            self.may_lag.remove(&shard);
+            self.passed_over.remove(&shard);
+            self.must_reach.remove(&shard);
+        }
+        for (shard, caveat) in caveats {
+            match caveat {
+                Caveat::CommitsLag => _ = self.may_lag.insert(shard),
+                Caveat::PassedOver(replica) => self.passed_over.entry(shard).or_default().push(replica),
+                Caveat::MustReach(entry) => _ = self.must_reach.insert(shard, entry),
+            }
+        }
     }
 
     pub(crate) fn passed_over(&self, shard: ShardId, member: MemberId) -> Option<&PassedOver> {

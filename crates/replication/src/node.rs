@@ -365,14 +365,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
         update.commits.iter().for_each(|(shard, committed)| local.commits.note(*shard, committed.position));
         local.commits.recorded.extend(update.commits);
-        update.shards.iter().for_each(|record| _ = local.commits.may_lag.remove(&record.id));
-        local.commits.may_lag.extend(update.commits_lag);
-        update.shards.iter().for_each(|record| _ = local.commits.passed_over.remove(&record.id));
-        update.shards.iter().for_each(|record| _ = local.commits.must_reach.remove(&record.id));
-        local.commits.must_reach.extend(update.must_reach);
-        for (shard, replica) in update.passed_over {
-            local.commits.passed_over.entry(shard).or_default().push(replica);
-        }
+        local.commits.replace_caveats(update.shards.iter().map(|record| record.id), update.caveats);
         for record in update.shards {
             record.active.iter().for_each(|it| local.commits.forget_before(record.id, it.epoch.number));
             self.shards.touch(record.id).learn(local, record);

@@ -83,7 +83,7 @@ pub struct ClusterMap {
     pub(crate) awaited_witnesses: BTreeSet<MemberId>,
     /// No shard gets an epoch meanwhile.
     pub(crate) unconfirmed: Option<unconfirmed::Unconfirmed>,
-    /// See [`ebb_protocol::map::MapUpdate::must_reach`].
+    /// See [`ebb_protocol::map::Caveat::MustReach`].
     pub(crate) must_reach: BTreeMap<ShardId, Position>,
 }
 
