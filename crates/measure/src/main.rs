@@ -15,6 +15,7 @@ mod scale;
 mod shrinks;
 mod traffic;
 mod usage;
+mod valkey;
 
 use std::cell::OnceCell;
 use std::path::PathBuf;
@@ -111,6 +112,8 @@ enum Benchmark {
     Repair,
     /// False failovers in 10 minutes of full load with drains
     Steady,
+    /// Writes and reads beside Valkey Cluster, whose programs (9.1 or later) must be on PATH
+    Valkey,
     /// 1,000 members shrunk to 600, with a zone lost and every pod deleted
     Thousand,
     /// What the control plane and an idle member use, at 90, 300 and 1,000 members
@@ -184,6 +187,7 @@ impl Run {
             Benchmark::Operations => operations::everyday(self).await,
             Benchmark::Repair => faults::repair(self).await,
             Benchmark::Steady => faults::steady(self).await,
+            Benchmark::Valkey => valkey::compare(self).await,
             Benchmark::Thousand => shrinks::thousand(self, name).await,
             Benchmark::ControlPlane => scale::control_plane(self).await,
             Benchmark::Fleet => scale::fleet(self).await,
