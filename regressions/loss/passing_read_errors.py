@@ -42,9 +42,9 @@ with Lab() as lab:
                 "-p",
                 str(pid),
                 "-e",
-                "trace=pread64",
+                "trace=pread64,preadv2",
                 "-e",
-                "inject=pread64:error=EIO",
+                "inject=pread64,preadv2:error=EIO",
                 *(f"-P{path}" for path in tables(name)),
             ]
         )

@@ -122,7 +122,7 @@ impl Shell<Request> for Cluster {
         if !self.keeps_receipts {
             (forward.stamp.turn, forward.stamp.after) = (None, 0);
         }
-        self.members[0].take(0, forward, false);
+        self.members[0].take(0, forward);
     }
 
     fn reply(&mut self, client: ClientId, _: Tag, reply: Reply) {

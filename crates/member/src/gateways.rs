@@ -12,13 +12,11 @@ use ebb_resp::Request;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
-use tokio::task::spawn_local;
 use tracing::debug;
 
 use crate::core::LinkId;
 use crate::member::Member;
 use crate::turns::Turns;
-use crate::warmers::Warmers;
 
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
@@ -34,7 +32,6 @@ pub struct Gateways {
     last_link: Cell<LinkId>,
     flushed: Notify,
     pub turns: Turns,
-    pub warmers: Warmers,
     pub sent_bytes: Cell<u64>,
     pub received_bytes: Cell<u64>,
 }
@@ -94,20 +91,11 @@ async fn read_requests(
         while let Some(forward) = next {
             let mut core = member.feed();
             let request = forward.operation.as_ref();
-            let warming = request.and_then(|request| gateways.warmers.warm(&core, request));
-            let (slot, id) = (forward.stamp.slot, forward.id);
             gateways.received_bytes.update(|bytes| bytes + request.map_or(0, Request::bytes) as u64);
             gateways.turns.note_request(core.now());
             let unread_for = core.now().saturating_sub(busy_since);
             core.note_unread_for(unread_for);
-            core.take(link, forward, warming.is_some());
-            if let Some(warming) = warming {
-                let member = member.clone();
-                spawn_local(async move {
-                    let was_read = warming.await.is_err();
-                    member.feed().warmed(link, slot, id, was_read);
-                });
-            }
+            core.take(link, forward);
             next = if gateways.turns.is_over() { None } else { frames.buffered()? };
         }
     }

@@ -23,6 +23,5 @@ mod space;
 mod start;
 mod turns;
 mod volume;
-mod warmers;
 
 pub use start::run;

@@ -12,14 +12,14 @@ use ebb_protocol::control::Report;
 use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::slots::slot_of_rank;
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{Damage, Store};
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::Routing;
 use ebb_resp::old_receipt_key;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 use tokio::task::coop::consume_budget;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
 
@@ -157,13 +157,23 @@ async fn count_old_receipts(member: &Member) {
         let (mut node, mut found) = (member.node.borrow_mut(), member.map_feed.old_receipts.borrow_mut());
         let slot = slot_of_rank(node.routing().sharding().ranks(shard).start)?;
         let lane = found.get(&shard).unwrap_or(&0) + 1;
-        node.is_serving(shard).then(|| node.store_mut().get(shard, &old_receipt_key(slot, lane)))?.ok()??;
-        found.insert(shard, lane);
-        Some(())
+        let value =
+            node.is_serving(shard).then(|| node.store_mut().get(shard, &old_receipt_key(slot, lane)))?;
+        if value != Err(Damage::Pending) {
+            value.ok()??;
+            found.insert(shard, lane);
+        }
+        Some(node.store_mut().take_pending_reads())
     };
     let shards = member.node.borrow().store().shards();
     for shard in shards {
-        while find_next(shard).is_some() {
+        let mut held = Vec::new();
+        while let Some(reads) = find_next(shard) {
+            reads.iter().for_each(|read| read.clone().start(member.now()));
+            while !reads.iter().all(|read| read.is_done()) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            held.extend(reads);
             consume_budget().await;
         }
         consume_budget().await;

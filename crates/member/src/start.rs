@@ -74,9 +74,10 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     huge_pages::suit_folder(&volume.data);
     let boot = BootId(rand::random());
     let (wake, batching) = (Arc::new(Notify::new()), Arc::new(Batching::default()));
-    let store = open_store(&launch, &volume, boot, wake.clone(), batching.clone())
+    let mut store = open_store(&launch, &volume, boot, wake.clone(), batching.clone())
         .context("cannot open the volume's data")?;
     volume.keep(&store).context("cannot stamp the volume")?;
+    store.read_in_background();
     info!(member = %launch.member, %boot, address = %launch.address, "started");
     let lingering = batching.clone();
     let mut runtime = Builder::new_current_thread();

@@ -1,6 +1,6 @@
 //! Keeps clients' requests from holding up the event loop.
 //!
-//! A read that wasn't warmed may wait for the disk. A pipeline of them would take seconds, in which the member
+//! A deep pipeline of large requests may take seconds, in which the member
 //! sends no heartbeat and no acknowledgement, and is taken for dead.
 
 use std::cell::Cell;

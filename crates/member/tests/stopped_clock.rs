@@ -146,7 +146,6 @@ impl Cluster {
                 sent: None,
                 operation: Some(op),
             },
-            false,
         );
     }
 

@@ -287,7 +287,7 @@ impl<H: Hardware> World<H> {
                 process.core.obey(order);
             }
             Input::Order(_, None) => process.session = None,
-            Input::Request(request) => process.core.take(0, request.forward(now), false),
+            Input::Request(request) => process.core.take(0, request.forward(now)),
             Input::Wanted(to, request, waited) => self.offer(id, to, request, waited),
             Input::Finished(request, result) => process.core.copy_finished(request, result),
             Input::Synced(sync) => {

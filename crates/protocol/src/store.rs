@@ -1,6 +1,7 @@
 //! What replication needs from a disk.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::log::{Checksum, Entry, LogShape, Position};
 use crate::read_back::Exclusion;
 use crate::sharding::Sharding;
 use crate::value::Value;
-use crate::{BootId, DiskId, ShardId};
+use crate::{BootId, DiskId, ShardId, Time};
 
 pub const HELD_LOG_BYTES: u64 = 64 << 20;
 
@@ -21,12 +22,24 @@ pub fn held_log_room(least: u64, tree_bytes: u64) -> u64 {
     least.max(tree_bytes / 2)
 }
 
-/// Stored bytes failed a checksum or couldn't be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("shard {shard} is damaged on this disk: {cause}")]
-pub struct Damage {
-    pub shard: ShardId,
-    pub cause: String,
+pub enum Damage {
+    /// Stored bytes failed a checksum or couldn't be read.
+    #[error("shard {shard} is damaged on this disk: {cause}")]
+    Damaged { shard: ShardId, cause: String },
+    /// Call again once the [`Store::take_pending_reads`] are done.
+    #[error("the read would wait for the disk")]
+    Pending,
+}
+
+/// A read that another thread makes. The store finds its result for as long as it is held, and dropping it calls it off.
+pub type PendingRead = Arc<dyn BackgroundRead>;
+
+pub trait BackgroundRead: Send + Sync {
+    /// Those whose callers have waited longest go first.
+    fn start(self: Arc<Self>, waiting_since: Time);
+    fn is_queued(&self) -> bool;
+    fn is_done(&self) -> bool;
 }
 
 /// A member's copy of one shard. The default, an empty tree and an empty log that meet at position 0,
@@ -141,7 +154,8 @@ pub enum Salvage<Copy> {
 /// Counts a process's syncs, from 1.
 pub type SyncId = u64;
 
-/// All of a member's replicas. No call waits for a write to the disk. Every change is visible at once,
+/// All of a member's replicas. No call waits for the disk: a read that would fails with [`Damage::Pending`].
+/// Every change is visible at once,
 /// and durable when [`Store::synced`] reaches the [`Store::pending_sync`] read after it. A crash keeps
 /// some prefix of the changes that weren't durable yet. What a store recovers is durable before it is used.
 pub trait Store {
@@ -188,6 +202,12 @@ pub trait Store {
     fn clock(&self, shard: ShardId) -> Option<&ClockRecord>;
     /// About when the next keys expire after that record. Those that have expired by it may be dropped at any time.
     fn next_deadline(&self, shard: ShardId) -> Option<u64>;
+    /// What the calls since the last one of this need from the disk. The store asks to be woken as each is done.
+    fn take_pending_reads(&mut self) -> Vec<PendingRead>;
+    /// Whether reads wait for the disk themselves, as they do at first. Returns the setting before.
+    fn set_blocking(&mut self, _blocks: bool) -> bool {
+        true
+    }
 
     /// Committed values of a full replica.
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage>;
@@ -216,15 +236,20 @@ pub trait Store {
     /// as a layer.
     fn fill_hole(&mut self, shard: ShardId, page: RowPage);
     /// What a tree that has no [`Self::rows`] at `from` can still read there, above and below its bad files.
-    fn layers(&self, _shard: ShardId, _from: &Place, _max_bytes: usize) -> Vec<Layer> {
-        Vec::new()
+    fn layers(&mut self, _shard: ShardId, _from: &Place, _max_bytes: usize) -> Result<Vec<Layer>, Damage> {
+        Ok(Vec::new())
     }
     /// Keeps another replica's layer, and fills the hole once the layers leave out no entry.
     fn add_layer(&mut self, _shard: ShardId, _layer: Layer) {}
     /// The ranks at which [`Self::rows`] fails, as far as that has lasted for a few seconds. They may overlap.
     fn holes(&self, shard: ShardId) -> Vec<Range<u64>>;
     /// The rows that [`Self::get`] can read, from a place in a hole up to that hole's end at most.
-    fn rows_in_hole(&self, shard: ShardId, from: &Place, max_bytes: usize) -> Option<RowPage>;
+    fn rows_in_hole(
+        &mut self,
+        shard: ShardId,
+        from: &Place,
+        max_bytes: usize,
+    ) -> Result<Option<RowPage>, Damage>;
     /// Starts or goes on with a mend of the whole committed tree that leaves the replica as it is. The result is a copy
     /// at `position`. A commit starts it again, and [`Self::mend`] calls it off.
     fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<Self::Copy>;

@@ -17,7 +17,7 @@ use ebb_protocol::log::{Effect, Entry, EntryId, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Forced, Proposal, Replica};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::read_back::Exclusion;
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{Damage, PendingRead, Store};
 use ebb_protocol::{BootId, COPIES, MemberId, Time};
 
 use crate::candidate::Candidate;
@@ -29,7 +29,7 @@ use crate::overlay::{Overlay, View};
 use crate::progress::{Part, Progress};
 use crate::proof::Proof;
 use crate::receipts::Budget;
-use crate::requests::{Request, Waiter, Waiters};
+use crate::requests::{Deferred, Request, Waiter, Waiters};
 use crate::timing;
 use crate::tokens::Tokens;
 
@@ -249,10 +249,15 @@ impl Leader {
         &mut self,
         local: &mut Local<S, O::Reply>,
         waiters: &mut Waiters<O>,
+        deferred: &mut Vec<Deferred<O>>,
         request: Request<O>,
         have_holes_lasted: bool,
     ) {
         assert!(self.serving_since.is_some(), "no request runs before the epoch serves");
+        local.await_reads(self.term.shard);
+        if deferred.iter().any(|earlier| earlier.operation.slot() == request.operation.slot()) {
+            return deferred.push(self.defer(local, request));
+        }
         if local.value_bytes_read > BURST_BYTES
             || (request.operation.may_write() && self.overlay.is_stalled(local.now))
         {
@@ -260,7 +265,10 @@ impl Leader {
         }
         self.overlay.tokens.window = local.once_window;
         let mut view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
-        let mut reply = request.operation.run_once(&mut view).ok();
+        let mut reply = match request.operation.run_once(&mut view) {
+            Err(Damage::Pending) => return deferred.push(self.defer(local, request)),
+            reply => reply.ok(),
+        };
         if let Some(reason) = view.lacks_the_time {
             return local.reply(request.ticket, Outcome::ClusterDown(reason));
         }
@@ -286,6 +294,27 @@ impl Leader {
             self.term.epoch,
             Waiter { request, reply, index, checksum: self.checksums.last(), round, has_scanned },
         );
+    }
+
+    fn defer<S: Store, O: Operation>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        request: Request<O>,
+    ) -> Deferred<O> {
+        let Request { ticket, operation, .. } = request;
+        Deferred { ticket, reads: self.read_ahead(local, &operation), operation }
+    }
+
+    /// All that an operation is likely to need from the disk, so that it can be read at once.
+    pub fn read_ahead<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        operation: &impl Operation,
+    ) -> Vec<PendingRead> {
+        let mut view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
+        view.is_rehearsal = true;
+        let _ = operation.run(&mut view);
+        local.store.take_pending_reads()
     }
 
     /// Returns whether it added an entry.

@@ -22,6 +22,7 @@
 //! A promise to refuse older epochs lives only in memory: epochs name each replica's boot, so a
 //! restarted process refuses them all anyway.
 
+mod awaited;
 mod candidate;
 mod catch_up;
 mod checksum;
@@ -59,6 +60,7 @@ pub use message::Message;
 pub use node::Node;
 pub use progress::WINDOW;
 pub use receipts::SESSIONS;
+pub use requests::Deferred;
 pub use routing::Routing;
 pub use sending::Verdict;
 pub use timing::TICK;

@@ -13,6 +13,7 @@ use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::waits::Waits;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
+use crate::awaited::Awaited;
 use crate::candidate::Rebuilds;
 use crate::commits::Commits;
 use crate::copying::CopyRequest;
@@ -83,6 +84,7 @@ pub(crate) struct Local<S, Reply> {
     pub window: usize,
     pub waits: Waits,
     pub rebuilds: Rebuilds,
+    pub awaited: Awaited,
     syncing: VecDeque<(SyncId, Durable)>,
     stopwatch: Stopwatch<SyncId>,
 }
@@ -109,6 +111,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             window: WINDOW,
             waits: Waits::default(),
             rebuilds: Rebuilds::default(),
+            awaited: Awaited::default(),
             syncing: VecDeque::new(),
             stopwatch: Stopwatch::default(),
         }
@@ -138,6 +141,13 @@ impl<S: Store, Reply> Local<S, Reply> {
     /// This member's place in an epoch, if the epoch names this very process.
     pub fn my_part<'a>(&self, epoch: &'a Epoch) -> Option<&'a Replica> {
         epoch.replica(self.me).filter(|replica| replica.boot == self.boot)
+    }
+
+    /// Has the shard flushed again once the disk has given what the last calls lacked. Returns whether they lacked any.
+    pub fn await_reads(&mut self, shard: impl Into<Option<ShardId>>) -> bool {
+        let (shard, reads) = (shard.into(), self.store.take_pending_reads());
+        reads.iter().for_each(|read| self.awaited.add(shard, read.clone(), self.now));
+        !reads.is_empty()
     }
 
     pub fn since(&self, earlier: Time) -> Time {
@@ -291,7 +301,7 @@ impl<S: Store, Reply> Local<S, Reply> {
         let shard = term.shard;
         let (is_whole, last) = (self.log(shard).base.index == 0, self.log(shard).last().index);
         let mut batches = Vec::new();
-        let mut next = 1;
+        let (mut next, blocked) = (1, self.store.set_blocking(true));
         while is_whole
             && next <= last
             && let Ok(entries) = self.store.entries(shard, next, BATCH_BYTES)
@@ -299,6 +309,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             next += entries.len() as u64;
             batches.push(entries);
         }
+        self.store.set_blocking(blocked);
         self.store.discard(shard);
         batches.iter().for_each(|entries| self.store.append(shard, entries));
     }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Held, better_log, catch_up_from, logs_of, next_era, readable_log, rebuild};
-use ebb_protocol::store::{Place, Store, SyncId};
+use ebb_protocol::store::{Damage, Place, Store, SyncId};
 use ebb_protocol::{EpochNumber, MemberId, Time};
 
 use crate::leader::Leader;
@@ -150,16 +150,27 @@ impl Helping {
         }
         let mut in_hole = None;
         if has_tree && (connects || next_era(last.epoch) == era) {
-            if let Ok(page) = local.store.rows(shard, &hole.from, BATCH_BYTES) {
+            let page = local.store.rows(shard, &hole.from, BATCH_BYTES);
+            if matches!(page, Err(Damage::Pending)) {
+                return;
+            } else if let Ok(page) = page {
                 local.answer(primary, term, Answer::Rows(page));
                 if !is_behind {
                     return;
                 }
             } else {
-                for layer in local.store.layers(shard, &hole.from, BATCH_BYTES) {
+                let layers = local.store.layers(shard, &hole.from, BATCH_BYTES);
+                let rest = hole.is_salvage.then(|| local.store.rows_in_hole(shard, &hole.from, BATCH_BYTES));
+                let (Ok(layers), Ok(rest)) = (layers, rest.transpose()) else { return };
+                // Those that were read before it caught up aren't all that it has to give.
+                let are_old = layers.iter().any(|layer| layer.page.index < committed);
+                for layer in layers {
                     local.answer(primary, term, Answer::Layer(Box::new(layer)));
                 }
-                in_hole = hole.is_salvage.then(|| local.store.rows_in_hole(shard, &hole.from, BATCH_BYTES));
+                if are_old {
+                    return;
+                }
+                in_hole = rest;
             }
         }
         // One that is about to catch up may have more to give.

@@ -12,7 +12,7 @@ use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::recovery::Survey;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{PendingRead, Store};
 use ebb_protocol::waits::{Sidelined, Waits};
 use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 
@@ -23,7 +23,7 @@ use crate::lease::{Lease, LeaseMessage};
 use crate::local::{Local, Output, Term, Ticket};
 use crate::message::{Body, Message};
 use crate::receipts::Budget;
-use crate::requests::Request;
+use crate::requests::{Deferred, Request};
 use crate::routing::Routing;
 use crate::salvage::Salvage;
 use crate::sending::Verdict;
@@ -43,6 +43,7 @@ pub struct Node<S, O: Operation> {
     /// Requests that came before the first map.
     unrouted: VecDeque<Request<O>>,
     requests: u64,
+    deferred: Vec<Deferred<O>>,
     ticked: Time,
     /// `None` if the leader was last told that there are none.
     copies_reported_at: Option<Time>,
@@ -103,6 +104,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             fence: Fence::default(),
             unrouted: VecDeque::new(),
             requests: 0,
+            deferred: Vec::new(),
             ticked: now,
             copies_reported_at: None,
             sidelined: None,
@@ -186,9 +188,25 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.value_bytes_read
     }
 
+    /// In the order of their arrival. Due after each [`Self::request`] and [`Self::flush`], and before the next request.
+    pub fn take_deferred(&mut self) -> Vec<Deferred<O>> {
+        std::mem::take(&mut self.deferred)
+    }
+
+    /// For a request that has to wait its turn anyway.
+    pub fn read_ahead(&mut self, operation: &impl Operation) -> Vec<PendingRead> {
+        self.local.await_reads(None);
+        let shard = self.local.routing.shard_of(operation.slot()).and_then(|id| self.shards.all.get_mut(&id));
+        shard.map_or(Vec::new(), |shard| shard.read_ahead(&mut self.local, operation))
+    }
+
     fn route(&mut self, request: Request<O>) {
         match self.local.routing.shard_of(request.operation.slot()) {
-            Some(shard) => self.shards.touch(shard).request(&mut self.local, request),
+            Some(shard) => {
+                let shard = self.shards.touch(shard);
+                shard.request(&mut self.local, request);
+                self.deferred.append(&mut shard.deferred);
+            }
             None => self.unrouted.push_back(request),
         }
     }
@@ -421,8 +439,16 @@ impl<S: Store, O: Operation> Node<S, O> {
         for (id, shard) in &mut self.shards.all {
             swept.extend(shard.sweep_receipts(&mut self.local, &mut budget).then_some(*id));
         }
+        self.local.await_reads(None);
+        self.finish_reads();
         swept.iter().for_each(|id| _ = self.shards.touch(*id));
         !swept.is_empty()
+    }
+
+    fn finish_reads(&mut self) {
+        for shard in self.local.awaited.take_done(self.local.now) {
+            self.shards.touch(shard).read_done(&mut self.local);
+        }
     }
 
     /// An idle node needs no ticks.
@@ -452,6 +478,8 @@ impl<S: Store, O: Operation> Node<S, O> {
             for shard in self.local.store.maintain() {
                 self.shards.touch(shard).damage_changed(&self.local);
             }
+            self.local.await_reads(None);
+            self.finish_reads();
             while let Some(durable) = self.local.take_synced() {
                 self.shards.touch(durable.term.shard).synced(durable);
             }
@@ -462,6 +490,8 @@ impl<S: Store, O: Operation> Node<S, O> {
                 let shard = self.shards.all.get_mut(&id).expect("touched shards exist");
                 shard.is_touched = false;
                 shard.flush(&mut self.local);
+                self.local.await_reads(id);
+                self.deferred.append(&mut shard.deferred);
                 let state = self.local.store.state(id);
                 self.local.commits.note(id, state.log.position_at(state.committed).unwrap_or_default());
                 if shard.is_idle() && !shard.watches_routing() {

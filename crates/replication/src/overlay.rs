@@ -100,6 +100,8 @@ pub(crate) struct View<'a, S, R> {
     /// Its reply may hold a copy of each, wherever they came from.
     bytes_read: usize,
     pub has_scanned: bool,
+    /// Each key is looked up, but counts as absent, so that the operation goes on to its others. Nothing of it is kept.
+    pub is_rehearsal: bool,
     instant: Option<Instant>,
     needs_record: bool,
     /// Why the operation failed, if that was for want of the time, and not for damage.
@@ -124,6 +126,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             observed: 0,
             bytes_read: 0,
             has_scanned: false,
+            is_rehearsal: false,
             instant: None,
             needs_record: false,
             lacks_the_time: None,
@@ -146,6 +149,10 @@ impl<'a, S: Store, R> View<'a, S, R> {
     fn look_up(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
         if let Some(value) = self.writes.get(key) {
             return Ok(value.clone());
+        }
+        if self.is_rehearsal {
+            let _ = self.local.store.value(self.shard, key);
+            return Ok(None);
         }
         let value = match self.overlay.latest.get(key) {
             Some((index, value)) => {
@@ -175,7 +182,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
 
     fn fail(&mut self, reason: &'static str) -> Damage {
         self.lacks_the_time = Some(reason);
-        Damage { shard: self.shard, cause: reason.into() }
+        Damage::Damaged { shard: self.shard, cause: reason.into() }
     }
 
     fn last_index(&self) -> u64 {

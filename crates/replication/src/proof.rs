@@ -20,11 +20,21 @@ pub(crate) struct Proof {
     started: Time,
     asked: Time,
     was_committed: bool,
+    awaits_disk: bool,
 }
 
 impl Proof {
     pub fn new(nonce: u64, index: u64, exclusion: Exclusion, replicas: Vec<MemberId>, now: Time) -> Self {
-        Self { nonce, index, exclusion, missing: replicas, started: now, asked: now, was_committed: false }
+        Self {
+            nonce,
+            index,
+            exclusion,
+            missing: replicas,
+            started: now,
+            asked: now,
+            was_committed: false,
+            awaits_disk: false,
+        }
     }
 
     pub fn vouched(&mut self, member: MemberId) {
@@ -36,12 +46,15 @@ impl Proof {
         // A follower vouches only once it has synced the nonce. If that is slow to be heard of, it is asked meanwhile,
         // since a slow link leaves no time for two round trips.
         let is_committed = local.committed(term.shard) >= self.index;
-        if is_committed != self.was_committed || local.since(self.asked) > timing::RESEND {
-            (self.asked, self.was_committed) = (local.now, is_committed);
-            if is_committed && local.is_full(term.shard) && local.store.is_on_disk(term.shard, self.exclusion)
-            {
+        let is_due = is_committed != self.was_committed || local.since(self.asked) > timing::RESEND;
+        if (is_due || self.awaits_disk) && is_committed && local.is_full(term.shard) {
+            if local.store.is_on_disk(term.shard, self.exclusion) {
                 self.vouched(local.me);
             }
+            self.awaits_disk = local.await_reads(term.shard);
+        }
+        if is_due {
+            (self.asked, self.was_committed) = (local.now, is_committed);
             let me = local.me;
             for &member in self.missing.iter().filter(|&&member| member != me) {
                 local.ask(

@@ -65,8 +65,7 @@ pub(crate) struct Receipts {
     swept_at: Time,
 }
 
-/// What is left of one sweep, in all shards together. Any read may wait for the disk, and holds up the whole member,
-/// so a count of rows is not enough.
+/// What is left of one sweep, in all shards together. Rows may be large, so a count of them is not enough.
 pub(crate) struct Budget<'a> {
     rows: usize,
     has_time: &'a dyn Fn() -> bool,
@@ -238,12 +237,17 @@ impl Receipts {
                 if !budget.spend(1) {
                     break;
                 }
+                // Its list is in memory, since only an open one is found to be bulky.
                 self.bulky.pop_first();
                 let Ok((list, mut stored)) = self.open(store, shard, slot) else { continue };
-                let mut pages = BTreeSet::new();
+                let (mut pages, mut is_pending) = (BTreeSet::new(), false);
                 for seat in 0..list.seats.len() {
                     let is_due = list.seats[seat].is_bulky && is_silent(list.seats[seat].heard);
                     if !is_due || !budget.spend(SWEPT_SEAT_COST) {
+                        continue;
+                    }
+                    if matches!(list.cells(&mut stored, seat), Err(Damage::Pending)) {
+                        is_pending = true;
                         continue;
                     }
                     // The store reports damage. The seat is tried again after another silence.
@@ -262,13 +266,18 @@ impl Receipts {
                 rows.extend(pages.into_iter().map(|page| list.page_row(slot, page)));
                 let next = list.first_heard();
                 self.bulky.extend(next.map(|heard| (heard, slot)));
-            } else if let Some(slot) = slots.clone().nth(self.searched).filter(|_| budget.spend(1)) {
-                self.searched += 1;
-                if !self.slots.contains_key(&slot)
-                    && self.open(store, shard, slot).is_ok_and(|(list, _)| list.first_heard().is_none())
-                {
-                    self.slots.remove(&slot);
+                if is_pending {
+                    break;
                 }
+            } else if let Some(slot) = slots.clone().nth(self.searched).filter(|_| budget.spend(1)) {
+                if !self.slots.contains_key(&slot) {
+                    match self.open(store, shard, slot).map(|(list, _)| list.first_heard()) {
+                        Err(Damage::Pending) => break,
+                        Ok(None) => _ = self.slots.remove(&slot),
+                        _ => {}
+                    }
+                }
+                self.searched += 1;
             } else {
                 break;
             }
@@ -365,12 +374,21 @@ impl<S: Store> Stored<'_, S> {
 
     fn cells(&mut self, seat: usize) -> Result<VecDeque<Cell>, Damage> {
         let mut cells = Vec::new();
-        while let Some(row) = self.row(&cell_key(self.slot, seat, cells.len() as u32))? {
+        while let Some(row) = self.cell(seat, cells.len() as u32)? {
             let (number, _) = decode_cell(&row).ok_or_else(|| self.malformed())?;
             cells.push(Cell { place: cells.len() as u32, number, index: 0 });
         }
         cells.sort_unstable_by_key(|cell| cell.number);
         Ok(cells.into())
+    }
+
+    /// If it is pending, as many again as have been found are read beside it.
+    fn cell(&mut self, seat: usize, place: u32) -> Result<Option<Bytes>, Damage> {
+        let row = self.row(&cell_key(self.slot, seat, place));
+        if row == Err(Damage::Pending) {
+            (place + 1..=2 * place + 1).for_each(|later| _ = self.row(&cell_key(self.slot, seat, later)));
+        }
+        row
     }
 
     /// `None` if it was dropped.
@@ -393,7 +411,7 @@ impl<S: Store> Stored<'_, S> {
     }
 
     fn malformed(&self) -> Damage {
-        Damage { shard: self.shard, cause: "a receipt is missing or malformed".into() }
+        Damage::Damaged { shard: self.shard, cause: "a receipt is missing or malformed".into() }
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use ebb_protocol::log::Checksum;
 use ebb_protocol::map::Activation;
 use ebb_protocol::operation::{Operation, Outcome};
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{PendingRead, Store};
 use ebb_protocol::{EpochNumber, ShardId, Time};
 
 use crate::local::{Local, Ticket};
@@ -20,6 +20,14 @@ pub(crate) struct Request<O> {
     pub sequence: u64,
     pub arrived: Time,
     pub operation: O,
+}
+
+/// A request that is handed back unanswered, because it needs the disk, or follows one on its slot that does. It is to be
+/// made again once the reads are done, and they are to be held until then.
+pub struct Deferred<O> {
+    pub ticket: Ticket,
+    pub operation: O,
+    pub reads: Vec<PendingRead>,
 }
 
 pub(crate) struct Waiter<O: Operation> {

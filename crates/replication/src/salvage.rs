@@ -21,7 +21,7 @@ use ebb_protocol::log::{Effect, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::slots::slot_of_rank;
-use ebb_protocol::store::{self, Place, Ranks, RowPage, Store, end_rank};
+use ebb_protocol::store::{self, Damage, Place, Ranks, RowPage, Store, end_rank};
 use ebb_protocol::{MemberId, Time};
 
 use crate::candidate::Candidate;
@@ -104,7 +104,11 @@ impl Salvage {
                 self.asking.ask(local, term, record, &from, true);
                 return self.hole.as_ref().is_some_and(|(_, since)| local.since(*since) > PATIENCE);
             }
-            let Some(page) = self.what_is_left(local, term, &from) else { return true };
+            let page = local.store.rows_in_hole(shard, &from, BATCH_BYTES).and_then(|own| match own {
+                Some(own) => Ok(self.what_is_left(local, term, &from, own)),
+                None => local.store.rows(shard, &from, BATCH_BYTES).map(Some),
+            });
+            let Ok(Some(page)) = page else { return !matches!(page, Err(Damage::Pending)) };
             local.store.fill_hole(shard, page);
         }
     }
@@ -120,10 +124,8 @@ impl Salvage {
         local: &mut Local<S, R>,
         term: Term,
         from: &Place,
+        own: RowPage,
     ) -> Option<RowPage> {
-        let Some(own) = local.store.rows_in_hole(term.shard, from, BATCH_BYTES) else {
-            return local.store.rows(term.shard, from, BATCH_BYTES).ok();
-        };
         let pages = || self.rests.values().flatten().filter(|page| page.index == own.index).chain([&own]);
         let next = pages().filter_map(|page| page.next.clone()).min();
         let mut rows = BTreeMap::from_iter(pages().flat_map(|page| page.rows.iter().cloned()));

@@ -9,7 +9,7 @@ use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::operation::{Operation, Outcome, TOO_FEW_ZONES};
 use ebb_protocol::read_back::Exclusion;
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{PendingRead, Store};
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::candidate::Candidate;
@@ -20,13 +20,15 @@ use crate::local::{Durable, Local, Term};
 use crate::mending::{self, Helping, Mending};
 use crate::message::{Answer, Ask};
 use crate::receipts::Budget;
-use crate::requests::{Request, Waiters, take_from};
+use crate::requests::{Deferred, Request, Waiters, take_from};
 use crate::salvage::Salvage;
 use crate::sending::{self, Verdict};
 use crate::timing;
 
 const NO_PRIMARY: &str = "the shard has no primary that can serve; `ebb status` says what it waits for";
 const NO_LEASE: &str = "the shard's primary can't reach most of the cluster; see `ebb status`";
+/// Any others are asked again.
+const MOST_UNANSWERED: usize = 8;
 
 enum Role {
     Bystander,
@@ -55,6 +57,10 @@ pub(crate) struct Shard<O: Operation> {
     /// Requests that haven't run, in arrival order.
     held: VecDeque<Request<O>>,
     waiters: Waiters<O>,
+    /// For the node to hand back.
+    pub deferred: Vec<Deferred<O>>,
+    /// They wait for the disk.
+    unanswered: Vec<(MemberId, Term, Ask)>,
     reported: Vec<(Term, ShardNews)>,
     reported_at: Time,
     /// Whether the node has this shard on its list to flush.
@@ -78,6 +84,8 @@ impl<O: Operation> Shard<O> {
             was_damaged: false,
             held: VecDeque::new(),
             waiters: Waiters::new(),
+            deferred: Vec::new(),
+            unanswered: Vec::new(),
             reported: Vec::new(),
             reported_at: Time::ZERO,
             is_touched: false,
@@ -91,6 +99,7 @@ impl<O: Operation> Shard<O> {
         self.copying.follow_order(local, None, false);
         (self.record, self.role, self.copy_caller) = (record, Role::Bystander, None);
         self.waiters.give_up_scans(local);
+        self.unanswered.clear();
         let fork = |&id| {
             let slots = local.store.sharding().slots(id);
             Self {
@@ -288,6 +297,37 @@ impl<O: Operation> Shard<O> {
         if (is_for_another_boot && Guard::BootIds.holds()) || !self.promise(local, term.epoch) {
             return;
         }
+        let needs_disk =
+            matches!(ask, Ask::Fetch { .. } | Ask::Rows(_) | Ask::Committed { .. } | Ask::Vouch { .. });
+        let again = needs_disk.then(|| ask.clone());
+        self.answer(local, from, term, ask);
+        if local.await_reads(self.id)
+            && let Some(ask) = again
+        {
+            self.unanswered.truncate(MOST_UNANSWERED - 1);
+            self.unanswered.push((from, term, ask));
+        }
+    }
+
+    /// The disk has given something that it waited for.
+    pub fn read_done<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        for (from, term, ask) in std::mem::take(&mut self.unanswered) {
+            self.asked(local, from, term, ask);
+        }
+    }
+
+    pub fn read_ahead<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        operation: &impl Operation,
+    ) -> Vec<PendingRead> {
+        match &mut self.role {
+            Role::Leader(leader) if leader.serving_since.is_some() => leader.read_ahead(local, operation),
+            _ => Vec::new(),
+        }
+    }
+
+    fn answer<S: Store>(&mut self, local: &mut Local<S, O::Reply>, from: MemberId, term: Term, ask: Ask) {
         match ask {
             Ask::Seal { old_boot, log } => {
                 let testimony = local.testimony(self.id, old_boot, &log);
@@ -465,7 +505,13 @@ impl<O: Operation> Shard<O> {
                 if is_refused(&request) {
                     local.reply(request.ticket, Outcome::ClusterDown(TOO_FEW_ZONES));
                 } else {
-                    leader.run(local, &mut self.waiters, request, self.mending.have_holes_lasted(local));
+                    leader.run(
+                        local,
+                        &mut self.waiters,
+                        &mut self.deferred,
+                        request,
+                        self.mending.have_holes_lasted(local),
+                    );
                 }
             }
             return;

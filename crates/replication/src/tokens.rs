@@ -153,7 +153,14 @@ impl Tokens {
                 break;
             }
             swept_bytes += page_bytes;
-            let next = self.sweep_page(store, &mut sweep, page_bytes, (window, now), &mut rows);
+            let Ok(next) = self.sweep_page(store, &mut sweep, page_bytes, (window, now), &mut rows) else {
+                // The other slots that are due are read meanwhile.
+                let later = (slot + 1..self.slots.end).take(self.due.div_duration_f64(slot_length) as usize);
+                for slot in later.take_while(|_| budget.spend(1)) {
+                    let _ = store.rows(self.shard, &(first_rank(slot), Bytes::new()), FIRST_PAGE_BYTES);
+                }
+                break;
+            };
             sweep.cursor = next.filter(|next| Token::ranks(slot).contains(next)).unwrap_or_else(|| {
                 self.due -= slot_length;
                 first_rank(slot + 1)
@@ -166,7 +173,7 @@ impl Tokens {
         rows
     }
 
-    /// Returns the rank to go on from, if there is one.
+    /// Returns the rank to go on from, if there is one. It fails only if the page is pending.
     fn sweep_page(
         &self,
         store: &mut impl Store,
@@ -174,11 +181,14 @@ impl Tokens {
         page_bytes: usize,
         (window, now): (Duration, Time),
         rows: &mut Vec<Effect>,
-    ) -> Option<u64> {
-        let slot = slot_of_rank(sweep.cursor)?;
-        let Ok(page) = store.rows(self.shard, &(sweep.cursor, Bytes::new()), page_bytes) else {
-            sweep.pass = Pass::HasTokens;
-            return None;
+    ) -> Result<Option<u64>, Damage> {
+        let Some(slot) = slot_of_rank(sweep.cursor) else { return Ok(None) };
+        let page = match store.rows(self.shard, &(sweep.cursor, Bytes::new()), page_bytes) {
+            Err(Damage::Damaged { .. }) => {
+                sweep.pass = Pass::HasTokens;
+                return Ok(None);
+            }
+            page => page?,
         };
         // A page may end among the rows of one rank, which are then all left to the next.
         let end = page.next.map(|(rank, _)| rank);
@@ -200,7 +210,7 @@ impl Tokens {
                 }
             }
         }
-        end
+        Ok(end)
     }
 
     fn end_pass(&self, sweep: &mut Sweep) {
@@ -239,6 +249,6 @@ impl Tokens {
     }
 
     fn malformed(&self) -> Damage {
-        Damage { shard: self.shard, cause: "a row of ONCE is malformed".into() }
+        Damage::Damaged { shard: self.shard, cause: "a row of ONCE is malformed".into() }
     }
 }

@@ -19,7 +19,7 @@ mod rules;
 
 pub use disk::{
     Admission, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options, Unlimited,
-    Warming, check_format, origin_of, unshare,
+    check_format, origin_of, unshare,
 };
 pub use disk_usage::{DISK_USAGE_FILE, Owner, SpaceMeter};
 pub use mark::Mark;

@@ -3,6 +3,7 @@
 
 mod copies;
 mod holes;
+mod misses;
 mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,7 +18,7 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
-    Damage, KeyPage, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
+    Damage, KeyPage, PendingRead, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
 };
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -25,6 +26,7 @@ use ebb_protocol::{BootId, DiskId, ShardId};
 use self::copies::FilesName;
 pub use self::copies::MemoryCopy;
 use self::holes::Holes;
+use self::misses::Misses;
 use self::read_back::ReadBack;
 use crate::mark::{Found, Mark, Reach};
 use crate::memtable::{self, Memtable};
@@ -239,6 +241,7 @@ pub struct MemoryStore {
     salvages: BTreeMap<ShardId, Replica>,
     copied_bytes: u64,
     fails_reads: bool,
+    misses: Misses,
     read_back: ReadBack,
     damage_news: Vec<ShardId>,
     synced: SyncId,
@@ -271,6 +274,7 @@ impl MemoryStore {
             salvages: BTreeMap::new(),
             copied_bytes: 0,
             fails_reads: false,
+            misses: Misses::default(),
             read_back: ReadBack::default(),
             damage_news: Vec::new(),
             synced: 0,
@@ -455,16 +459,23 @@ impl Store for MemoryStore {
         replica.tree.deadlines.next_from(replica.millis())
     }
 
+    fn take_pending_reads(&mut self) -> Vec<PendingRead> {
+        self.misses.take()
+    }
+
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {
+        self.misses.check()?;
         self.value_at(shard, rank_of(key), key)
     }
 
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        self.misses.check()?;
         let Some(rank) = receipt_rank(key) else { return Ok(None) };
         Ok(self.value_at(shard, rank, key)?.map(|value| value.bytes))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+        self.misses.check()?;
         let end = self.sharding().ranks(shard).end;
         self.read(shard, |replica| {
             memtable::page(replica.rows_from(&(from_rank, Bytes::new())), end, limit).ok()
@@ -510,10 +521,12 @@ impl Store for MemoryStore {
         suspect.map_or(Vec::new(), |replica| replica.holes.ranks())
     }
 
-    fn rows_in_hole(&self, shard: ShardId, from: &Place, _: usize) -> Option<RowPage> {
-        let replica = self.visible.replicas.get(&shard)?;
-        let next = Some(replica.holes.end_of(from)?).filter(|end| end.0 < self.sharding().ranks(shard).end);
-        Some(RowPage { index: replica.state.committed, from: from.clone(), rows: Vec::new(), next })
+    fn rows_in_hole(&mut self, shard: ShardId, from: &Place, _: usize) -> Result<Option<RowPage>, Damage> {
+        let end = self.visible.replicas.get(&shard).and_then(|replica| replica.holes.end_of(from));
+        Ok(end.map(|end| {
+            let next = Some(end).filter(|end| end.0 < self.sharding().ranks(shard).end);
+            RowPage { index: self.state(shard).committed, from: from.clone(), rows: Vec::new(), next }
+        }))
     }
 
     fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<MemoryCopy> {

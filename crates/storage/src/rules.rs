@@ -39,7 +39,7 @@ pub fn install(state: &mut ReplicaState, copy: Position) -> bool {
 }
 
 pub fn no_tree(shard: ShardId) -> Damage {
-    Damage { shard, cause: "it has only a log".into() }
+    Damage::Damaged { shard, cause: "it has only a log".into() }
 }
 
 /// The position that a copy made now would cover, or why none can be made.

@@ -14,6 +14,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
@@ -47,6 +48,11 @@ ssize_t read(int fd, void *bytes, size_t length) {
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
     if (fails(fd, "slow", 0)) usleep(20000);
     return REAL(pread64)(fd, bytes, length, offset);
+}
+
+/* A slow volume has nothing in the kernel's cache. */
+ssize_t preadv2(int fd, const struct iovec *parts, int count, off_t offset, int flags) {
+    return fails(fd, "slow", EAGAIN) ? -1 : REAL(preadv2)(fd, parts, count, offset, flags);
 }
 
 static int sync_fails(int fd) {

@@ -267,7 +267,6 @@ fn a_pipeline_of_reads_from_a_slow_disk_is_not_taken_for_a_death() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
 fn a_pipeline_keeps_its_order_while_its_reads_wait_for_the_disk_together() {
     let trial = Trial::start_interposed("members: 3, coordinators: 3, shards: 1, config: {cacheSize: 1MiB}");
     let endpoint = Endpoint::parse(&trial.url).unwrap();

@@ -1,6 +1,6 @@
 //! When a gateway's request may start.
 //!
-//! It starts at once, unless its keys are being read from the disk, too many bytes are under way, or its link has
+//! It starts at once, unless it needs something from the disk, too many bytes are under way, or its link has
 //! too many answers to send. Then it waits, and so do its link's later requests on that slot. Other slots pass it,
 //! since one link carries many clients.
 //!
@@ -13,8 +13,9 @@ use std::time::Duration;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
 use ebb_protocol::operation::{HOLD, Outcome, Serials};
 use ebb_protocol::slots::SLOTS;
+use ebb_protocol::store::PendingRead;
 use ebb_protocol::{ShardId, Time};
-use ebb_replication::{Node, Ticket};
+use ebb_replication::{Deferred, Node, Ticket};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -38,6 +39,8 @@ const LINK_BYTES: usize = 8 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// So that a long line doesn't hold up heartbeats.
 const STARTS_IN_A_BATCH: usize = 1024;
+/// So many requests of a line have their keys read beside the first's.
+const READ_AHEAD: usize = 1024;
 
 /// The caller's name for a connection from a gateway. None is used twice.
 pub type LinkId = u64;
@@ -69,19 +72,10 @@ struct Link {
 
 struct Waiting<C> {
     forward: Forward<C>,
-    rows: Rows,
+    /// All that it has needed from the disk so far.
+    reads: Vec<PendingRead>,
     /// At the socket.
     arrived: Time,
-}
-
-/// Those that a request reads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Rows {
-    Unasked,
-    Cold,
-    Warmed,
-    /// The disk's queue was too long.
-    Skipped,
 }
 
 struct Started {
@@ -96,6 +90,8 @@ struct Started {
     queued: Duration,
     /// Before it arrived.
     age: Duration,
+    /// Kept only until it is known whether it is handed back at once.
+    reads: Vec<PendingRead>,
 }
 
 impl<C> Default for Admission<C> {
@@ -126,7 +122,6 @@ impl<C: Command> Admission<C> {
         node: &mut Node<S, Forwarded<C>>,
         link: LinkId,
         mut forward: Forward<C>,
-        is_cold: bool,
     ) {
         self.clock.set(node.now());
         self.clock.catch_up(forward.stamp.turn.unwrap_or_default().lifetime.sent);
@@ -134,27 +129,62 @@ impl<C: Command> Admission<C> {
             turn.serials.arrived = self.clock.next_serial();
         }
         let slot = forward.stamp.slot;
+        self.links.entry(link).or_default();
         if usize::from(slot) >= SLOTS || forward.operation.as_ref().is_some_and(|it| it.slot() != slot) {
             let verdict = Verdict::Unavailable("the gateway named the wrong slot".into());
             return self.give(link, forward.id, 0, Duration::ZERO, verdict);
         }
         let sent = forward.sent.or(forward.stamp.turn.map(|turn| turn.lifetime.sent)).unwrap_or_default();
         let arrived = node.now().saturating_sub(self.unread_for.min(self.clock.now().saturating_sub(sent)));
-        let request = Waiting { forward, rows: if is_cold { Rows::Cold } else { Rows::Unasked }, arrived };
+        let mut request = Waiting { forward, reads: Vec::new(), arrived };
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
             return self.start(node, link, request);
         }
         self.links.entry(link).or_default().waiting_bytes += request.bytes();
         let line = self.lines.entry((link, slot)).or_default();
         self.turns.extend(line.is_empty().then_some((link, slot)));
+        if let Some(command) = &request.forward.operation
+            && line.len() < READ_AHEAD
+            && line.front().is_some_and(|first| !first.reads.is_empty())
+        {
+            request.wait_for(node.read_ahead(command));
+        }
         line.push_back(request);
     }
 
-    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId, was_read: bool) {
-        let mut line = self.lines.get_mut(&(link, slot)).into_iter().flatten();
-        if let Some(request) = line.find(|request| request.forward.id == id) {
-            request.rows = if was_read { Rows::Warmed } else { Rows::Skipped };
+    /// Puts the requests that the node hands back at the heads of their lines.
+    pub fn take_back<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>) {
+        for Deferred { ticket, operation: Forwarded { stamp, command, .. }, reads } in
+            node.take_deferred().into_iter().rev()
+        {
+            let Started { link, id, arrived, age, reads: earlier, .. } = self.end(ticket);
+            let mut request = Waiting {
+                forward: Forward {
+                    id,
+                    stamp,
+                    sent: None,
+                    age_micros: age.as_micros() as u32,
+                    operation: command,
+                },
+                reads: earlier,
+                arrived,
+            };
+            let Some(open) = self.links.get_mut(&link) else { continue };
+            open.waiting_bytes += request.bytes();
+            request.wait_for(reads);
+            // A line that is having its turn may be empty.
+            let turn = (link, stamp.slot);
+            self.turns.extend((!self.lines.contains_key(&turn)).then_some(turn));
+            self.lines.entry(turn).or_default().push_front(request);
         }
+    }
+
+    fn end(&mut self, ticket: Ticket) -> Started {
+        let started = self.started.remove(ticket as usize);
+        self.read_bytes -= started.read_bytes;
+        self.started_bytes -= started.bytes;
+        *self.started_bytes_of.get_mut(&started.shard).expect("it was counted") -= started.bytes;
+        started
     }
 
     pub fn has_room_for(&self, link: LinkId) -> bool {
@@ -224,18 +254,18 @@ impl<C: Command> Admission<C> {
                 && self.read_bytes < MOST_BYTES
                 && (self.started_bytes < MOST_BYTES || request.bytes() <= SMALL_REQUEST_BYTES)
         };
-        request.rows != Rows::Cold
+        (!request.awaits_disk() || request.is_overdue(node.now()))
             && self.links.get(&link).is_none_or(|link| link.unsent_bytes < LINK_BYTES)
             && (self.started_bytes < busy_bytes || has_share())
     }
 
     fn start<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>, link: LinkId, request: Waiting<C>) {
-        let (bytes, arrived) = (request.bytes(), request.arrived);
+        let (bytes, arrived, awaits_disk) = (request.bytes(), request.arrived, request.awaits_disk());
         let Forward { id, stamp, age_micros, operation: command, .. } = request.forward;
         let (may_write, queued) = (command.as_ref().map(C::may_write), node.now().saturating_sub(arrived));
         let arrival = stamp.turn.unwrap_or_default().serials.arrived;
-        let is_plain_read = request.rows == Rows::Unasked && stamp.turn.is_none() && may_write == Some(false);
-        if request.rows == Rows::Skipped || is_plain_read && queued >= HOLD {
+        let is_plain_read = request.reads.is_empty() && stamp.turn.is_none() && may_write == Some(false);
+        if awaits_disk || is_plain_read && queued >= HOLD {
             return self.give(link, id, arrival, queued, Verdict::Late);
         }
         let shard = node.routing().shard_of(stamp.slot);
@@ -252,10 +282,12 @@ impl<C: Command> Admission<C> {
         let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
         let forwarded = Forwarded { stamp, command, lacks_room, is_shard_full, clock: self.clock.clone() };
         let place = self.started.vacant_entry();
-        let read_bytes = node.request(place.key() as Ticket, forwarded);
+        let ticket = place.key();
+        let read_bytes = node.request(ticket as Ticket, forwarded);
         let bytes = bytes + read_bytes;
         let age = Duration::from_micros(age_micros.into());
         place.insert(Started {
+            reads: request.reads,
             link,
             id,
             shard,
@@ -270,6 +302,8 @@ impl<C: Command> Admission<C> {
         self.read_bytes += read_bytes;
         self.started_bytes += bytes;
         *self.started_bytes_of.entry(shard).or_default() += bytes;
+        self.take_back(node);
+        self.started.get_mut(ticket).into_iter().for_each(|started| started.reads = Vec::new());
     }
 
     pub fn answer<S: MemberStore>(
@@ -278,11 +312,7 @@ impl<C: Command> Admission<C> {
         ticket: Ticket,
         outcome: Outcome<Verdict>,
     ) {
-        let Started { link, id, shard, bytes, read_bytes, may_write, arrived, arrival, queued, age } =
-            self.started.remove(ticket as usize);
-        self.read_bytes -= read_bytes;
-        self.started_bytes -= bytes;
-        *self.started_bytes_of.get_mut(&shard).expect("it was counted") -= bytes;
+        let Started { link, id, shard, may_write, arrived, arrival, queued, age, .. } = self.end(ticket);
         self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived), age);
         let verdict = match outcome {
             Outcome::Done(verdict) => verdict,
@@ -310,6 +340,21 @@ impl<C: Command> Admission<C> {
 }
 
 impl<C: Command> Waiting<C> {
+    fn awaits_disk(&self) -> bool {
+        self.reads.iter().rev().any(|read| !read.is_done())
+    }
+
+    /// The oldest go first, so in an overload every read begins only just in time. It is given as long again to end.
+    fn is_overdue(&self, now: Time) -> bool {
+        let waited = now.saturating_sub(self.arrived);
+        waited >= 2 * HOLD || waited >= HOLD && self.reads.iter().any(|read| read.is_queued())
+    }
+
+    fn wait_for(&mut self, reads: Vec<PendingRead>) {
+        reads.iter().for_each(|read| read.clone().start(self.arrived));
+        self.reads.extend(reads);
+    }
+
     fn bytes(&self) -> usize {
         REQUEST_OVERHEAD_BYTES + self.forward.operation.as_ref().map_or(0, C::bytes)
     }

@@ -25,7 +25,7 @@ use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use ebb_gateway::wire::{Answer, CopyId, Forward};
+use ebb_gateway::wire::{Answer, Forward};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::log::{EntryId, Position};
@@ -285,6 +285,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             Order::VolumeSize(bytes) => self.admission.rooms.volume_size = Some(bytes),
             order => self.node.order(order),
         }
+        self.admission.take_back(&mut self.node);
     }
 
     fn note_room(&mut self, shards: BTreeMap<ShardId, Room>) {
@@ -303,19 +304,14 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         &mut self.sync_cycle
     }
 
-    /// Takes a gateway's request. One that `is_cold` doesn't start until [`Core::warmed`].
-    pub fn take(&mut self, link: LinkId, forward: Forward<C>, is_cold: bool) {
-        self.admission.take(&mut self.node, link, forward, is_cold);
+    /// Takes a gateway's request.
+    pub fn take(&mut self, link: LinkId, forward: Forward<C>) {
+        self.admission.take(&mut self.node, link, forward);
     }
 
     /// Says for how long, at most, the requests that it takes next have lain in their socket.
     pub fn note_unread_for(&mut self, time: Duration) {
         self.admission.unread_for = time;
-    }
-
-    /// The request's keys have been read into memory, or else it has waited too long for that.
-    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId, was_read: bool) {
-        self.admission.warmed(link, slot, id, was_read);
     }
 
     /// Whether to go on reading from a link.
@@ -342,8 +338,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.flush_while(outputs, || true);
     }
 
-    /// The same on a real disk, where a request that has waited may still have to read it. Once the time is up, the
-    /// rest start in a later batch.
+    /// The same with a real clock. Once the time is up, the waiting requests start in a later batch.
     pub fn flush_while(&mut self, outputs: &mut Outputs, has_time: impl Fn() -> bool) {
         let now = self.node.now();
         self.admission.clock.set(now);
@@ -358,6 +353,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
                 let Output::Reply(ticket, outcome) = output else { unreachable!("only replies are taken") };
                 self.admission.answer(&self.node, ticket, outcome);
             }
+            self.admission.take_back(&mut self.node);
             if !self.admission.start_waiting(&mut self.node, &has_time) {
                 break;
             }

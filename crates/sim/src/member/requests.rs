@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
+use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_member::core::LinkId;
 use ebb_protocol::MemberId;
 
@@ -12,16 +12,14 @@ use crate::faults::Moment;
 use crate::verdict::require;
 use crate::world::World;
 
-/// Of a request having to wait for the disk before it starts.
+/// Of a request having to wait for the disk.
 const COLD: f64 = 0.05;
-/// Of those, as if the disk's queue were too long.
-const SKIPPED_ONE_IN: u64 = 8;
 
 #[derive(Debug)]
 pub enum LinkInput {
     /// With a token that is kept until it is answered.
     Request(Box<Forward<Access>>, Rc<()>),
-    Warmed(u16, CopyId),
+    ReadsDone,
     Closed,
 }
 
@@ -32,19 +30,14 @@ impl World {
             LinkInput::Request(forward, token) => {
                 let (copy, is_cold) = (forward.id, env.chance(COLD));
                 if is_cold {
-                    let (read, warmed) =
-                        (env.up_to(env.conditions.sync), LinkInput::Warmed(forward.stamp.slot, copy));
-                    env.remind(process.id, read, Input::Gateway(link, warmed));
+                    let read = env.up_to(env.conditions.sync);
+                    process.node.store_mut().miss_after(copy.request % 2);
+                    env.remind(process.id, read, Input::Gateway(link, LinkInput::ReadsDone));
                 }
                 process.owed.insert((link, copy.request, copy.copy), Some(token));
-                process.node.take(link, *forward, is_cold);
+                process.node.take(link, *forward);
             }
-            LinkInput::Warmed(slot, copy) => process.node.warmed(
-                link,
-                slot,
-                copy,
-                !(copy.request + u64::from(copy.copy)).is_multiple_of(SKIPPED_ONE_IN),
-            ),
+            LinkInput::ReadsDone => process.node.store_mut().finish_reads(),
             LinkInput::Closed => {
                 process.node.link_closed(link);
                 let owed = process.owed.iter_mut().filter(|((owed_on, ..), _)| *owed_on == link);

@@ -19,6 +19,13 @@ pub fn last_index(spill: &Table) -> u64 {
     spill.meta.first_rank + spill.meta.rows - 1
 }
 
+pub fn read_spill(spill: &Table, from: u64, max_bytes: usize) -> Result<Vec<StoredEntry>, BadTable> {
+    let entries = spill.rows_from(from, &[]).map(|row| Ok(StoredEntry(row?.value.unwrap_or_default().bytes)));
+    take_bytes(entries, max_bytes, |entry| entry.as_ref().map_or(max_bytes, StoredEntry::len))
+        .into_iter()
+        .collect()
+}
+
 /// A recent entry, with what must be known to drop it without reading it.
 struct Recent {
     entry: StoredEntry,
@@ -83,16 +90,12 @@ impl Backlog {
         self.recent.range(places).map(|recent| &recent.entry)
     }
 
-    pub fn read(&self, from: u64, max_bytes: usize) -> Result<Vec<StoredEntry>, BadTable> {
-        let Some(spill) = self.spills.get(self.spills.partition_point(|spill| last_index(spill) < from))
-        else {
-            return Ok(take_bytes(self.recent(from - 1, u64::MAX).cloned(), max_bytes, StoredEntry::len));
-        };
-        let entries =
-            spill.rows_from(from, &[]).map(|row| Ok(StoredEntry(row?.value.unwrap_or_default().bytes)));
-        take_bytes(entries, max_bytes, |entry| entry.as_ref().map_or(max_bytes, StoredEntry::len))
-            .into_iter()
-            .collect()
+    pub fn spill_with(&self, index: u64) -> Option<&Arc<Table>> {
+        self.spills.get(self.spills.partition_point(|spill| last_index(spill) < index))
+    }
+
+    pub fn read_recent(&self, from: u64, max_bytes: usize) -> Vec<StoredEntry> {
+        take_bytes(self.recent(from - 1, u64::MAX).cloned(), max_bytes, StoredEntry::len)
     }
 
     /// Takes spill files that hold the oldest of the recent entries.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::store::PendingRead;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
@@ -48,6 +49,8 @@ pub struct Housekeeping {
     /// Something other than an append has happened since the last look at the replicas.
     pub due: bool,
     clock_at_last_look: u64,
+    /// By a replica that is catching up.
+    awaited_entries: Option<PendingRead>,
     /// The one under which the summaries were made.
     pub merge_policy: MergePolicy,
     pub map_sharding: Sharding,
@@ -111,6 +114,8 @@ impl DiskStore {
             self.housekeeping.due = true;
             self.tick();
         }
+        let entries = self.housekeeping.awaited_entries.take_if(|read| read.is_done());
+        self.housekeeping.due |= entries.is_some();
         let logged = self.clock - self.housekeeping.clock_at_last_look;
         if std::mem::take(&mut self.housekeeping.due) || logged >= self.limits.window_bytes / 512 {
             self.housekeeping.clock_at_last_look = self.clock;
@@ -174,7 +179,10 @@ impl DiskStore {
         };
         let behind = self.summaries.catching_up.iter().find(|(_, shard)| may_go_on(&self.replicas[shard]));
         if let Some(&(_, shard)) = behind.filter(|_| !self.must_wait_for_flush()) {
-            self.catch_up(shard, slice_bytes);
+            if !self.catch_up(shard, slice_bytes) {
+                self.housekeeping.awaited_entries = self.reads.pending.last().cloned();
+                return;
+            }
             // After a restart or a split, no copy is waiting to see this.
             self.damage_news.extend((!self.replicas[&shard].state.log_only).then_some(shard));
             self.look_again_soon();

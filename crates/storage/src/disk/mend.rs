@@ -34,7 +34,8 @@ pub struct Mend {
     /// The last entry in what it rewrites.
     flushed: u64,
     wanted: Option<Place>,
-    /// Other replicas' layers that start there.
+    /// This replica's layers that start there, once they are read, and other replicas'.
+    own_layers: Option<Vec<Layer>>,
     layers: Vec<Layer>,
     /// Dropping it ends the job at its next hole.
     pages: mpsc::Sender<RowPage>,
@@ -103,7 +104,7 @@ impl DiskStore {
             return Salvage::Writing;
         };
         let Some(result) = mend.result.take() else {
-            return mend.wanted.clone().map_or(Salvage::Writing, Salvage::Needs);
+            return self.wanted_by_mend(shard).map_or(Salvage::Writing, Salvage::Needs);
         };
         self.mends.remove(&shard);
         let copy = |run| DiskCopy {
@@ -133,8 +134,16 @@ impl DiskStore {
             false => Tree::new(own.runs.clone(), own.flushed),
         };
         let (incarnation, flushed, (pages, taken)) = (*incarnation, tree.flushed, mpsc::channel());
-        let mend =
-            Mend { incarnation, is_salvage, result: None, flushed, wanted: None, layers: Vec::new(), pages };
+        let mend = Mend {
+            incarnation,
+            is_salvage,
+            result: None,
+            flushed,
+            wanted: None,
+            own_layers: None,
+            layers: Vec::new(),
+            pages,
+        };
         self.mends.insert(shard, mend);
         let subject =
             Subject { shard, ranks: self.sharding.ranks(shard), incarnation, millis: tree.millis() };
@@ -146,13 +155,19 @@ impl DiskStore {
         self.mends.get_mut(&shard).filter(|mend| mend.incarnation == self.replicas[&shard].incarnation)
     }
 
+    /// Nothing is asked for, and so nothing given up, before its own layers are at hand.
     fn wanted_by_mend(&mut self, shard: ShardId) -> Option<Place> {
-        self.mend_of(shard)?.wanted.clone()
+        let from = self.mend_of(shard)?.wanted.clone()?;
+        if self.mend_of(shard)?.own_layers.is_none() {
+            let own = self.layers(shard, &from, PAGE_BYTES).ok()?;
+            self.mend_of(shard)?.own_layers = Some(own);
+        }
+        Some(from)
     }
 
     pub(super) fn reached_hole(&mut self, subject: Subject, from: Place) {
         if let Some(mend) = self.mend_of(subject.shard).filter(|it| it.incarnation == subject.incarnation) {
-            (mend.wanted, mend.layers) = (Some(from), Vec::new());
+            (mend.wanted, mend.own_layers, mend.layers) = (Some(from), None, Vec::new());
             self.damage_news.push(subject.shard);
         }
     }
@@ -183,7 +198,9 @@ impl DiskStore {
         let Some(mend) = self.mend_of(shard) else { return };
         mend.layers.retain(|kept| kept.after < layer.after || kept.through > layer.through);
         mend.layers.push(layer);
-        if let Some(page) = layers::stack(own.iter().chain(&mend.layers), mend.flushed) {
+        mend.own_layers = own.ok().or(mend.own_layers.take());
+        if let Some(page) = layers::stack(mend.own_layers.iter().flatten().chain(&mend.layers), mend.flushed)
+        {
             self.give_to_mend(shard, page);
         }
     }

@@ -28,6 +28,8 @@ mod open_tables;
 mod options;
 mod parts;
 mod read_back;
+mod readers;
+mod reads;
 mod rebuild;
 mod recovery;
 mod replay;
@@ -45,7 +47,6 @@ mod tree;
 mod upgrade;
 mod validate;
 mod volume;
-mod warming;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -55,12 +56,12 @@ use std::sync::atomic::Ordering;
 use ebb_files::stamp::{Origin, Progress};
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::{Store, SyncId};
+use ebb_protocol::store::{Damage, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
 pub use self::copy::Export;
 use self::flushes::Flushes;
-use self::housekeeping::Housekeeping;
+use self::housekeeping::{CATCH_UP_SLICE_BYTES, Housekeeping};
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
@@ -70,6 +71,7 @@ use self::mend::Mends;
 pub use self::options::{Limits, Options};
 use self::parts::PartialCopies;
 use self::read_back::ReadBack;
+use self::reads::Reads;
 use self::recovery::Recovered;
 use self::replica::{Replica, Stamp};
 use self::replicas::Replicas;
@@ -78,8 +80,6 @@ use self::suspects::Suspects;
 use self::table::{Table, TableCache};
 pub use self::volume::{DISK_FAILURE_EXIT_CODE, check_format, origin_of, unshare};
 use self::volume::{Kind, Volume, in_context};
-use self::warming::Temperature;
-pub use self::warming::Warming;
 use crate::mark::{Found, Mark, Reach};
 use crate::rules;
 
@@ -101,7 +101,7 @@ pub struct DiskStore {
     mark: Mark,
     syncs: Arc<Syncs>,
     fragments: Fragments,
-    temperature: Arc<Temperature>,
+    reads: Reads,
 
     synced: SyncId,
     /// The cost of every entry and manifest logged so far.
@@ -134,7 +134,6 @@ impl DiskStore {
         let (mut store, hidden_split) = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables().map_err(in_context(&options.dir))?;
         store.summarize();
-        store.start_cold_if_deep();
         let mut budget = 2 * limits.window_bytes;
         for shard in store.shards() {
             store.catch_up(shard, budget as usize);
@@ -146,6 +145,12 @@ impl DiskStore {
         tracing::info!("opened {} shards in {:.0?}", store.replicas.len(), start.elapsed());
         store.look_again_soon();
         Ok(store)
+    }
+
+    /// For an event loop: from now on, no read waits for the disk.
+    pub fn read_in_background(&mut self) {
+        self.set_blocking(false);
+        self.open_tables_ahead();
     }
 
     /// Also returns a split that has to be made again.
@@ -196,7 +201,7 @@ impl DiskStore {
             mark,
             syncs,
             fragments,
-            temperature: Arc::default(),
+            reads: Reads::new(options.wake.clone()),
 
             synced: 0,
             clock: found.clock,
@@ -337,10 +342,23 @@ impl DiskStore {
         replica
     }
 
-    fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {
-        if let Err(bad) = self.confined_replica(shard).catch_up(max_bytes) {
-            self.suspect(&bad);
+    /// Applies about `max_bytes` more of the backlog. Returns false if that waits for the disk.
+    fn catch_up(&mut self, shard: ShardId, max_bytes: usize) -> bool {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while let replica @ Replica { treeless: false, .. } = self.confined_replica(shard) {
+            replica.catch_up(&entries);
+            bytes += entries.iter().map(|entry| entry.len()).sum::<usize>();
+            if !replica.is_catching_up() || bytes >= max_bytes {
+                break;
+            }
+            let next = replica.tree.applied + 1;
+            entries = match self.read_entries(shard, next, CATCH_UP_SLICE_BYTES.min(max_bytes)) {
+                Ok(entries) => entries,
+                Err(error) => return error != Damage::Pending,
+            };
+            assert!(!entries.is_empty(), "a log holds its committed entries");
         }
+        true
     }
 }
 

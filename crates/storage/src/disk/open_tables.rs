@@ -1,14 +1,24 @@
 //! Keeps tables open, as many as the limit on files and a budget for their top-level indexes allow.
 
+use std::sync::Arc;
+
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+
+use super::residency::Mapping;
 
 const MOST_TABLES: u64 = 4096;
 /// About what the tables of a member of 333 GB need.
 const BUDGET_BYTES: u64 = 40 << 20;
 
+#[derive(Clone)]
+pub struct OpenTable {
+    pub table: lsm_tree::Table,
+    pub mapping: Option<Arc<Mapping>>,
+}
+
 /// By their numbers.
-pub type OpenTables = Cache<u64, lsm_tree::Table, PinnedBytes>;
+pub type OpenTables = Cache<u64, OpenTable, PinnedBytes>;
 
 #[derive(Clone)]
 pub struct PinnedBytes {
@@ -16,8 +26,8 @@ pub struct PinnedBytes {
     least: u64,
 }
 
-impl Weighter<u64, lsm_tree::Table> for PinnedBytes {
-    fn weight(&self, _: &u64, table: &lsm_tree::Table) -> u64 {
+impl Weighter<u64, OpenTable> for PinnedBytes {
+    fn weight(&self, _: &u64, OpenTable { table, .. }: &OpenTable) -> u64 {
         let indexes = table.regions.filter_tli.iter().chain([&table.regions.tli]);
         indexes.map(|index| u64::from(index.size())).sum::<u64>().max(self.least)
     }

@@ -99,8 +99,8 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
             damaged = true;
         }
         // However many these are, their rows share their memory. A replica that put them off would register as no copy.
-        if replica.backlog.is_recent(replica.tree.applied + 1) {
-            replica.catch_up(usize::MAX).expect("recent entries are in memory");
+        if !replica.treeless && replica.backlog.is_recent(replica.tree.applied + 1) {
+            replica.commit(replica.state.committed);
         }
     }
     // One that wasn't read may have failed under the last process.

@@ -6,8 +6,9 @@ use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::store::{ReplicaState, SyncId};
 
 use super::backlog::{self, Backlog};
+use super::entry::StoredEntry;
 use super::log::record::Manifest;
-use super::table::{BadTable, Table, TableCache, TableMeta, TablesByNumber};
+use super::table::{Table, TableCache, TableMeta, TablesByNumber};
 use super::tree::{Run, Tree};
 use crate::rules;
 
@@ -114,22 +115,11 @@ impl Replica {
         self.state.log_only && !self.treeless
     }
 
-    /// Applies about `max_bytes` more of the backlog. The replica is full if that was all.
-    pub fn catch_up(&mut self, max_bytes: usize) -> Result<(), BadTable> {
-        if self.treeless {
-            return Ok(());
-        }
-        self.state.log_only = true;
-        let mut bytes = 0;
-        while self.tree.applied < self.state.committed && bytes < max_bytes {
-            let entries = self.backlog.read(self.tree.applied + 1, (max_bytes - bytes).min(256 << 10))?;
-            assert!(!entries.is_empty(), "a log holds its committed entries");
-            let committed = entries.iter().take((self.state.committed - self.tree.applied) as usize);
-            bytes += committed.clone().map(|entry| entry.len()).sum::<usize>();
-            self.unflushed_cost += self.tree.apply_all(committed);
-        }
+    /// Applies those of the backlog's next entries that are committed. The replica is full if that was all.
+    pub fn catch_up(&mut self, entries: &[StoredEntry]) {
+        let lacking = self.state.committed - self.tree.applied;
+        self.unflushed_cost += self.tree.apply_all(entries.iter().take(lacking as usize));
         self.state.log_only = self.tree.applied < self.state.committed;
-        Ok(())
     }
 
     pub fn install(&mut self, runs: Vec<Run>, position: Position, checksum: Checksum) {

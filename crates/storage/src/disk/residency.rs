@@ -1,9 +1,48 @@
-//! Lets a file be read from end to end without pushing other pages out of the kernel's cache.
+//! Tells which of a file's pages the kernel has, and lets it be read from end to end without pushing others out.
 #![allow(unsafe_code)]
 
 use std::fs::File;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
+
+/// A mapping of a whole file that is never read. It serves only to ask the kernel about pages.
+pub struct Mapping {
+    address: usize,
+    bytes: usize,
+}
+
+fn page_bytes() -> u64 {
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as u64 }
+}
+
+impl Mapping {
+    pub fn of(file: &File, bytes: u64) -> Option<Self> {
+        let (anywhere, bytes) = (std::ptr::null_mut(), bytes as usize);
+        // SAFETY: the kernel chooses a place that nothing else uses.
+        let start =
+            unsafe { libc::mmap(anywhere, bytes, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), 0) };
+        (start != libc::MAP_FAILED).then(|| Self { address: start as usize, bytes })
+    }
+
+    /// For each page with any of these bytes, a number that is odd if it is cached.
+    pub fn pages(&self, bytes: Range<u64>) -> Option<Vec<u8>> {
+        let start = bytes.start - bytes.start % page_bytes();
+        let length = bytes.end.checked_sub(start).filter(|_| bytes.end <= self.bytes as u64)?;
+        let (address, mut pages) =
+            (self.address + start as usize, vec![0; length.div_ceil(page_bytes()) as usize]);
+        // SAFETY: the range is mapped, and `pages` has a byte for each of its pages.
+        (unsafe { libc::mincore(address as _, length as usize, pages.as_mut_ptr()) } == 0).then_some(pages)
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: it was mapped just so, and nothing points into it.
+        unsafe { libc::munmap(self.address as _, self.bytes) };
+    }
+}
 
 /// Which of a file's pages were cached before it was read.
 pub struct Residency<'a> {
@@ -16,27 +55,8 @@ pub struct Residency<'a> {
 
 impl<'a> Residency<'a> {
     pub fn of(file: &'a File, bytes: u64) -> Self {
-        // SAFETY: the mapping is never read, and is gone on return. `pages` has a byte for each of its pages.
-        let (page_bytes, pages) = unsafe {
-            let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as u64;
-            let (length, mut pages) = (bytes as usize, vec![0; bytes.div_ceil(page_bytes) as usize]);
-            let start = libc::mmap(
-                std::ptr::null_mut(),
-                length,
-                libc::PROT_READ,
-                libc::MAP_SHARED,
-                file.as_raw_fd(),
-                0,
-            );
-            if start == libc::MAP_FAILED || libc::mincore(start, length, pages.as_mut_ptr()) != 0 {
-                pages.clear();
-            }
-            if start != libc::MAP_FAILED {
-                libc::munmap(start, length);
-            }
-            (page_bytes, pages)
-        };
-        Self { file, page_bytes, pages, restored_pages: 0 }
+        let pages = Mapping::of(file, bytes).and_then(|mapping| mapping.pages(0..bytes)).unwrap_or_default();
+        Self { file, page_bytes: page_bytes(), pages, restored_pages: 0 }
     }
 
     /// Drops the pages before `offset` that only the reading brought in.

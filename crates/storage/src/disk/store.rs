@@ -11,7 +11,7 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
-    Damage, KeyPage, Layer, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
+    Damage, KeyPage, Layer, PendingRead, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
 };
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -20,10 +20,8 @@ use super::entry::StoredEntry;
 use super::housekeeping::{Activity, CATCH_UP_SLICE_BYTES};
 use super::log::record::Record;
 use super::replica::Replica;
-use super::table::BadTable;
 use super::tree::Tree;
 use super::volume::{Kind, spawn};
-use super::warming::Temperature;
 use super::{DiskCopy, DiskStore, fragments, push_local};
 use crate::rules;
 
@@ -40,19 +38,6 @@ impl DiskStore {
             self.look_again_soon();
         }
         all_there && self.synced >= repair
-    }
-
-    fn read<T>(
-        &mut self,
-        shard: ShardId,
-        read: impl FnOnce(&Tree, &Temperature) -> Result<T, BadTable>,
-    ) -> Result<T, Damage> {
-        let replica = self.replicas.get(&shard);
-        if replica.is_some_and(|replica| replica.state.log_only) {
-            return Err(rules::no_tree(shard));
-        }
-        read(replica.map_or(&Tree::default(), |replica| &replica.tree), &self.temperature)
-            .map_err(|bad| self.found_damage(shard, bad))
     }
 }
 
@@ -109,9 +94,8 @@ impl Store for DiskStore {
     }
 
     fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage> {
-        let replica = self.replica(shard);
-        assert!(from > replica.state.log.base.index, "entries are read above the log's base");
-        let stored = replica.backlog.read(from, max_bytes).map_err(|bad| self.found_damage(shard, bad))?;
+        assert!(from > self.state(shard).log.base.index, "entries are read above the log's base");
+        let stored = self.read_entries(shard, from, max_bytes)?;
         Ok(stored.iter().map(StoredEntry::entry).collect())
     }
 
@@ -163,18 +147,25 @@ impl Store for DiskStore {
         self.replicas.get(&shard)?.tree.next_deadline()
     }
 
+    fn take_pending_reads(&mut self) -> Vec<PendingRead> {
+        std::mem::take(&mut self.reads.pending)
+    }
+
+    fn set_blocking(&mut self, blocks: bool) -> bool {
+        std::mem::replace(&mut self.reads.blocks, blocks)
+    }
+
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {
-        self.read(shard, |tree, temperature| tree.get(rank_of(key), key, temperature))
+        self.look_up(shard, rank_of(key), key)
     }
 
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
         let Some(rank) = receipt_rank(key) else { return Ok(None) };
-        Ok(self.read(shard, |tree, temperature| tree.get(rank, key, temperature))?.map(|value| value.bytes))
+        Ok(self.look_up(shard, rank, key)?.map(|value| value.bytes))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
-        let end = self.sharding.ranks(shard).end;
-        self.read(shard, |tree, _| tree.scan(from_rank..end, limit))
+        self.read_keys(shard, from_rank, limit)
     }
 
     fn has_holes(&self, shard: ShardId) -> bool {
@@ -192,8 +183,7 @@ impl Store for DiskStore {
     }
 
     fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage> {
-        let end = self.sharding.ranks(shard).end;
-        self.read(shard, |tree, _| tree.rows(from, end, max_bytes))
+        self.read_rows(shard, from, max_bytes)
     }
 
     fn mend(&mut self, shard: ShardId) -> Option<Place> {
@@ -204,11 +194,8 @@ impl Store for DiskStore {
         self.give_to_mend(shard, page);
     }
 
-    fn layers(&self, shard: ShardId, from: &Place, max_bytes: usize) -> Vec<Layer> {
-        let full = self.replicas.get(&shard).filter(|replica| !replica.state.log_only);
-        full.map_or(Vec::new(), |replica| {
-            replica.tree.layers(from, self.sharding.ranks(shard).end, max_bytes)
-        })
+    fn layers(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<Vec<Layer>, Damage> {
+        self.read_layers(shard, from, max_bytes)
     }
 
     fn add_layer(&mut self, shard: ShardId, layer: Layer) {
@@ -223,9 +210,13 @@ impl Store for DiskStore {
             .collect()
     }
 
-    fn rows_in_hole(&self, shard: ShardId, from: &Place, max_bytes: usize) -> Option<RowPage> {
-        let full = self.replicas.get(&shard).filter(|replica| !replica.state.log_only);
-        full?.tree.rows_in_hole(from, self.sharding.ranks(shard).end, max_bytes)
+    fn rows_in_hole(
+        &mut self,
+        shard: ShardId,
+        from: &Place,
+        max_bytes: usize,
+    ) -> Result<Option<RowPage>, Damage> {
+        self.read_in_hole(shard, from, max_bytes)
     }
 
     fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<DiskCopy> {
@@ -313,7 +304,11 @@ impl Store for DiskStore {
     }
 
     fn is_on_disk(&mut self, shard: ShardId, since: Exclusion) -> bool {
-        let presence = self.read(shard, |tree, _| tree.tables().try_for_each(|table| table.check_presence()));
+        if self.cache_names(shard).is_err() {
+            return false;
+        }
+        let presence =
+            self.read(shard, |tree, _| Ok(tree.tables().try_for_each(|table| table.check_presence())));
         let is_there = presence.is_ok() && self.log.is_on_disk() && self.check_segments(shard);
         is_there && !self.has_holes(shard) && self.has_read_back(shard, since)
     }

@@ -8,7 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
@@ -18,7 +19,7 @@ use super::jobs::Lane;
 use super::replica::Replica;
 use super::table::{BadTable, Table, TableCache};
 use super::tree::Run;
-use super::volume::Kind;
+use super::volume::{Kind, spawn};
 use super::{DiskStore, backlog};
 
 /// Between these, a table waits for its next check a quarter of the time that it has been suspect.
@@ -65,7 +66,18 @@ struct Suspect {
 
 /// By their tables' numbers.
 #[derive(Default)]
-pub struct Suspects(BTreeMap<u64, Suspect>);
+pub struct Suspects(BTreeMap<u64, Suspect>, NoteWriter);
+
+/// The thread that makes and removes their files, in order. It starts with the first.
+#[derive(Default)]
+struct NoteWriter(Option<(Notes, JoinHandle<()>)>);
+type Notes = mpsc::Sender<(u64, bool)>;
+
+impl Drop for NoteWriter {
+    fn drop(&mut self) {
+        let _ = self.0.take().map(|(_, thread)| thread).map(JoinHandle::join);
+    }
+}
 
 impl Suspects {
     pub fn contains(&self, table: &Table) -> bool {
@@ -117,7 +129,7 @@ impl DiskStore {
 
     pub(super) fn found_damage(&mut self, shard: ShardId, bad: BadTable) -> Damage {
         self.suspect(&bad);
-        Damage { shard, cause: bad.cause }
+        Damage::Damaged { shard, cause: bad.cause }
     }
 
     pub(super) fn suspect(&mut self, bad: &BadTable) {
@@ -137,12 +149,24 @@ impl DiskStore {
         };
         self.suspects.0.insert(bad.number, suspect);
         self.read_back.note_damage(bad);
-        // Each check tries again. If a loss of power takes the note, the damage is only found anew.
-        let _ = self.table_cache.volume.note_suspicion(bad.number);
+        self.note_suspicion(bad.number, true);
         for shard in self.tell_users_of(bad.number) {
             tracing::error!(%shard, "found damage: {}", bad.cause);
             self.partial_copies.suspect(shard);
         }
+    }
+
+    /// If a note fails, or a crash takes it, the damage is only found anew.
+    fn note_suspicion(&mut self, table: u64, is_suspect: bool) {
+        let (notes, _) = self.suspects.1.0.get_or_insert_with(|| {
+            let (volume, (notes, taken)) = (self.table_cache.volume.clone(), mpsc::channel());
+            let write = move |(table, is_suspect)| match is_suspect {
+                true => _ = volume.note_suspicion(table),
+                false => volume.clear_suspicion(table),
+            };
+            (notes, spawn("ebb-suspects", move || taken.into_iter().for_each(write)))
+        });
+        notes.send((table, is_suspect)).expect("the thread runs until it is told to end");
     }
 
     fn tell_users_of(&mut self, number: u64) -> Vec<ShardId> {
@@ -172,9 +196,9 @@ impl DiskStore {
     }
 
     pub(super) fn recheck_suspects(&mut self) {
+        let replaced = self.suspects.0.extract_if(.., |_, suspect| suspect.table.strong_count() == 0);
+        Vec::from_iter(replaced).into_iter().for_each(|(number, _)| self.note_suspicion(number, false));
         let (now, suspects) = (Instant::now(), &mut self.suspects.0);
-        let replaced = suspects.extract_if(.., |_, suspect| suspect.table.strong_count() == 0);
-        replaced.for_each(|(number, _)| self.table_cache.volume.clear_suspicion(number));
         if !self.jobs.has_room(Lane::Recheck) {
             return;
         }
@@ -194,7 +218,7 @@ impl DiskStore {
         let (bad_ranks, is_unreadable) = match checked {
             Rechecked::Sound => {
                 self.suspects.0.remove(&number);
-                self.table_cache.volume.clear_suspicion(number);
+                self.note_suspicion(number, false);
                 for shard in self.tell_users_of(number) {
                     tracing::info!(%shard, "table {number:016x} can be read again, and is sound");
                 }

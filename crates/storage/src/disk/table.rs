@@ -5,6 +5,7 @@
 //! is stored after its header in postcard, unless that is the default. A *spill file* is a table of encoded entries,
 //! ranked by index.
 
+mod cached;
 mod footer;
 mod parity;
 mod repair;
@@ -35,7 +36,8 @@ pub use self::writer::TableWriter;
 use super::direct::{self, open_for_small_reads};
 use super::expiry::Deadlines;
 use super::governor::GOVERNOR;
-use super::open_tables::{self, OpenTables};
+use super::open_tables::{self, OpenTable, OpenTables};
+use super::residency::Mapping;
 use super::volume::{Kind, Volume, is_io_error, stop};
 use crate::memtable::Row;
 
@@ -70,7 +72,7 @@ pub struct TableMeta {
 }
 
 /// A table failed a checksum or couldn't be read.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct BadTable {
     pub number: u64,
     pub cause: String,
@@ -117,10 +119,6 @@ impl TableCache {
             files: Arc::new(DescriptorTable::new(open_tables::most())),
             table_bytes,
         }
-    }
-
-    pub fn cache_bytes(&self) -> u64 {
-        self.blocks.capacity()
     }
 }
 
@@ -295,7 +293,10 @@ impl Table {
     }
 
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
-        self.table_cache.open.get_or_insert_with(&self.meta.number, || self.open_file())
+        self.table_cache
+            .open
+            .get_or_insert_with(&self.meta.number, || self.open_file())
+            .map(|open| open.table)
     }
 
     fn close(&self) {
@@ -323,15 +324,16 @@ impl Table {
         self.is_outdated.get() != Some(&false)
     }
 
-    fn open_file(&self) -> Result<lsm_tree::Table, BadTable> {
+    fn open_file(&self) -> Result<OpenTable, BadTable> {
         let file = self.file_with_sound_tail()?;
         let checksum = Checksum::from_raw(self.meta.checksum);
         let (blocks, files) = (self.table_cache.blocks.clone(), Some(self.table_cache.files.clone()));
         let table =
             lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, files, false, false)
                 .map_err(|error| self.bad(to_io(error)))?;
+        let mapping = Mapping::of(&file, self.meta.bytes).map(Arc::new);
         self.table_cache.files.insert_for_table(self.id(), Arc::new(file));
-        Ok(table)
+        Ok(OpenTable { table, mapping })
     }
 
     pub fn check_presence(&self) -> Result<(), BadTable> {

@@ -1,4 +1,4 @@
-//! Removes files on another thread, since freeing their blocks can wait for the device.
+//! Removes files on another thread, since freeing their blocks can wait for the device. So can any look at a name.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -18,6 +18,7 @@ pub struct Trash {
 #[derive(Default)]
 struct Queue {
     files: Vec<(PathBuf, u64)>,
+    unmeasured: Vec<PathBuf>,
     bytes: u64,
     tolerated_bytes: Option<u64>,
     has_remover: bool,
@@ -30,21 +31,30 @@ impl Trash {
     }
 
     pub fn add(&self, path: PathBuf) {
-        let bytes = path.metadata().map_or(0, |file| file.len());
         let mut queue = self.queue.lock().unwrap();
-        queue.files.push((path, bytes));
-        queue.bytes += bytes;
+        queue.unmeasured.push(path);
         if !std::mem::replace(&mut queue.has_remover, true) {
             let queue = self.queue.clone();
             *self.remover.lock().unwrap() = Some(spawn("ebb-remove", move || {
-                let next = || queue.lock().unwrap().next();
-                while let Some((path, patience)) = next() {
+                while let Some((path, patience)) = measure_and_take(&queue) {
                     // What stays is removed at the next start.
                     let _ = remove_gently(&path, patience);
                 }
             }));
         }
     }
+}
+
+fn measure_and_take(queue: &Mutex<Queue>) -> Option<(PathBuf, u32)> {
+    let mut locked = queue.lock().unwrap();
+    while let Some(path) = locked.unmeasured.pop() {
+        drop(locked);
+        let bytes = path.metadata().map_or(0, |file| file.len());
+        locked = queue.lock().unwrap();
+        locked.files.push((path, bytes));
+        locked.bytes += bytes;
+    }
+    locked.next()
 }
 
 impl Queue {
@@ -70,7 +80,8 @@ mod tests {
     #[test]
     fn removal_hurries_only_until_what_waits_is_tolerable() {
         let files = vec![(PathBuf::new(), 10); 4];
-        let mut queue = Queue { files, bytes: 40, tolerated_bytes: Some(20), has_remover: true };
+        let mut queue =
+            Queue { files, bytes: 40, tolerated_bytes: Some(20), has_remover: true, ..Queue::default() };
         let patiences: Vec<_> = std::iter::from_fn(|| queue.next()).map(|(_, patience)| patience).collect();
         assert_eq!((patiences, queue.has_remover), (vec![0, 0, PATIENCE, PATIENCE], false));
     }

@@ -14,7 +14,6 @@ use super::garbage::Space;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::split::Clip;
 use super::table::{BadTable, Table, TableKey, TableMeta};
-use super::warming::Temperature;
 use crate::memtable::{self, Memtable, Row};
 
 /// Runs this small all count as one size.
@@ -180,13 +179,6 @@ impl Tree {
         Arc::make_mut(&mut self.memtables[0])
             .insert(memtable::rows_of(&entry, &mut self.clock).filter(is_own));
         stored.head().cost
-    }
-
-    pub fn get(&self, rank: u64, key: &[u8], temperature: &Temperature) -> Result<Option<Value>, BadTable> {
-        if let Some(value) = self.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
-            return Ok(value);
-        }
-        temperature.sample(|| newest_value(self.tables_for(rank), &TableKey::new(rank, key)))
     }
 
     /// The table of each run that could hold `rank`, newest first.

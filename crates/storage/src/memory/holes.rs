@@ -176,7 +176,7 @@ impl MemoryStore {
             self.change(shard, Change::Suspect(true));
             self.damage_news.push(shard);
         }
-        found.ok_or_else(|| Damage { shard, cause: "a table can't be read".into() })
+        found.ok_or_else(|| Damage::Damaged { shard, cause: "a table can't be read".into() })
     }
 
     pub(super) fn recheck_suspects(&mut self) {

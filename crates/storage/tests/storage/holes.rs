@@ -268,6 +268,7 @@ fn a_tree_is_mended_from_one_whose_hole_spans_the_same_keys_in_another_run() {
                 other
                     .store
                     .layers(SHARD, &from, 1)
+                    .unwrap()
                     .into_iter()
                     .for_each(|it| running.store.add_layer(SHARD, it));
             }
@@ -336,7 +337,7 @@ fn salvage(running: &mut Running) {
     loop {
         match running.store.salvage(SHARD, position) {
             Salvage::Needs(from) => {
-                let page = running.store.rows_in_hole(SHARD, &from, 1).unwrap();
+                let page = running.store.rows_in_hole(SHARD, &from, 1).unwrap().unwrap();
                 let end = page.next.as_ref().map_or(running.store.sharding().ranks(SHARD).end, end_rank);
                 assert!(shown.cover(&(from.0..end)), "{from:?} to {end} isn't in {shown:?}");
                 running.store.fill_hole(SHARD, page);

@@ -11,6 +11,7 @@ mod gaps;
 mod holes;
 mod mirrors;
 mod parity;
+mod pending_reads;
 mod read_back;
 mod receipts;
 mod restarts;

@@ -5,7 +5,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{ClusterId, MemberId, ShardId};
 use ebb_storage::{DiskStore, Limits, Options};
 
-use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, numbered};
+use crate::support::{Home, SHARD, TINY, at, copy, flip_bit, numbered};
 
 #[test]
 fn another_members_volume_is_refused() {
@@ -146,21 +146,6 @@ fn an_emptied_volume_is_a_new_disk() {
     let disk = home.open(TINY).store.disk_id();
     std::fs::remove_dir_all(home.data()).unwrap();
     assert_ne!(home.open(TINY).store.disk_id(), disk);
-}
-
-#[test]
-fn only_a_store_far_larger_than_its_cache_starts_with_its_reads_warmed() {
-    let home = Home::in_memory();
-    let mut running = home.open(TINY);
-    running.write(SHARD, 1..=1000);
-    crate::copies::flush(&mut running, 1000);
-    drop(running);
-    for (cache_bytes, is_cold) in [(1 << 20, false), (1 << 10, true)] {
-        let mut running = Running::open(Options { cache_bytes, ..home.options() }, TINY).unwrap();
-        assert_eq!(running.store.reads_are_cold(), is_cold);
-        running.store.commit(SHARD, u64::MAX);
-        running.assert_holds(SHARD, 1..=1000);
-    }
 }
 
 #[test]

@@ -1,0 +1,152 @@
+//! Threads that wait for the disk, so that the event loop doesn't.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Condvar, Mutex, Weak};
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_protocol::store::BackgroundRead;
+
+use super::volume::stop;
+
+const THREADS: usize = 16;
+const LINGER: Duration = Duration::from_secs(10);
+/// While results of this size wait to be used, each thread rests between two reads. It can't stop, since their callers
+/// may need another result first.
+const MOST_UNUSED_BYTES: usize = 32 << 20;
+const REST: Duration = Duration::from_millis(2);
+const MOST_RESTS: usize = 100;
+
+pub struct Readers {
+    queue: Mutex<Queue>,
+    has_work: Condvar,
+    unused_bytes: Arc<AtomicUsize>,
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By when their callers began to wait, and then in the order of arrival.
+    reads: BTreeMap<(Time, u64), Weak<Read>>,
+    arrivals: u64,
+    threads: usize,
+    idle_threads: usize,
+}
+
+/// Gives a result and its size.
+type Work = Box<dyn FnOnce() -> (Box<dyn Any + Send>, usize) + Send>;
+
+pub struct Read {
+    readers: Arc<Readers>,
+    work: Mutex<Option<Work>>,
+    found: Mutex<Option<Found>>,
+    is_done: AtomicBool,
+}
+
+struct Found {
+    result: Box<dyn Any + Send>,
+    bytes: usize,
+    counted_in: Arc<AtomicUsize>,
+}
+
+impl Drop for Found {
+    fn drop(&mut self) {
+        self.counted_in.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+impl Readers {
+    pub fn new(wake: Arc<dyn Fn() + Send + Sync>) -> Arc<Self> {
+        Arc::new(Self {
+            queue: Mutex::default(),
+            has_work: Condvar::new(),
+            unused_bytes: Arc::default(),
+            wake,
+        })
+    }
+
+    /// `work` gives a result and its size.
+    pub fn prepare<T: Any + Send>(
+        self: &Arc<Self>,
+        work: impl FnOnce() -> (T, usize) + Send + 'static,
+    ) -> Arc<Read> {
+        let work: Work = Box::new(|| {
+            let (result, bytes) = work();
+            (Box::new(result), bytes)
+        });
+        Arc::new(Read {
+            readers: self.clone(),
+            work: Some(work).into(),
+            found: None.into(),
+            is_done: false.into(),
+        })
+    }
+
+    fn serve(&self) {
+        while let Some(read) = self.next() {
+            let work = read.upgrade().and_then(|read| read.work.lock().unwrap().take());
+            let Some(((result, bytes), read)) = work.map(|work| work()).zip(read.upgrade()) else { continue };
+            self.unused_bytes.fetch_add(bytes, Ordering::Relaxed);
+            *read.found.lock().unwrap() =
+                Some(Found { result, bytes, counted_in: self.unused_bytes.clone() });
+            read.is_done.store(true, Ordering::Release);
+            drop(read);
+            (self.wake)();
+            (0..MOST_RESTS)
+                .take_while(|_| self.unused_bytes.load(Ordering::Relaxed) > MOST_UNUSED_BYTES)
+                .for_each(|_| std::thread::sleep(REST));
+        }
+    }
+
+    /// A thread that gets `None` no longer counts.
+    fn next(&self) -> Option<Weak<Read>> {
+        let mut queue = self.queue.lock().unwrap();
+        queue.idle_threads += 1;
+        let (mut queue, _) =
+            self.has_work.wait_timeout_while(queue, LINGER, |it| it.reads.is_empty()).unwrap();
+        let next = queue.reads.pop_first().map(|(_, read)| read);
+        queue.idle_threads -= 1;
+        queue.threads -= usize::from(next.is_none());
+        next
+    }
+}
+
+impl Read {
+    pub fn result<T: Any + Clone>(&self) -> Option<T> {
+        self.found.lock().unwrap().as_ref()?.result.downcast_ref().cloned()
+    }
+
+    pub fn free(&self) {
+        *self.found.lock().unwrap() = None;
+    }
+}
+
+impl BackgroundRead for Read {
+    fn start(self: Arc<Self>, waiting_since: Time) {
+        let mut queue = self.readers.queue.lock().unwrap();
+        queue.arrivals += 1;
+        let place = (waiting_since, queue.arrivals);
+        queue.reads.insert(place, Arc::downgrade(&self));
+        if queue.reads.len() <= queue.idle_threads {
+            drop(queue);
+            self.readers.has_work.notify_one();
+        } else if queue.threads < THREADS {
+            let readers = self.readers.clone();
+            match std::thread::Builder::new().name("ebb-read".into()).spawn(move || readers.serve()) {
+                Ok(_) => queue.threads += 1,
+                Err(_) if queue.threads > 0 => {}
+                Err(error) => stop("a thread can't start (check the limit on processes, ulimit -u)", error),
+            }
+        }
+    }
+
+    fn is_queued(&self) -> bool {
+        self.work.lock().unwrap().is_some()
+    }
+
+    fn is_done(&self) -> bool {
+        self.is_done.load(Ordering::Acquire)
+    }
+}

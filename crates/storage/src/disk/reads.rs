@@ -1,0 +1,280 @@
+//! Reads that never wait for the disk.
+//!
+//! A lookup goes as far as the caches allow. What they lack, and any other read of a file, is left to the
+//! [readers](super::readers), and the call fails as pending. Files never change, so a result is filed under the files
+//! that it came from, and is right whenever it is found. What is in memory is laid over it when the call is repeated.
+
+use std::any::Any;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use ebb_protocol::ShardId;
+use ebb_protocol::slots::rank_of;
+use ebb_protocol::store::{Damage, KeyPage, Layer, PendingRead, Place, RowPage};
+use ebb_protocol::value::Value;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::entry::StoredEntry;
+use super::readers::{Read, Readers};
+use super::table::{BadTable, TableKey};
+use super::tree::{Tree, memtable_rows, newest_rows, newest_value};
+use super::volume::{Kind, spawn};
+use super::{DiskStore, backlog, open_tables};
+use crate::memtable::{self, Row};
+use crate::rules;
+
+const OPENERS: usize = 4;
+/// With fewer, one thread opens them all.
+const TABLES_FOR_AN_OPENER: usize = 128;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Question {
+    Value(Place),
+    Keys(u64, usize),
+    Rows(Place, usize),
+    Entries(u64, usize),
+    Layers(Place, usize),
+    /// With the tree's last entry.
+    RowsInHole(Place, usize, u64),
+    Names,
+}
+
+/// The number stands for the files that are read.
+type Key = (ShardId, u64, Question);
+
+pub struct Reads {
+    readers: Arc<Readers>,
+    pub blocks: bool,
+    filed: HashMap<Key, Weak<Read>>,
+    /// How many were left when the dropped ones were last cleared out.
+    held: usize,
+    pub pending: Vec<PendingRead>,
+}
+
+impl Reads {
+    pub fn new(wake: Arc<dyn Fn() + Send + Sync>) -> Self {
+        Self {
+            readers: Readers::new(wake),
+            blocks: true,
+            filed: HashMap::new(),
+            held: 0,
+            pending: Vec::new(),
+        }
+    }
+
+    /// `work` gives a result and its size.
+    fn answer<T: Any + Clone + Send>(
+        &mut self,
+        key: Key,
+        work: impl FnOnce() -> (T, usize) + Send + 'static,
+    ) -> Result<T, Damage> {
+        if self.blocks {
+            return Ok(work().0);
+        }
+        if let Some(read) = self.filed.get(&key).and_then(Weak::upgrade) {
+            let Some(result) = read.result() else {
+                self.pending.push(read);
+                return Err(Damage::Pending);
+            };
+            // Nobody needs the same entries twice, and names may leave the kernel's cache.
+            if matches!(key.2, Question::Entries(..) | Question::Names) {
+                self.forget(&key);
+            }
+            return Ok(result);
+        }
+        if self.filed.len() > 2 * self.held {
+            self.filed.retain(|_, read| read.strong_count() > 0);
+            self.held = self.filed.len() + 16;
+            self.filed.shrink_to(4 * self.held);
+        }
+        let read = self.readers.prepare(work);
+        self.filed.insert(key, Arc::downgrade(&read));
+        self.pending.push(read);
+        Err(Damage::Pending)
+    }
+
+    fn forget(&mut self, key: &Key) {
+        self.filed.remove(key).and_then(|read| read.upgrade()).inspect(|read| read.free());
+    }
+}
+
+impl Tree {
+    fn files(&self) -> u64 {
+        self.runs.iter().fold(0, |hash, run| xxh3_64_with_seed(&run.id.to_le_bytes(), hash))
+    }
+
+    fn without_memtables(&self) -> Self {
+        Self::new(self.runs.clone(), self.flushed)
+    }
+
+    fn snapshot(&self) -> Self {
+        Self { memtables: self.memtables.clone(), applied: self.applied, ..self.without_memtables() }
+    }
+
+    fn over(&self, rank: u64, older: Vec<Row>) -> impl Iterator<Item = Result<Row, BadTable>> {
+        let mut sources = memtable_rows(&self.memtables, rank);
+        sources.push(Box::new(older.into_iter().map(Ok)));
+        newest_rows(sources)
+    }
+}
+
+impl DiskStore {
+    /// Opening a table takes several reads from the disk, and a key's way leads through a dozen tables.
+    pub(super) fn open_tables_ahead(&self) {
+        let sound = self.replicas.values().filter(|replica| !replica.treeless);
+        let tables = sound.flat_map(|replica| replica.tree.tables()).take(open_tables::most());
+        let tables: Vec<_> = tables.map(Arc::downgrade).collect();
+        for share in
+            tables.chunks(tables.len().div_ceil(OPENERS).max(TABLES_FOR_AN_OPENER)).map(<[_]>::to_vec)
+        {
+            spawn("ebb-open", move || share.iter().filter_map(Weak::upgrade).for_each(|it| drop(it.open())));
+        }
+    }
+
+    pub(super) fn read<T>(
+        &mut self,
+        shard: ShardId,
+        read: impl FnOnce(&Tree, &mut Reads) -> Result<Result<T, BadTable>, Damage>,
+    ) -> Result<T, Damage> {
+        let replica = self.replicas.get(&shard);
+        if replica.is_some_and(|replica| replica.state.log_only) {
+            return Err(rules::no_tree(shard));
+        }
+        read(replica.map_or(&Tree::default(), |replica| &replica.tree), &mut self.reads)?
+            .map_err(|bad| self.found_damage(shard, bad))
+    }
+
+    pub(super) fn look_up(&mut self, shard: ShardId, rank: u64, key: &[u8]) -> Result<Option<Value>, Damage> {
+        self.read(shard, |tree, reads| {
+            if let Some(value) = tree.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
+                return Ok(Ok(value));
+            }
+            let (wanted, mut tables) = (TableKey::new(rank, key), tree.tables_for(rank));
+            while let Some(table) = tables.next() {
+                match table.get_cached(&wanted) {
+                    Some(None) => continue,
+                    Some(Some(value)) => return Ok(Ok(value)),
+                    None => {}
+                }
+                let rest = Vec::from_iter([table].into_iter().chain(tables).cloned());
+                let question = Question::Value((rank, Bytes::copy_from_slice(key)));
+                return reads.answer((shard, tree.files(), question), move || {
+                    let value = newest_value(&rest, &wanted);
+                    let bytes = value.iter().flatten().map(Value::size).sum();
+                    (value, bytes)
+                });
+            }
+            Ok(Ok(None))
+        })
+    }
+
+    pub(super) fn read_keys(&mut self, shard: ShardId, from: u64, limit: usize) -> Result<KeyPage, Damage> {
+        let end = self.sharding.ranks(shard).end;
+        self.read(shard, |tree, reads| {
+            if tree.runs.is_empty() {
+                return Ok(tree.scan(from..end, limit));
+            }
+            let (key, files) = ((shard, tree.files(), Question::Keys(from, limit)), tree.without_memtables());
+            Ok(reads.answer(key, move || (files.scan(from..end, limit), 0))?.and_then(|older| {
+                let row = |key: Bytes| Row { rank: rank_of(&key), key, value: Some(Value::default()) };
+                let mut rows = Vec::from_iter(older.keys.into_iter().map(row));
+                for (place, deadline) in older.deadlines {
+                    rows[place].value.get_or_insert_default().header.deadline = Some(deadline);
+                }
+                let rows = tree.over(from, rows);
+                let page = memtable::page(rows, older.next_rank.unwrap_or(end), limit)?;
+                Ok(KeyPage { next_rank: page.next_rank.or(older.next_rank), ..page })
+            }))
+        })
+    }
+
+    pub(super) fn read_rows(
+        &mut self,
+        shard: ShardId,
+        from: &Place,
+        max_bytes: usize,
+    ) -> Result<RowPage, Damage> {
+        let end = self.sharding.ranks(shard).end;
+        self.read(shard, |tree, reads| {
+            if tree.runs.is_empty() {
+                return Ok(tree.rows(from, end, max_bytes));
+            }
+            let key = (shard, tree.files(), Question::Rows(from.clone(), max_bytes));
+            let (files, start) = (tree.without_memtables(), from.clone());
+            Ok(reads.answer(key.clone(), move || (files.rows(&start, end, max_bytes), 0))?.and_then(
+                |older| {
+                    reads.forget(&key);
+                    let rows = older.rows.into_iter().map(|((rank, key), value)| Row {
+                        rank,
+                        key,
+                        value: Some(value),
+                    });
+                    let is_covered =
+                        |row: &Row| older.next.as_ref().is_none_or(|it| (row.rank, &row.key) < (it.0, &it.1));
+                    let rows = tree
+                        .over(from.0, rows.collect())
+                        .take_while(|row| row.as_ref().is_ok_and(is_covered));
+                    let page = memtable::row_page(rows, (tree.applied, from), end, max_bytes)?;
+                    Ok(RowPage { next: page.next.or(older.next), ..page })
+                },
+            ))
+        })
+    }
+
+    pub(super) fn read_entries(
+        &mut self,
+        shard: ShardId,
+        from: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredEntry>, Damage> {
+        let Some(backlog) = self.replicas.get(&shard).map(|replica| &replica.backlog) else {
+            return Ok(Vec::new());
+        };
+        let Some(spill) = backlog.spill_with(from).cloned() else {
+            return Ok(backlog.read_recent(from, max_bytes));
+        };
+        let key = (shard, spill.meta.number, Question::Entries(from, max_bytes));
+        let entries = self.reads.answer(key, move || (backlog::read_spill(&spill, from, max_bytes), 0))?;
+        entries.map_err(|bad| self.found_damage(shard, bad))
+    }
+
+    pub(super) fn read_layers(
+        &mut self,
+        shard: ShardId,
+        from: &Place,
+        max_bytes: usize,
+    ) -> Result<Vec<Layer>, Damage> {
+        let Some(tree) = self.snapshot(shard) else { return Ok(Vec::new()) };
+        let (end, from) = (self.sharding.ranks(shard).end, from.clone());
+        let key = (shard, tree.files(), Question::Layers(from.clone(), max_bytes));
+        self.reads.answer(key, move || (tree.layers(&from, end, max_bytes), 0))
+    }
+
+    pub(super) fn read_in_hole(
+        &mut self,
+        shard: ShardId,
+        from: &Place,
+        max_bytes: usize,
+    ) -> Result<Option<RowPage>, Damage> {
+        let Some(tree) = self.snapshot(shard) else { return Ok(None) };
+        let (end, from) = (self.sharding.ranks(shard).end, from.clone());
+        let key = (shard, tree.files(), Question::RowsInHole(from.clone(), max_bytes, tree.applied));
+        self.reads.answer(key, move || (tree.rows_in_hole(&from, end, max_bytes), 0))
+    }
+
+    /// Brings the names of a replica's files into the kernel's cache, so that a fresh look at them needs no disk.
+    pub(super) fn cache_names(&mut self, shard: ShardId) -> Result<(), Damage> {
+        let replica = self.replicas.get(&shard);
+        let oldest = replica.and_then(|it| it.oldest).map_or(self.synced_segment, |oldest| oldest.segment);
+        let segments = (oldest..=self.log.segment).map(|it| self.table_cache.volume.path(Kind::Segment, it));
+        let tables = replica.into_iter().flat_map(|it| it.tree.tables()).map(|table| table.path());
+        let paths = Vec::from_iter(tables.chain(segments));
+        self.reads
+            .answer((shard, 0, Question::Names), move || (paths.iter().for_each(|it| _ = it.exists()), 0))
+    }
+
+    fn snapshot(&self, shard: ShardId) -> Option<Tree> {
+        self.replicas.get(&shard).filter(|replica| !replica.state.log_only).map(|full| full.tree.snapshot())
+    }
+}

@@ -1,0 +1,81 @@
+//! Reads that leave the wait for the disk to other threads.
+
+use bytes::Bytes;
+use ebb_protocol::Time;
+use ebb_protocol::store::{Damage, PendingRead, Store};
+use ebb_storage::{DiskStore, Options};
+
+use crate::support::{Home, Running, SHARD, TINY, at, noise, put};
+
+fn finish_reads(running: &mut Running) -> Vec<PendingRead> {
+    let reads = running.store.take_pending_reads();
+    reads.iter().for_each(|read| read.clone().start(Time::ZERO));
+    running.eventually(|| reads.iter().all(|read| read.is_done()));
+    reads
+}
+
+fn insist<T>(running: &mut Running, call: impl Fn(&mut DiskStore) -> Result<T, Damage>) -> T {
+    let mut held = Vec::new();
+    loop {
+        match call(&mut running.store) {
+            Err(Damage::Pending) => held.extend(finish_reads(running)),
+            result => return result.unwrap(),
+        }
+    }
+}
+
+fn write(running: &mut Running, key: impl Into<Bytes>, value: Option<Bytes>) -> u64 {
+    let index = running.store.state(SHARD).log.last().index + 1;
+    running.store.append(SHARD, &[put(at(1, index), key, value)]);
+    running.store.commit(SHARD, index);
+    index
+}
+
+#[test]
+fn a_result_that_was_read_before_a_write_or_its_flush_does_not_hide_it() {
+    let home = Home::new();
+    let mut running =
+        Running::open(Options { cache_bytes: 0, ..home.options() }, Default::default()).unwrap();
+    let [old, new] = [1, 2].map(|seed| Bytes::from(noise(seed, 300_000)));
+    let index = write(&mut running, "key", Some(old.clone()));
+    running.flush(SHARD, index);
+    running.store.read_in_background();
+    assert_eq!(running.store.get(SHARD, b"key"), Err(Damage::Pending));
+    let _held = finish_reads(&mut running);
+    assert_eq!(running.store.get(SHARD, b"key"), Ok(Some(old)));
+
+    let index = write(&mut running, "key", Some(new.clone()));
+    assert_eq!(running.store.get(SHARD, b"key"), Ok(Some(new.clone())));
+    running.flush(SHARD, index);
+    assert_eq!(insist(&mut running, |store| store.get(SHARD, b"key")), Some(new));
+}
+
+#[test]
+fn keys_rows_and_entries_come_out_whole_with_memory_laid_over_the_files() {
+    let home = Home::new();
+    let mut running = home.open(TINY);
+    let key = |number: u64| Bytes::from(format!("key{number}"));
+    (0..300).for_each(|number| _ = write(&mut running, key(number), Some(key(number))));
+    running.flush(SHARD, 300);
+    (0..100).for_each(|number| _ = write(&mut running, key(number), None));
+    (300..320).for_each(|number| _ = write(&mut running, key(number), Some(key(number))));
+    running.store.read_in_background();
+
+    let (mut keys, mut from) = (Vec::new(), Some(0));
+    while let Some(rank) = from {
+        let page = insist(&mut running, |store| store.scan(SHARD, rank, 7));
+        keys.extend(page.keys);
+        from = page.next_rank;
+    }
+    let (mut values, mut from) = (Vec::new(), Some((0, Bytes::new())));
+    while let Some(place) = from {
+        let page = insist(&mut running, |store| store.rows(SHARD, &place, 1000));
+        values.extend(page.rows.into_iter().map(|(_, value)| value.bytes));
+        from = page.next;
+    }
+    let mut expected = Vec::from_iter((100..320).map(key));
+    expected.sort_by_key(|key| ebb_protocol::slots::rank_of(key));
+    assert!(keys == expected && values == expected);
+    let first = insist(&mut running, |store| store.entries(SHARD, 1, 1));
+    assert_eq!(first, [put(at(1, 1), key(0), Some(key(0)))]);
+}

@@ -1,0 +1,43 @@
+# The event loop doesn't wait for the disk
+
+## The problem
+
+One thread serves all of a member's shards. [Warming](deep-members.md#warming) had other threads read a request's keys first, if a moving average said that reads were cold. Everything else was read on the loop: receipts, scans, old entries
+for a replica that is behind, pages for a mend, any key while reads looked warm, and any warmed block that had left the cache again. With reads of 20 ms, a pipeline of 900 commands took over 30 s, in which the loop did nothing but wait.
+
+## Options
+
+Only the last was built.
+
+| Way | Verdict |
+| --- | --- |
+| Warm receipts and scans too | It stays a guess. A receipt's cells are found one by one, and a small cache loses what was warmed |
+| Operations as futures that are suspended | A request must be atomic, so it would have to start again anyway, and the core would need an executor |
+| Every read of a table on another thread | Simple, but a block in the kernel's cache would cost two wake-ups, several times what it costs to read |
+| **Read what the caches have, and otherwise fail as pending** | Chosen |
+
+## The design
+
+A lookup takes blocks from the process's cache, and from the kernel's if `mincore` says that they are there. `lsm-tree` has no such lookup, so we walk its filter and index ourselves. Any miss or fault leaves the whole question to a reader thread, which uses the library's.
+
+- **Results are held, not cached.** A request holds its results until it has run, so it ends whatever the cache's size. Dropping it calls its reads off.
+- **They are never stale.** Each is filed under the files that it came from, and memtables are laid over it when it is used. We first meant to file them by key and void them at each flush, which is one more rule to get wrong.
+- **The request goes back to admission**, with those behind it on its slot. Keeping it in the shard was simpler, but nothing would have bounded the replies of thousands that became ready together.
+- **The oldest request's reads go first.** One that needs three reads in turn would otherwise queue three times, and under overload none would end.
+
+The simulator now makes real reads fail as pending, where it only delayed a request. That found two faults at once: a line that was listed twice, and a rehearsal that showed an operation some keys and not others.
+
+Looks at files' names for a proof, the notes of suspect tables and the measuring of files to remove have left the loop too. Syncs, manifests and stamps already had threads.
+
+## A wrong guess
+
+We first asked the kernel's cache with `RWF_NOWAIT` alone. `abandoned_reads_outlast_an_overload` then gave no answer for 12 s after its clients had gone. Such a read refuses to wait, but the kernel starts it anyway, so every request
+queued at the device, past our 16 threads and beyond recall. Hence `mincore`, at one more system call for each block.
+
+That pipeline's test now passes in 13 s with its setup, on a busy machine, where its last pass took 56 s.
+
+## What still waits
+
+- `ebb recover` sets a replica aside, or rebuilds one from its log, on the loop.
+- A member that has missed more than three doublings of a shard flushes it on the loop.
+- Lines of the member's own log are written there, to the kernel's cache.
