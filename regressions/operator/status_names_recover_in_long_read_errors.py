@@ -19,7 +19,13 @@ with Lab() as lab:
     tables = lambda name: list(lab.home.glob(f"hosts/*/volumes/{name}.*/data/*.table"))
     assert lab.until(lambda: all(tables(name) for name, _ in pods), 70, 0.2), "no flush came"
     time.sleep(2)
-    strace = ["strace", "-fqq", "-o/dev/null", "-etrace=read,pread64,preadv2", "-einject=read,pread64,preadv2:error=EIO"]
+    strace = [
+        "strace",
+        "-fqq",
+        "-o/dev/null",
+        "-etrace=read,pread64,preadv2",
+        "-einject=read,pread64,preadv2:error=EIO",
+    ]
     tracers = [
         subprocess.Popen([*strace, "-p", str(pid), *(f"-P{path}" for path in tables(name))])
         for name, pid in pods[: 2 if CONTROL else 3]
