@@ -80,7 +80,7 @@ That guess first went by a login in lower case, which stranded redis-rb. ioredis
   whose one gateway used to go on naming itself. The old gateway could introduce such an address to the new one, as in a hand-over, but it can't tell when the client will move, and so how long the new one must wait.
   Two ways round that were thought through, and not built. The new gateway does know when the client moves, so it could hold a connection's first request and ask the old one to finish what it has. Or a gateway could keep its clients, by telling
   their standbys all the time that it has them. That fails where two gateways have clients at one address.
-- A gateway that is cut off from all other members can't tell that from their death, so it keeps its clients (`cut_off_gateway_keeps_its_clients`).
+- A gateway that is cut off from all other members can't tell that from their death, so it kept its clients. That [has been fixed](gateways-that-fail-their-clients.md).
 - Clusters that share hosts may all choose the same 15.
 - A gateway's fault meets all the keys of a few clients, where it met a few keys of all. Likewise one stalled shard now ends the rest of a redis-py pipeline, and not just one node's part.
 - node-redis and redisc ignore standbys. redis-py allows 100 connections to a node.

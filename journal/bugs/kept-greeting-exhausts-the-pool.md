@@ -15,4 +15,4 @@ send the same bytes whatever they are answered, so only a wait tells them apart.
 
 **Cost.** A blocking client that connects in such a crowd passes for the asyncio one, so its slow pipelines are refused. That is safe.
 
-**Tests.** The script of this name. `asyncio_cannot_connect_with_a_short_timeout` beside it is expected to fail.
+**Tests.** The script of this name. `asyncio_cannot_connect_with_a_short_timeout` beside it [was fixed later](../gateways-that-fail-their-clients.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Asyncio redis-py with socket_timeout=0.07 must be able to read a key from a healthy cluster, in one of five tries.
 
 --control uses protocol=2, whose greeting a gateway doesn't keep back.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A client whose gateway is cut off from the other members finds another, though it can still reach that one.
 
 A default redis-py client writes through host e-1, which then reaches only clients and the orchestrator. Within 45 s the client must be

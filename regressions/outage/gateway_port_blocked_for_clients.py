@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A firewall keeps clients from one host's gateway, which is otherwise well. A cluster client must be able to write
 every key within 20 s, as it can when that gateway is frozen.
 

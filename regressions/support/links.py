@@ -40,6 +40,16 @@ class FarHost:
         self.member = next(others)["address"]
         lab.expect(self.increments_all(), "every key can be written at first")
 
+    def attract_clients(self, url):
+        """Gives new connections an address that belongs at this host's gateway."""
+        for source in (f"10.9.0.{n}" for n in range(3, 100)):
+            run(f"ip address add {source}/24 dev near && ip route change 10.9.0.0/24 dev near src {source}")
+            run(f"ip route change local 10.9.0.1 dev near table local src {source}")
+            seed = Client(url)
+            if seed.link(seed.seed).call("CLUSTER", "SLOTS")[0][2][0].decode() == FAR:
+                return
+        raise RuntimeError("no address belongs there")
+
     def increments_all(self):
         self.link.send([("INCR", key) for key in self.keys])
         replies = {key: self.link.read() for key in self.keys}

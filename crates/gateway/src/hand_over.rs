@@ -25,8 +25,9 @@ const TO_SPREAD_NEWS: Duration = Duration::from_millis(250);
 const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
 /// Some clients ask for notices and ignore them.
 const LONGEST_NOTICE: Duration = Duration::from_millis(1000);
-/// With the withdrawal, this leaves a second of the five that a seal may take.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
+/// With the withdrawal, this is well within the five seconds that a seal may take.
+const GIVE_UP_AFTER: Duration = Duration::from_millis(3700);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -46,6 +47,11 @@ pub struct Plan {
 impl Plan {
     pub fn sealed(from: SocketAddr) -> Self {
         HandOver::sealed(0, from, Time::ZERO).plan()
+    }
+
+    /// How long requests that are under way may still take, from the first plan that says so.
+    pub fn time_for_requests(&self) -> Option<Duration> {
+        self.others.map(|_| GIVE_UP_AFTER)
     }
 
     pub fn order_for(&self, client: IpAddr) -> Option<Order> {

@@ -6,13 +6,16 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ebb_gateway::server::view::{CHECK_IN_EVERY, LONGEST_POLL, MemberView, News, Presence, Question, View};
+use ebb_gateway::server::view::{
+    CHECK_IN_EVERY, LONGEST_POLL, MemberView, News, Presence, Question, View, Welcome,
+};
 use ebb_net::{Handshake, NetError};
 use ebb_protocol::control::Report;
 use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::slots::slot_of_rank;
 use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::waits::SlowPart;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::Routing;
 use ebb_resp::old_receipt_key;
@@ -114,7 +117,9 @@ pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) -> Resul
             Question::CheckIn { address, metrics, is_leaving } => {
                 note_gateway(member, Some((address, metrics)), is_leaving);
                 member.map_feed.checked_in.notify_one();
-                writer.send(&led_keys(member)).await?;
+                let is_slow =
+                    member.node.borrow().sidelined().is_some_and(|it| it.slowness.part == SlowPart::Answers);
+                writer.send(&Welcome { keys: led_keys(member), is_slow }).await?;
             }
             Question::Keys => {
                 count_old_receipts(member).await;

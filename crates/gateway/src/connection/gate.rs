@@ -17,7 +17,7 @@ use crate::moves::PilotIs;
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
 const NO_SUCCESSOR: &[u8] =
-    b"-UNCERTAIN not run: this gateway's host is retired or in maintenance; `ebb endpoint` names another\r\n";
+    b"-UNCERTAIN not run: this gateway's host is retired or in maintenance, or its network is failing; `ebb endpoint` names another\r\n";
 const OUT_OF_TURN: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: another gateway may still have earlier requests from this client\r\n";
 /// Less than any segment, so the network has not cut it from something longer.

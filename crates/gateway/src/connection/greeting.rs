@@ -14,7 +14,7 @@ use ebb_resp::{Session, Step};
 use super::replies::Replies;
 use crate::forward::Tag;
 
-/// The asyncio client can connect only if its timeout is longer, and a blocking one in a busy thread needs over 25 ms.
+/// A blocking client in a busy thread needs over 25 ms.
 const KEPT_BACK: Duration = Duration::from_millis(80);
 /// A busy asyncio client opens more connections while it waits, and fails at 100.
 const MOST_KEPT_BACK: usize = 32;
@@ -34,6 +34,10 @@ pub enum Greeting {
 impl Greeting {
     pub fn is_pipelined(&self) -> bool {
         matches!(self, Self::Pipelined)
+    }
+
+    pub fn is_kept_back(&self) -> bool {
+        matches!(self, Self::Unanswered(..))
     }
 
     pub fn is_awaited(&self) -> bool {

@@ -12,6 +12,8 @@ use super::{Connection, PAUSE, Socket};
 /// An event loop that stands still until a timeout is due ignores a reply that came meanwhile, and sends the request
 /// again. With a notice this often, it has to stand still for nearly the whole timeout.
 const NOTICE_EVERY: Duration = Duration::from_secs(1);
+/// That wait is the gateway's own doing, and must not use up even a short timeout.
+const NOTICE_IN_A_GREETING: Duration = Duration::from_millis(30);
 
 impl<S: Socket> Connection<S> {
     /// Ends the waits that are over. Returns when to look again.
@@ -90,7 +92,8 @@ impl<S: Socket> Connection<S> {
         if !(self.library.heeds_notices && self.replies.keeps_waiting()) {
             return None;
         }
-        let due = self.last_heard().max(self.last_notice) + NOTICE_EVERY;
+        let due = self.last_heard().max(self.last_notice)
+            + if self.greeting.is_kept_back() { NOTICE_IN_A_GREETING } else { NOTICE_EVERY };
         if due <= now {
             (self.last_notice, self.notice_bytes) = (now, self.replies.push_notice());
         }

@@ -62,6 +62,8 @@ use crate::wire::{Answer, CopyId, Forward, Verdict};
 pub const PATIENCE: Duration = Duration::from_millis(4500);
 /// A write is not put in doubt this close to its deadline, where a refusal might come back too late.
 const LAST_CALL: Duration = HOLD.saturating_mul(2);
+/// No copy of a write lives longer, so that a gateway can be rid of its writes within the time that a seal may take.
+const LONGEST_LIFETIME: Duration = Duration::from_millis(3500);
 /// How often deadlines are looked at.
 const SWEEP: Duration = Duration::from_millis(100);
 /// How long bulky receipts may stay, in case later writes replace them anyway.
@@ -227,6 +229,15 @@ impl<O: Operation> Request<O> {
         self.end_of_patience(clients, stream).max(least)
     }
 
+    /// Scans go on at a sealed gateway, so a read is given up only if it is stuck.
+    fn cut_off(&self, closes_at: Option<Time>) -> Time {
+        match (closes_at, &self.work) {
+            (Some(at), Some(work)) if work.operation.may_write() => at,
+            (Some(at), Some(_)) if self.arrived < at => at.max(self.arrived + HOLD),
+            _ => Time::MAX,
+        }
+    }
+
     fn end_of_patience(&self, clients: &FxHashMap<ClientId, Client>, stream: Option<&Stream>) -> Time {
         let Some(client) = self.work.as_ref().and_then(|work| clients.get(&work.client)) else {
             return self.arrived + PATIENCE;
@@ -298,6 +309,7 @@ pub struct Forwarder<O> {
     /// Slots with bulky receipts, and when to have them dropped.
     releases: BTreeMap<u16, Time>,
     sweep_at: Option<Time>,
+    closes_at: Option<Time>,
     are_routes_stale: bool,
     unread_limit: usize,
     reply_room: ReplyRoom,
@@ -324,6 +336,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             retries: BTreeSet::new(),
             releases: BTreeMap::new(),
             sweep_at: None,
+            closes_at: None,
             are_routes_stale: false,
             unread_limit: usize::MAX,
             reply_room: ReplyRoom::UNLIMITED,
@@ -412,6 +425,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 self.finish(id, dropped(reason));
             }
         }
+    }
+
+    /// While the gateway is being sealed, its requests end within `time` of the first such call.
+    pub fn close_within(&mut self, time: Option<Duration>) {
+        self.closes_at = time.map(|time| self.closes_at.unwrap_or(self.now + time));
     }
 
     /// Due whenever [`Shell::primary`] may have changed.
@@ -677,8 +695,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
             }
             Stage::Numbered(number) => {
                 request.copies_in_doubt += 1;
-                request.expired_at = request.deadline(&self.clients, Some(stream)).saturating_sub(SWEEP);
-                let lifetime = self.links[&member].lifetime(self.now, request.expired_at);
+                let expires = request.deadline(&self.clients, Some(stream)).saturating_sub(SWEEP);
+                let expires = expires.min(self.now + LONGEST_LIFETIME).min(request.cut_off(self.closes_at));
+                request.expired_at = request.expired_at.max(expires);
+                let lifetime = self.links[&member].lifetime(self.now, expires);
                 let previewed = request.preview.as_ref().map(|(digest, _)| *digest);
                 let arrival = request.arrival.filter(|(at, _)| *at == member).map(|(_, arrival)| arrival);
                 let serials = self.links[&member].serials(arrival);
@@ -766,7 +786,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         }
         let deadline =
             |request: &Request<O>| request.deadline(&self.clients, self.streams.get(&request.slot));
-        let overdue = self.requests.iter().filter(|(_, request)| deadline(request) <= now + SWEEP);
+        let overdue = self.requests.iter().filter(|(_, request)| {
+            deadline(request) <= now + SWEEP || request.cut_off(self.closes_at).max(request.expired_at) <= now
+        });
         let mut overdue: Vec<_> = overdue.map(|(id, _)| *id).collect();
         overdue.sort_unstable();
         overdue.into_iter().for_each(|id| self.give_up(id));

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::loops::{LoopId, Loops};
 use super::post::Post;
+use super::probe::Sightings;
 use super::view::{Outlook, Question};
 use super::{Access, Event, Gateway, Limits, Members, Role};
 use crate::connection::KeptReplies;
@@ -57,6 +58,7 @@ pub struct Contacts {
     pub is_leaving: watch::Sender<bool>,
     pub asked: watch::Sender<Asked>,
     pub post: Post,
+    pub sightings: Sightings,
     pub dials: Arc<Dials>,
     pub loops: Arc<Loops>,
     pub outlook: watch::Sender<Outlook>,
@@ -73,11 +75,21 @@ pub struct Contacts {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Asked {
     pub is_to_seal: bool,
+    /// It reaches no member on another host.
+    pub is_isolated: bool,
+    /// Its host's members are sidelined for their slow answers.
+    pub is_slow: bool,
     pub is_closed: bool,
     pub seals: u64,
     pub spreads: u64,
     /// The latest of `seals` that is complete.
     pub sealed: Option<u64>,
+}
+
+impl Asked {
+    pub fn must_lose_its_clients(&self) -> bool {
+        self.is_to_seal || self.is_isolated || self.is_slow
+    }
 }
 
 /// What becomes a link.
@@ -120,6 +132,7 @@ impl Contacts {
             members,
             is_leaving: watch::Sender::new(false),
             asked: watch::Sender::default(),
+            sightings: Sightings::default(),
             dials: gateway.dials.clone(),
             loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
             outlook: watch::Sender::new(outlook),

@@ -13,10 +13,10 @@ use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 
 use super::contacts::{Contacts, Line};
-use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question};
+use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, Welcome};
 use super::{Role, probe};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
@@ -26,6 +26,8 @@ const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(4);
 const STALE_AFTER: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A member is also sidelined for a moment after a hiccup, which is no reason to move clients.
+const SLOW_FOR: Duration = Duration::from_secs(5);
 const ASKED_AT_ONCE: usize = 8;
 /// Views come whole, so a large cluster's come less often.
 const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(100);
@@ -155,6 +157,9 @@ impl Follower<'_> {
     async fn greet(&self, (member, mapped): (MemberId, Option<SocketAddr>)) -> Option<(Line, News)> {
         let mut line = self.contacts.open_line(member, mapped).await?;
         let news = timeout(FIRST_ANSWER_WITHIN, line.ask(&Question::Map)).await.ok()?.ok()?;
+        if !self.contacts.members.borrow().local.contains(&member) {
+            self.contacts.sightings.note_member_of_another_host();
+        }
         Some((line, news))
     }
 }
@@ -167,13 +172,18 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
     let (mut members, pulse) = (contacts.members.clone(), watch::Sender::new(GatewayMetrics::default()));
     let (mut tasks, mut checked_in, mut beat) = (JoinSet::new(), BTreeMap::new(), interval(CHECK_IN_EVERY));
     beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let slow_since = watch::Sender::new(BTreeMap::<MemberId, Instant>::new());
     members.mark_changed();
     loop {
+        let is_slow =
+            |member| slow_since.borrow().get(member).is_some_and(|since| since.elapsed() >= SLOW_FOR);
+        let is_slow = !checked_in.is_empty() && checked_in.keys().all(is_slow);
+        contacts.asked.send_if_modified(|asked| std::mem::replace(&mut asked.is_slow, is_slow) != is_slow);
         tokio::select! {
             Ok(()) = members.changed() => {
                 let local = members.borrow().local.clone();
                 for &member in &local {
-                    let start = || tasks.spawn(check_in(contacts.clone(), member, pulse.subscribe()));
+                    let start = || tasks.spawn(check_in(contacts.clone(), member, pulse.subscribe(), slow_since.clone()));
                     checked_in.entry(member).or_insert_with(start);
                 }
                 checked_in.extract_if(.., |member, _| !local.contains(member)).for_each(|(_, task)| task.abort());
@@ -188,7 +198,12 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
     }
 }
 
-async fn check_in(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::Receiver<GatewayMetrics>) {
+async fn check_in(
+    contacts: Arc<Contacts>,
+    member: MemberId,
+    mut pulse: watch::Receiver<GatewayMetrics>,
+    slow_since: watch::Sender<BTreeMap<MemberId, Instant>>,
+) {
     let (mut members, mut pause) = (contacts.members.clone(), FIRST_PAUSE);
     let mut leaving = contacts.is_leaving.subscribe();
     loop {
@@ -197,7 +212,11 @@ async fn check_in(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::R
             loop {
                 let (metrics, is_leaving) = (*pulse.borrow_and_update(), *leaving.borrow_and_update());
                 let question = Question::CheckIn { address: contacts.address, metrics, is_leaving };
-                let Ok(keys) = line.ask(&question).await else { break };
+                let Ok(Welcome { keys, is_slow }) = line.ask(&question).await else { break };
+                slow_since.send_modify(|since| match is_slow {
+                    true => _ = since.entry(member).or_insert_with(Instant::now),
+                    false => _ = since.remove(&member),
+                });
                 contacts.keys().insert(member, keys);
                 pause = FIRST_PAUSE;
                 tokio::select! {

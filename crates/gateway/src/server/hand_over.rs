@@ -54,7 +54,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             .is_some_and(|(it, work)| *it == Purpose::Spread && !work.may_end(started.elapsed()));
         let is_to_spread =
             current.is_none() && std::mem::replace(&mut spreads, asked.spreads) < asked.spreads;
-        let purpose = match asked.is_to_seal {
+        let purpose = match asked.must_lose_its_clients() {
             true => Some(Purpose::Seal),
             false => (is_spreading || is_to_spread).then_some(Purpose::Spread),
         };
@@ -62,18 +62,18 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             let from = contacts.address;
             info!("hand-over at {from}: {purpose:?}");
             contacts.post.moves(|moves, now| moves.set_handing_over(purpose.is_some(), now));
-            contacts.set_leaving(asked.is_to_seal);
+            contacts.set_leaving(asked.must_lose_its_clients());
             current = purpose.map(|it| (it, HandOver::new(it, number(), from, started.elapsed())));
         }
         let Some((purpose, work)) = &mut current else {
             contacts.census(Plan::default()).await;
-            let _ = requests.wait_for(|asked| asked.is_to_seal || asked.spreads > spreads).await;
+            let _ = requests.wait_for(|asked| asked.must_lose_its_clients() || asked.spreads > spreads).await;
             continue;
         };
         let Some(census) = contacts.census(work.plan()).await else { return };
         let letters = work.advance(census, started.elapsed());
         let is_sealed = *purpose == Purpose::Seal && work.is_complete();
-        if is_sealed {
+        if is_sealed && asked.is_to_seal {
             contacts.asked.send_if_modified(|it| it.sealed.replace(asked.seals) != Some(asked.seals));
         }
         let is_awaited = letters.iter().any(|introduction| introduction.is_first);

@@ -180,6 +180,7 @@ impl Server for Front<'_> {
 
     fn topology(&self) -> Topology {
         let mut topology = self.service.map.topology(self.viewer);
+        self.service.contacts.sightings.note_named(topology.primary);
         if self.viewer.may_know_spare_nodes() {
             let known =
                 self.service.contacts.post.moves(|moves, now| moves.predecessors(self.viewer.source, now));

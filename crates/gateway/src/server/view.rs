@@ -22,10 +22,18 @@ pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
 pub enum Question {
     /// Answered by [`News`], once the member has any that this connection hasn't been sent.
     Map,
-    /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered like `Keys`.
+    /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered by [`Welcome`].
     CheckIn { address: SocketAddr, metrics: GatewayMetrics, is_leaving: bool },
     /// Answered by a `u64`: about how many keys there are in the shards that the member leads.
     Keys,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    /// As for [`Question::Keys`].
+    pub keys: u64,
+    /// The member is sidelined because its answers reach the others late.
+    pub is_slow: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

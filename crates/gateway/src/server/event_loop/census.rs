@@ -31,6 +31,7 @@ impl EventLoop {
             }
             self.sockets.review(key);
         }
+        service.feed(now).close_within(plan.time_for_requests());
         service.plan = plan;
         self.close_clients(|client| client.service == id && client.connection.has_departed(now), None);
         census

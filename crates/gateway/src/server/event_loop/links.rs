@@ -129,6 +129,9 @@ impl Shell<Request> for Outlet<'_> {
         if matches!(reply, Reply::Dropped(_) | Reply::Overloaded | Reply::Uncertain) {
             asker.connection.note_given_up();
         }
+        if matches!(reply, Reply::Moved { .. }) {
+            self.contacts.sightings.note_named(self.map.redirect_for(asker.source));
+        }
         let mut reply = service::encode(reply, asker.source, self.map, self.metrics);
         if reply.len() > ALLOWANCE
             && self.sockets.budget.is_overrun()
