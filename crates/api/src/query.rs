@@ -33,6 +33,8 @@ pub enum Query {
     Upgrade,
     /// From an agent, before it touches a volume.
     CheckVersion(String),
+    /// From an agent: whether it is to send the program with this hash, which a rebuilt control machine lacks.
+    WantsProgram(String),
     Select(crate::Selection),
     Changes {
         filter: Filter,

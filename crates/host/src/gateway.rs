@@ -108,6 +108,8 @@ struct Front {
     /// Keeps a second one from starting.
     lock: File,
     news: News,
+    /// A successor has its ports.
+    has_let_go: std::cell::Cell<bool>,
 }
 
 pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
@@ -226,6 +228,7 @@ impl Front {
         let mut front = Self {
             lock,
             news,
+            has_let_go: false.into(),
             sealer: Sealer::start(&folder),
             host: host.map(|host| host.name.clone()),
             has_peers: false,

@@ -52,6 +52,7 @@ pub struct Service {
     pub collector: Collector,
     pub operator: OperatorProgress,
     pub writer: Writer,
+    pub programs_asked_for: crate::upgrades::AskedFor,
 }
 
 impl Service {
@@ -61,6 +62,7 @@ impl Service {
             collector: Collector::new(feed.clone()),
             feed,
             relay: Relay::default(),
+            programs_asked_for: Default::default(),
             operator: OperatorProgress::new(),
             writer,
         }

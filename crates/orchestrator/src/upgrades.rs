@@ -1,16 +1,31 @@
-//! Shows the core the controllers, again and again while an upgrade may yet be rolled back.
+//! The leader's duties in an upgrade: showing the core the controllers, and getting back programs that were lost.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
-use ebb_api::{ControllerRow, Objects, Reply, Request, Result, UpgradeRow, UpgradeStage};
-use tokio::time::sleep;
+use ebb_api::{ControllerRow, Home, Objects, Reply, Request, Result, UpgradeRow, UpgradeStage};
+use ebb_release::Programs;
+use tokio::time::{Instant, sleep};
 
 use crate::{Observations, service::Service};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const INTERVAL_AT_REST: Duration = Duration::from_millis(500);
+/// Only one host at a time is asked for a program.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(30);
+
+/// When a host was last asked for each program, by its hash.
+pub type AskedFor = Mutex<BTreeMap<String, Instant>>;
 
 impl Service {
+    pub async fn wants_program(&self, home: &Home, hash: String) -> bool {
+        let (programs, wanted) = (Programs::of(home), hash.clone());
+        let is_missing =
+            matches!(tokio::task::spawn_blocking(move || programs.file(&wanted)).await, Ok(None));
+        let mut asked = self.programs_asked_for.lock().expect("a panic ends the process");
+        asked.retain(|_, at| at.elapsed() < ASK_ANOTHER_AFTER);
+        is_missing && !asked.contains_key(&hash) && asked.insert(hash, Instant::now()).is_none()
+    }
+
     pub async fn drive_upgrades(&self, controllers: impl Fn() -> Vec<ControllerRow>) -> ! {
         let is_open =
             |stage: &UpgradeStage| !matches!(stage, UpgradeStage::Finalized | UpgradeStage::RolledBack);

@@ -29,6 +29,10 @@ impl Client {
         })
     }
 
+    pub async fn wants_program(&self, release: &Release) -> Result<bool> {
+        self.query(Query::WantsProgram(release.hash.clone())).await
+    }
+
     /// Has the leader check a program, and unless `dry_run` has every controller in reach keep it.
     pub async fn send_program(&self, program: Vec<u8>, dry_run: bool) -> Result<Release> {
         let (controllers, program) = (self.controllers().await?, bytes::Bytes::from(program));

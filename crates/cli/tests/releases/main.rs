@@ -205,4 +205,11 @@ fn a_host_of_a_later_version_is_refused_and_one_that_was_away_catches_up() {
     eventually("its member to listen", || std::net::TcpStream::connect(address).ok());
     let info = log_in(address, &url).call(&["INFO"]).unwrap();
     assert!(info.text().unwrap().contains(version_of(&next()).split('+').next().unwrap()));
+
+    // A control machine that has lost the programs gets them back from a host.
+    ebb.ok("down");
+    std::fs::remove_dir_all(ebb.home().join("releases")).unwrap();
+    ebb.ok("up");
+    ebb.ok("wait --all --timeout 120s");
+    assert_all_run(&ebb, &next());
 }

@@ -101,7 +101,7 @@ impl Front {
 
     /// Serves until a successor has taken over.
     pub(super) async fn serve(&mut self, client: &Client, follower: &mut Follower) {
-        loop {
+        while !self.has_let_go.get() {
             let (sealer, meters) = (self.sealer.clone(), self.meters.subscribe());
             let is_due = async {
                 loop {
@@ -120,17 +120,15 @@ impl Front {
                 next = is_due => next,
             };
             let give_way = async {
-                let (has_let_go, outcome) = match self.start_successor(&follower.unit, &next.program).await {
-                    Ok(channel) => (true, self.pass_clients(channel).await),
-                    Err(error) => (false, Err(error)),
+                let steps = async {
+                    self.pass_clients(self.start_successor(&follower.unit, &next.program).await?).await
                 };
-                if let Err(error) = outcome {
+                if let Err(error) = steps.await {
                     follower.note_failure(next, error).await;
                 }
-                has_let_go
             };
             tokio::select! {
-                has_let_go = give_way => if has_let_go { return },
+                () = give_way => {}
                 never = self.follow_members(client) => never,
             }
         }
@@ -184,6 +182,7 @@ impl Front {
     }
 
     async fn pass_clients(&self, channel: Channel) -> Result<()> {
+        self.has_let_go.set(true);
         let (sender, mut leaving) = mpsc::unbounded_channel();
         for (cluster, service) in &self.services {
             let (cluster, sender) = (cluster.clone(), sender.clone());

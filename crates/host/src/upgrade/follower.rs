@@ -105,7 +105,8 @@ impl Follower {
                     Err(error) => DaemonState::Waiting(format!("{error:#}")),
                 };
                 is_done = !matches!(state, DaemonState::Waiting(_));
-                is_done &= self.report(client, record, state).await.is_ok();
+                is_done &= self.report(client, record.clone(), state).await.is_ok();
+                is_done &= self.offer_programs(client, &record).await.is_ok();
             }
             let _ = timeout(if is_done { Duration::MAX } else { RETRY }, self.news.changed()).await;
         }
@@ -164,6 +165,18 @@ impl Follower {
         };
         let (programs, release) = (self.unit.programs(), release.clone());
         off_thread(move || programs.add(&release, &program)).await
+    }
+
+    async fn offer_programs(&self, client: &Client, record: &RequestRecord) -> Result<()> {
+        let upgrade = record.upgrade().filter(|_| self.unit.role == Role::Agent);
+        for release in upgrade.into_iter().flat_map(Upgrade::releases) {
+            if let Ok(program) = self.unit.programs().executable(release)
+                && client.wants_program(release).await?
+            {
+                client.send_program(tokio::fs::read(program).await?, false).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns why the new program must not run on this host.

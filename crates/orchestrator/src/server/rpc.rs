@@ -57,6 +57,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             &app.controller.settings.release,
             &version,
         )?),
+        Query::WantsProgram(hash) => json(service.wants_program(&app.controller.home, hash).await),
         Query::Select(clusters) => json(crate::select(&view().objects, &clusters)?),
         Query::Destroyed(clusters) => json(&clusters & &view().graves),
         Query::Ledger { cluster } => {

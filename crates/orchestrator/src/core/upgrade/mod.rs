@@ -15,8 +15,8 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 pub(crate) use commands::check_host_version;
 use ebb_api::{
-    ControllerRow, Daemon, DaemonReport, DaemonState, Host, OPERATOR_POD, RecordKey, Result, Scope, Subject,
-    Upgrade, UpgradeRow, UpgradeStage,
+    ControllerRow, Daemon, DaemonReport, DaemonState, Host, OPERATOR_POD, RecordKey, Result, RolloutSummary,
+    Scope, Subject, Upgrade, UpgradeRow, UpgradeStage,
 };
 use ebb_protocol::{Time, guard::Guard};
 
@@ -98,8 +98,8 @@ impl Transaction<'_> {
             }
             (_, Some(rollout)) if rollout.paused => return Some(format!("{} is paused", rollout.name())),
             (UpgradeStage::Clusters, Some(rollout)) => {
-                let (done, total) = (rollout.count(ebb_api::StepStage::Done), rollout.steps.len());
-                return Some(format!("{} is done with {done} of {total} clusters", rollout.name()));
+                let RolloutSummary { name, done, total, reason, .. } = self.objects().summary_of(rollout);
+                return Some(reason.unwrap_or(format!("{name} is done with {done} of {total} clusters")));
             }
             _ if laggard.is_some() => return laggard,
             (UpgradeStage::Clusters, None) => {
