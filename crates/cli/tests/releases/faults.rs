@@ -57,6 +57,15 @@ fn a_release_that_hangs_or_panics_late_is_rolled_back_by_itself() {
     ]);
 }
 
+#[test]
+#[ignore = "it waits out the gate"]
+fn a_release_whose_members_hang_is_rolled_back_by_itself() {
+    let ebb = Ebb::with_three_members(4);
+    let load = ebb.load("db", 2);
+    assert!(is_rolled_back(&ebb, "hang member").contains("db: "));
+    check(load);
+}
+
 /// Kills every process after each step that the orchestrator logs, until it has logged `end`.
 fn crash_at_each_step(ebb: &Ebb, arguments: &str, end: &str) {
     let steps = || {

@@ -9,6 +9,7 @@ mod lost_store;
 mod namesakes;
 mod random;
 mod recovery;
+mod upgrades;
 
 use std::{collections::BTreeMap, fmt::Debug, time::Duration};
 
