@@ -63,7 +63,7 @@ async fn sees_it_fail(unit: &Unit, settings: Option<&Settings>) -> Result<bool> 
         let trial = unit.trial(&upgrade);
         let is_counted = *failures.get_or_insert(trial.failures) != trial.failures;
         if trial.has_passed() {
-            if has_ended || !upgrade.stage.is_advancing() {
+            if has_ended || upgrade.stage.is_at_rest() {
                 return Ok(false);
             }
             waited = Duration::ZERO;
