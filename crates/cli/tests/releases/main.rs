@@ -74,9 +74,13 @@ fn a_fleet_goes_forward_back_and_forward_for_good_and_no_connection_notices() {
     // One is in a transaction, one in a request, and one has left its replies unread.
     let [mut queuing, mut sending, mut unread] = [(); 3].map(|()| log_in_as_proxy(&url));
     let id = queuing.call(&["CLIENT", "ID"]).unwrap();
-    for command in
-        [&["CLIENT", "SETNAME", "ana"][..], &["MULTI"], &["ONCE", "t", "token"], &["INCRBY", "t", "7"]]
-    {
+    for command in [
+        &["CLIENT", "SETNAME", "ana"][..],
+        &["WATCH", "t"],
+        &["MULTI"],
+        &["ONCE", "t", "token"],
+        &["INCRBY", "t", "7"],
+    ] {
         queuing.call(command).unwrap();
     }
     sending.send_bytes(b"*3\r\n$3\r\nSET\r\n$4\r\nhalf\r\n$6\r\nabc").unwrap();

@@ -46,6 +46,8 @@ pub struct Moves {
     introduce_at: Option<Time>,
     /// A hand-over makes its own introductions.
     is_handing_over: bool,
+    /// Another process has some of this gateway's connections, so no barrier is passed. Its asker repeats it.
+    pub(crate) is_divided: bool,
 }
 
 /// What is to be done now. The barriers are for this gateway's connections.
@@ -67,6 +69,7 @@ impl Moves {
             in_use: BTreeMap::new(),
             introduce_at: None,
             is_handing_over: false,
+            is_divided: false,
         }
     }
 
@@ -126,6 +129,7 @@ impl Moves {
             Message::Introduction { client, tie } => {
                 self.predecessors.note_introduction(client, from, tie, now)
             }
+            Message::Barrier { .. } if self.is_divided => {}
             Message::Barrier { caller, number, skips_waiters } => {
                 self.barriers.raise(caller, from, number, skips_waiters);
             }
@@ -155,7 +159,12 @@ impl Moves {
         let send = &mut |to, message| letters.push(Letter { from, to, message });
         self.pilots.step(send, now);
         let belongs_here = |caller: Caller| ranking.choose(caller.address).gateway == Some(from);
-        self.barriers.step(belongs_here, |caller| self.pilots.is_any_open(caller), send, now);
+        self.barriers.step(
+            belongs_here,
+            |caller| self.is_divided || self.pilots.is_any_open(caller),
+            send,
+            now,
+        );
         if self.introduce_at.is_some_and(|at| at <= now) {
             self.in_use.retain(|_, (in_use, _)| Arc::strong_count(&in_use.0) > 1);
             // Those that are nearly due go along, so that many addresses take few steps.

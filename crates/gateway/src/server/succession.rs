@@ -44,6 +44,11 @@ impl Service {
         !self.contacts.outlook.borrow().view.members.is_empty()
     }
 
+    /// For as long as a predecessor or a successor has some of the connections.
+    pub fn set_divided(&self, is_divided: bool) {
+        self.contacts.post.moves(|moves, _| moves.is_divided = is_divided);
+    }
+
     /// Whoever gets it accepts beside this service.
     pub async fn share_listener(&self) -> Option<OwnedFd> {
         let loops = &self.contacts.loops;

@@ -71,6 +71,7 @@ impl Front {
         for _ in 0..opening.listeners {
             let (listener, cluster, _) = channel.receive()?.context("the gateway before has ended")?;
             self.open_on(&cluster, listener.into())?;
+            self.services[&cluster].set_divided(true);
         }
         let inherit = async {
             let deadline = Instant::now() + MAPS_WITHIN;
@@ -91,6 +92,11 @@ impl Front {
                 {
                     warn!("cannot take over a connection: {error}");
                 }
+            }
+            for service in self.services.values() {
+                // Its event loops answer once they have taken every connection in.
+                service.meter().read().await;
+                service.set_divided(false);
             }
         };
         tokio::select! {
@@ -120,12 +126,14 @@ impl Front {
                 next = is_due => next,
             };
             let give_way = async {
+                self.services.values().for_each(|service| service.set_divided(true));
                 let steps = async {
                     self.pass_clients(self.start_successor(&follower.unit, &next.program).await?).await
                 };
                 if let Err(error) = steps.await {
                     follower.note_failure(next, error).await;
                 }
+                self.services.values().for_each(|service| service.set_divided(self.has_let_go.get()));
             };
             tokio::select! {
                 () = give_way => {}
