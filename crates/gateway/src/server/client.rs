@@ -25,8 +25,6 @@ pub struct Client {
     pub is_due: bool,
     pub is_unsent: bool,
     pub is_waiting: bool,
-    /// Since when it has been due, if its cluster's turn has ended before it was served.
-    pub put_off_since: Option<Time>,
     /// When the event loop will next review it.
     pub alarm: Option<Time>,
 }
@@ -48,7 +46,6 @@ impl Client {
             is_due: false,
             is_unsent: false,
             is_waiting: false,
-            put_off_since: None,
             alarm: None,
         }
     }

@@ -36,8 +36,6 @@ pub struct Service {
     /// Members that are being dialled for a link to replace the one that they have.
     pub redialling: BTreeSet<MemberId>,
     pub metrics: GatewayMetrics,
-    /// How many of its requests had started when this turn began.
-    pub requests_before_turn: u64,
     /// When the forwarder is next to be flushed.
     pub due: Option<Time>,
     /// For the connections that come before the next census.
@@ -68,7 +66,6 @@ impl Service {
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
-            requests_before_turn: 0,
             due: None,
             plan: if entrance.is_sealed { Plan::sealed(entrance.address) } else { Plan::default() },
             is_cut_off: false,

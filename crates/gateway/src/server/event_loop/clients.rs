@@ -11,7 +11,7 @@ use rustix::net::sockopt;
 
 use super::sockets::Sockets;
 use super::{CLIENT, EventLoop, token};
-use crate::connection::{Charge, PAUSE};
+use crate::connection::Charge;
 use crate::forward::ClientId;
 use crate::server::admission::{IDLE, Login};
 use crate::server::client::Client;
@@ -21,8 +21,6 @@ use crate::server::{Event, ServiceId};
 
 const CLIENT_READ_BYTES: usize = 64 << 10;
 const ACCEPTS_PER_TURN: usize = 32;
-/// A few milliseconds' worth, which is as long as one cluster keeps another waiting.
-const CLUSTERS_REQUESTS_PER_TURN: u64 = 2048;
 /// A client that is given an empty map fails, or backs off for longer than the map takes to come.
 const FIRST_MAP_WITHIN: Duration = Duration::from_secs(4);
 /// A machine that loses power never closes its connections.
@@ -86,18 +84,13 @@ impl EventLoop {
         self.sockets.due_clients.append(&mut self.held);
     }
 
-    pub(super) fn serve_client(&mut self, key: usize) {
+    pub(super) fn serve_client(&mut self, key: usize, has_waited: bool) {
         let Sockets { clients, budget, pacer, now, .. } = &mut self.sockets;
         let Some(client) = clients.get_mut(key).filter(|client| client.is_due) else { return };
         let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
         if !service.map.is_ready() && *now < client.connection.opened + FIRST_MAP_WITHIN {
             return self.held.push(key);
         }
-        if service.metrics.requests >= service.requests_before_turn + CLUSTERS_REQUESTS_PER_TURN {
-            client.put_off_since.get_or_insert(*now);
-            return self.put_off.push(key);
-        }
-        let has_waited = client.put_off_since.take().is_some_and(|since| *now > since + PAUSE);
         client.is_due = false;
         client.connection.replies.share = budget.window_share(client.service);
         if client.connection.has_bytes_to_read() {
@@ -156,7 +149,7 @@ impl EventLoop {
         }
         let client = &mut self.sockets.clients[key];
         (client.connection.is_admitted, client.is_due) = (true, true);
-        self.serve_client(key);
+        self.serve_client(key, false);
     }
 
     pub(super) fn write_client(&mut self, key: usize) {

@@ -44,16 +44,20 @@ impl EventLoop {
         }
     }
 
-    pub(super) fn read_link(&mut self, key: usize) {
-        let Some(link) = self.sockets.links.get_mut(key).filter(|link| link.is_readable) else { return };
+    /// Returns whether it has more.
+    pub(super) fn read_link(&mut self, key: usize, most_bytes: usize) -> bool {
+        let Some(link) = self.sockets.links.get_mut(key).filter(|link| link.is_readable) else {
+            return false;
+        };
         let service = self.services.get_mut(&link.service).expect("a service outlives its links");
         let (member, forwarder) = (link.member, service.feed(self.sockets.now));
         forwarder.set_unread_limit(self.sockets.budget.unread_limit());
         forwarder.set_reply_room(self.sockets.budget.room_before_overrun());
-        match link.read(&mut self.scratch, |answer| forwarder.receive(member, answer)) {
-            Ok(()) => self.sockets.due_links.extend(link.is_readable.then_some(key)),
-            Err(_) => self.close_link(key),
+        if link.read(&mut self.scratch[..most_bytes], |answer| forwarder.receive(member, answer)).is_ok() {
+            return link.is_readable;
         }
+        self.close_link(key);
+        false
     }
 
     pub(super) fn write_link(&mut self, key: usize) {
@@ -72,10 +76,11 @@ impl EventLoop {
         service.feed(self.sockets.now).link_closed(link.member);
     }
 
-    pub(super) fn flush_forwarders(&mut self) {
+    pub(super) fn flush_forwarder(&mut self, id: ServiceId) {
         self.sockets.now = self.started.elapsed();
         let now = self.sockets.now;
-        for service in self.services.values_mut().filter(|service| service.due.is_some_and(|due| due <= now))
+        if let Some(service) =
+            self.services.get_mut(&id).filter(|service| service.due.is_some_and(|due| due <= now))
         {
             let Service { contacts, map, forwarder, links, metrics, due, .. } = service;
             forwarder.set_time(now);

@@ -1,13 +1,12 @@
 //! A thread that serves its part of a gateway's sockets.
 //!
-//! Each turn reads once from every socket that has something, lets the forwarders decide, and then writes once to
-//! every socket that is owed something. A client that has more waits for the next turn, so none can hold up the rest.
-//! So do the remaining clients of a cluster that has started its share of requests, and they then come first.
+//! Each turn waits for the sockets, notes which are due, and then serves the clusters (`rounds.rs`).
 
 mod census;
 mod clients;
 mod links;
 mod memory;
+mod rounds;
 mod sockets;
 mod succession;
 
@@ -24,6 +23,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use tracing::warn;
 
+use self::rounds::Rounds;
 use self::sockets::Sockets;
 use super::admission::Admission;
 use super::budget::{Budget, steps_for_each};
@@ -75,12 +75,11 @@ pub struct EventLoop {
     accepting: Vec<ServiceId>,
     /// Clients that wait for their service's first map.
     held: Vec<usize>,
-    /// Due clients whose cluster's turn has ended.
-    put_off: Vec<usize>,
+    rounds: Rounds,
     last_sweep: Time,
     /// Until then, what it reads may have arrived while it stood still.
     wary_until: Time,
-    /// How many requests each client may start in this turn.
+    /// How many requests the client that is being served may start.
     steps: usize,
     logged: FxHashMap<&'static str, Time>,
     scratch: Vec<u8>,
@@ -119,7 +118,7 @@ impl EventLoop {
             couriers: FxHashMap::default(),
             accepting: Vec::new(),
             held: Vec::new(),
-            put_off: Vec::new(),
+            rounds: Rounds::default(),
             last_sweep: Time::ZERO,
             wary_until: Time::ZERO,
             steps: steps_for_each(0),
@@ -130,13 +129,15 @@ impl EventLoop {
     }
 
     pub fn run(mut self) {
-        let (mut events, mut keys) = (mio::Events::with_capacity(1024), Vec::new());
+        let mut events = mio::Events::with_capacity(1024);
         // Not `now`, which moves on within a turn: what arrives during any part of one waits for the next.
         let mut last_turn = Time::ZERO;
         loop {
             let timeout = self.next_turn().map(|at| at.saturating_sub(self.sockets.now));
             let turn = self.sockets.pacer.turn(self.sockets.now);
-            if !turn.is_zero() && timeout != Some(Duration::ZERO) {
+            // One cluster's slow requests are no reason to delay another's.
+            if !turn.is_zero() && timeout != Some(Duration::ZERO) && !self.rounds.is_shared(self.sockets.now)
+            {
                 std::thread::sleep((self.sockets.now + turn).saturating_sub(self.started.elapsed()));
             }
             if let Err(error) = self.poll.poll(&mut events, timeout) {
@@ -149,36 +150,19 @@ impl EventLoop {
             events.iter().for_each(|event| self.note_readiness(event));
             std::mem::take(&mut self.accepting).into_iter().for_each(|service| self.accept(service));
             self.sockets.ring_alarms();
-            self.drain(&mut keys, |sockets| &mut sockets.due_links, Self::read_link);
-            self.steps = steps_for_each(self.sockets.due_clients.len());
-            self.services.values_mut().for_each(|it| it.requests_before_turn = it.metrics.requests);
-            self.drain(&mut keys, |sockets| &mut sockets.due_clients, Self::serve_client);
-            self.sockets.due_clients.splice(..0, self.put_off.drain(..));
+            self.serve_clusters();
             if self.next_sweep().is_some_and(|at| at <= self.sockets.now) {
                 self.sweep();
             }
-            self.flush_forwarders();
-            self.drain(&mut keys, |sockets| &mut sockets.unsent_links, Self::write_link);
-            self.drain(&mut keys, |sockets| &mut sockets.unsent_clients, Self::write_client);
             self.give_turns();
+            self.sort_due_sockets();
             self.pass_clients_on();
         }
     }
 
-    /// Keys that are listed meanwhile are for the next turn.
-    fn drain(
-        &mut self,
-        keys: &mut Vec<usize>,
-        list: fn(&mut Sockets) -> &mut Vec<usize>,
-        act: impl Fn(&mut Self, usize),
-    ) {
-        std::mem::swap(keys, list(&mut self.sockets));
-        keys.drain(..).for_each(|key| act(self, key));
-    }
-
     fn next_turn(&self) -> Option<Time> {
-        let Sockets { due_clients, due_links, alarms, now, .. } = &self.sockets;
-        if !(due_clients.is_empty() && due_links.is_empty() && self.accepting.is_empty()) {
+        let Sockets { alarms, now, .. } = &self.sockets;
+        if self.rounds.has_work() || !self.accepting.is_empty() {
             return Some(*now);
         }
         self.services
@@ -261,6 +245,7 @@ impl EventLoop {
                 self.close_clients(|client| client.service == id, None);
                 self.services.remove(&id);
                 self.sockets.budget.forget(id);
+                self.rounds.forget(id);
             }
             Event::Client(socket, peer, placement, _turn) => self.add_client(id, socket, peer, placement),
             Event::News => {}
