@@ -1,4 +1,4 @@
-# A stopped client keeps a gateway full (open)
+# A stopped client kept a gateway full
 
 Found by an independent test of the gateway's fixes, by a model.
 
@@ -6,10 +6,15 @@ Found by an independent test of the gateway's fixes, by a model.
 
 **Cause.** A library that has sent a write is no longer closed, and a reply of which the socket has taken a part can't be replaced by an error.
 
-**Why it is open.** Closing the connection makes redis-py send its pipeline again, and a doubled write is worse than a refusal. Closing only when this connection's latest pipeline has no write isn't safe either, since the
+**Why it isn't closed.** Closing the connection makes redis-py send its pipeline again, and a doubled write is worse than a refusal. Closing only when this connection's latest pipeline has no write isn't safe either, since the
 same pipeline may have written at another node.
 
-**An attempt that was left out.** After 30 s the rest of such a reply went to a temporary file, with the I/O in a task of its own. The script then held, and the stopped client got its replies whole when it woke. It gives
-gateways a dependence on a disk that they don't have today, and there was no time for an independent test of that.
+**Weighed on paper.** An error in place of each later value of the `MGET` needs no disk. But redis-py hands such errors to its caller as if they were values, and 64 plain `GET`s of 8 MiB would still fill the gateway.
+Leaving these bytes out of the budget would unbound the gateway's memory.
 
-**Test.** `regressions/outage/paused_readers_block_large_replies.py`, which is expected to fail.
+**Fix.** After 30 s the rest of such a reply goes to a nameless file, and a task of its own sends it from there. An earlier attempt at this was left out because it made gateways depend on a disk. Here the bytes
+count as memory until the file is synced, and are sent from memory if that fails. A disk that hangs holds up only the client that had stopped.
+
+**Cost.** None unless the budget is exceeded. Such a connection can't move to a successor in an upgrade until it has read the reply. Past 4 GiB, the old behaviour returns.
+
+**Test.** `regressions/outage/paused_readers_block_large_replies.py`, which also wakes the client and checks its replies.

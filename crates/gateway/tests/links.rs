@@ -95,7 +95,8 @@ impl Client {
         let (listener, address) = listen().await;
         let access = Access { cluster: CLUSTER, password: "secret".into(), peer_key: KEY.into() };
         let members = Members { addresses: [(MEMBER, listed)].into(), ..Members::default() };
-        let mut gateway = Gateway::start(Role::Endpoint, Limits::of_process()).unwrap();
+        let mut gateway =
+            Gateway::start(Role::Endpoint, Limits::of_process(), &std::env::temp_dir()).unwrap();
         let entrance =
             Entrance { listener: Some(listener.into_std().unwrap()), ..Entrance::adopting(address) };
         let _service = gateway.serve(access, entrance, members);

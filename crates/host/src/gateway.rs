@@ -226,6 +226,7 @@ impl Front {
         let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
         let mut front = Self {
+            gateway: Gateway::start(role, Limits::of_process(), &folder).context("cannot start a thread")?,
             lock,
             news,
             has_let_go: false.into(),
@@ -235,7 +236,6 @@ impl Front {
             home,
             folder,
             ports,
-            gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
             clusters,
             services: BTreeMap::new(),
             meters: watch::Sender::default(),

@@ -161,7 +161,7 @@ fn start_gateway(launch: &MemberLaunch) -> std::io::Result<Service> {
         local: [launch.member].into(),
         endpoint: None,
     };
-    Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member())?.serve(
+    Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume)?.serve(
         access,
         Entrance::adopting(launch.address),
         members,

@@ -85,6 +85,8 @@ pub struct Connection<S> {
     last_notice: Time,
     /// Of a notice, at the front of its output.
     notice_bytes: usize,
+    /// While its caller sends the front of its output, how much of that is in memory.
+    pub lent_bytes: Option<usize>,
     session: Session,
     /// It was known to have sent more than the last burst.
     is_in_a_pipeline: bool,
@@ -130,6 +132,7 @@ impl<S> Connection<S> {
             last_written: now,
             last_notice: now,
             notice_bytes: 0,
+            lent_bytes: None,
             replies: Replies::default(),
             is_admitted: false,
             is_readable: true,
@@ -163,7 +166,10 @@ impl<S> Connection<S> {
 
     pub fn current_charge(&self) -> Charge {
         let under_way = self.replies.awaited_bytes();
-        let held = self.input.len() + self.session.held_bytes() + self.replies.held_bytes();
+        let held = self.input.len()
+            + self.session.held_bytes()
+            + self.replies.held_bytes()
+            + self.lent_bytes.unwrap_or(0);
         Charge { total: under_way + held, under_way, requests: self.replies.open() }
     }
 
@@ -240,7 +246,7 @@ impl<S> Connection<S> {
     }
 
     pub fn has_bytes_to_write(&self) -> bool {
-        self.is_writable && self.replies.output.len() > self.kept_bytes()
+        self.is_writable && self.lent_bytes.is_none() && self.replies.output.len() > self.kept_bytes()
     }
 
     fn has_run_requests(&self) -> bool {

@@ -60,7 +60,11 @@ impl<S> Connection<S> {
         let has_more = self.is_in_a_pipeline && (self.is_readable || !self.input.is_empty());
         let had_better_stay =
             self.departure.is_some() || self.gathering.is_some() || self.library.is_pooled && has_more;
-        let must_stay = self.deferred.is_some() || self.is_refusing() || self.is_ending || self.has_hung_up;
+        let must_stay = self.deferred.is_some()
+            || self.is_refusing()
+            || self.is_ending
+            || self.has_hung_up
+            || self.lent_bytes.is_some();
         self.is_moving = !must_stay && (is_overdue || !had_better_stay);
         self.is_moving && self.replies.awaits_none()
     }

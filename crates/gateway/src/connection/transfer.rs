@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use ebb_protocol::Time;
 
 use super::gathering::Gathering;
@@ -83,6 +83,15 @@ impl<S: Socket> Connection<S> {
             release(&mut self.replies.output);
         }
         Ok(())
+    }
+
+    /// For the caller to send, after which it clears `lent_bytes`. A byte stays, so that the client is still owed a reply.
+    pub fn lend_output(&mut self) -> Bytes {
+        let count = self.replies.output.len().saturating_sub(self.kept_bytes().max(1));
+        let lent = self.replies.output.split_to(count).freeze();
+        (self.replies.output, self.lent_bytes) = (BytesMut::from(&self.replies.output[..]), Some(count));
+        self.notice_bytes = 0;
+        lent
     }
 
     /// Says why it is being closed, unless that could be taken for the reply to a request that has run.

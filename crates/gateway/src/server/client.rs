@@ -11,6 +11,7 @@ use super::ServiceId;
 use super::loops::Placement;
 use super::service::Service;
 use super::slot_map::Viewer;
+use super::spill::Spill;
 use crate::connection::{Backend, Charge, Connection, KeptReplies};
 use crate::forward::{ClientId, Patience, Submission, Tag};
 use crate::moves::Moves;
@@ -27,6 +28,7 @@ pub struct Client {
     pub is_waiting: bool,
     /// When the event loop will next review it.
     pub alarm: Option<Time>,
+    pub spill: Option<Spill>,
 }
 
 impl Client {
@@ -47,6 +49,7 @@ impl Client {
             is_unsent: false,
             is_waiting: false,
             alarm: None,
+            spill: None,
         }
     }
 

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::loops::{LoopId, Loops};
 use super::post::Post;
 use super::probe::Sightings;
+use super::spill::Spills;
 use super::view::{Outlook, Question};
 use super::{Access, Event, Gateway, Limits, Members, Role};
 use crate::connection::KeptReplies;
@@ -60,6 +61,7 @@ pub struct Contacts {
     pub post: Post,
     pub sightings: Sightings,
     pub dials: Arc<Dials>,
+    pub spills: Arc<Spills>,
     pub loops: Arc<Loops>,
     pub outlook: watch::Sender<Outlook>,
     pub kept_replies: KeptReplies,
@@ -134,6 +136,7 @@ impl Contacts {
             asked: watch::Sender::default(),
             sightings: Sightings::default(),
             dials: gateway.dials.clone(),
+            spills: gateway.spills.clone(),
             loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
             outlook: watch::Sender::new(outlook),
             kept_replies: KeptReplies::default(),

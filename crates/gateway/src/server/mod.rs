@@ -19,6 +19,7 @@ mod post;
 mod probe;
 mod service;
 mod slot_map;
+mod spill;
 mod succession;
 mod tcp;
 pub mod view;
@@ -26,6 +27,7 @@ pub mod view;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
 use std::sync::Arc;
 
 use ebb_protocol::metrics::GatewayMetrics;
@@ -38,6 +40,7 @@ use tokio::task::AbortHandle;
 pub use self::budget::Limits;
 use self::contacts::{Connection, Contacts, Dials};
 use self::loops::{Placement, Threads};
+use self::spill::Spills;
 pub use self::succession::Passed;
 use crate::hand_over::{Census, Plan};
 use crate::moves::Barrier;
@@ -94,6 +97,7 @@ pub struct Gateway {
     role: Role,
     threads: Arc<Threads>,
     dials: Arc<Dials>,
+    spills: Arc<Spills>,
     last_service: ServiceId,
 }
 
@@ -126,12 +130,24 @@ enum Event {
     Counted,
     /// It is to publish its figures.
     Measure(oneshot::Sender<()>),
+    Spill {
+        key: usize,
+        number: u64,
+        progress: spill::Progress,
+    },
 }
 
 impl Gateway {
-    pub fn start(role: Role, limits: Limits) -> io::Result<Self> {
+    /// The folder is for nameless files, which hold stopped clients' replies.
+    pub fn start(role: Role, limits: Limits, folder: &Path) -> io::Result<Self> {
         let (threads, dials) = (Arc::new(Threads::start(limits)?), Arc::new(Dials::new(limits)));
-        Ok(Self { role, threads, dials, last_service: 0 })
+        Ok(Self {
+            role,
+            threads,
+            dials,
+            spills: Arc::new(Spills::new(folder.into(), limits)),
+            last_service: 0,
+        })
     }
 
     /// Call it inside a Tokio runtime.

@@ -164,7 +164,11 @@ impl EventLoop {
     }
 
     pub(super) fn remove_client(&mut self, key: usize) -> Client {
-        let client = self.sockets.clients.remove(key);
+        let mut client = self.sockets.clients.remove(key);
+        if client.spill.is_some() {
+            // Its second descriptor would keep it in the poll.
+            let _ = self.poll.registry().deregister(&mut client.connection.socket);
+        }
         self.admission.leave(key);
         self.sockets.budget.recharge(client.service, client.charge, Charge::default());
         self.sockets.budget.end_turn(key);

@@ -8,8 +8,10 @@ use crate::connection::ALLOWANCE;
 use crate::connection::replies::NO_ROOM;
 use crate::server::budget::{STALL, STRANGERS_ALLOWANCE};
 use crate::server::client::Client;
+use crate::server::spill::{Progress, Spill};
 
-/// A client whose library would resend a write is never closed for its unread replies. It loses the long ones after this.
+/// A client whose library would resend a write is never closed for its unread replies. It loses the long ones after this,
+/// and the rest go to a file.
 const WRITERS_STALL: Duration = Duration::from_secs(30);
 const TOO_MUCH: &str = "ERR the gateway's buffers are full, and this connection held too much of them";
 
@@ -66,9 +68,29 @@ impl EventLoop {
         let stalled = self.sockets.clients.iter().filter(|(_, client)| has_stalled(client));
         for key in Vec::from_iter(stalled.map(|(key, _)| key)) {
             if self.sockets.budget.is_exceeded() {
-                self.sockets.clients[key].connection.replies.drop_long();
+                let client = &mut self.sockets.clients[key];
+                client.connection.replies.drop_long();
+                if client.spill.is_none() {
+                    client.spill = Spill::start(key, client, &self.services[&client.service]);
+                }
                 self.sockets.review(key);
             }
         }
+    }
+
+    pub(super) fn note_spill(&mut self, key: usize, number: u64, progress: Progress) {
+        let Some(client) = self.sockets.clients.get_mut(key).filter(|it| it.placement.number == number)
+        else {
+            return;
+        };
+        match progress {
+            Progress::Saved => client.connection.lent_bytes = Some(0),
+            Progress::Sent => {
+                (client.spill, client.connection.lent_bytes, client.connection.is_writable) =
+                    (None, None, true)
+            }
+            Progress::Failed => return self.close_client(key, None),
+        }
+        self.sockets.review(key);
     }
 }

@@ -271,6 +271,7 @@ impl EventLoop {
                     .into_iter()
                     .for_each(|(client, tag, reply)| self.sockets.reply(client, tag, reply));
             }
+            Event::Spill { key, number, progress } => self.note_spill(key, number, progress),
             Event::Measure(asker) => {
                 service.metrics.buffered_bytes = self.sockets.budget.used() as u64;
                 service.publish_metrics();

@@ -1,0 +1,99 @@
+//! Keeps a stopped client's replies in a file, and sends them from there.
+//!
+//! A reply that has begun can't become an error, and closing the connection would have its library send writes again.
+//! No event loop waits for the file. If the disk fails or hangs, the bytes stay in memory, and count there.
+
+use std::io::{self, Seek, Write};
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_net::LinkSocket;
+use tokio::io::AsyncReadExt;
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, spawn_blocking};
+
+use super::client::Client;
+use super::service::Service;
+use super::{Event, Limits};
+
+const MOST_BYTES: usize = 4 << 30;
+/// Each takes three descriptors.
+const CONNECTIONS_PER_FILE: usize = 32;
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// What all of a gateway's files share.
+pub struct Spills {
+    folder: PathBuf,
+    bytes_per_permit: usize,
+    room: Arc<Semaphore>,
+}
+
+/// Dropping it ends the sending.
+pub struct Spill(AbortHandle);
+
+#[derive(Clone, Copy)]
+pub enum Progress {
+    Saved,
+    Sent,
+    Failed,
+}
+
+impl Spills {
+    pub fn new(folder: PathBuf, limits: Limits) -> Self {
+        let files = (limits.connections / CONNECTIONS_PER_FILE).max(1);
+        Self { folder, bytes_per_permit: MOST_BYTES / files, room: Arc::new(Semaphore::new(files)) }
+    }
+}
+
+impl Spill {
+    /// Takes the client's output, if it is worth a file and there is room. [`Event::Spill`] follows.
+    pub fn start(key: usize, client: &mut Client, service: &Service) -> Option<Self> {
+        let (contacts, in_loop, number) =
+            (service.contacts.clone(), service.in_loop, client.placement.number);
+        let bytes = Some(client.connection.replies.output.len()).filter(|bytes| *bytes > 2 * CHUNK_BYTES)?;
+        let permits = bytes.div_ceil(contacts.spills.bytes_per_permit) as u32;
+        let room = contacts.spills.room.clone().try_acquire_many_owned(permits).ok()?;
+        let _runtime = service.contacts.runtime.enter();
+        let socket = LinkSocket::new(client.connection.socket.as_fd().try_clone_to_owned().ok()?).ok()?;
+        let output = client.connection.lend_output();
+        let task = tokio::spawn(async move {
+            let tell = |progress| contacts.loops.tell(in_loop, Event::Spill { key, number, progress });
+            let sent = send(output, &socket, contacts.spills.folder.clone(), || tell(Progress::Saved)).await;
+            drop((socket, room));
+            tell(if sent.is_ok() { Progress::Sent } else { Progress::Failed });
+        });
+        Some(Self(task.abort_handle()))
+    }
+}
+
+impl Drop for Spill {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+async fn send(
+    output: Bytes,
+    socket: &LinkSocket,
+    folder: PathBuf,
+    note_saved: impl FnOnce(),
+) -> io::Result<()> {
+    let bytes = output.clone();
+    let save = move || {
+        let mut file = tempfile::tempfile_in(folder)?;
+        file.write_all(&bytes).and_then(|()| file.sync_data()).and_then(|()| file.rewind()).map(|()| file)
+    };
+    let Ok(file) = spawn_blocking(save).await? else { return socket.send(&output, Duration::MAX).await };
+    drop(output);
+    note_saved();
+    let (mut file, mut chunk) = (tokio::fs::File::from_std(file), vec![0; CHUNK_BYTES]);
+    loop {
+        match file.read(&mut chunk).await? {
+            0 => return Ok(()),
+            count => socket.send(&chunk[..count], Duration::MAX).await?,
+        }
+    }
+}
