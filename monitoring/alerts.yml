@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} is {{ $labels.state }}, and may need a person. Run: ebb status {{ $labels.cluster }}"
 
+      - alert: EbbClusterOverloaded
+        expr: ebb_cluster_overloaded_members > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster }} is sent more than it can serve. Run: ebb top {{ $labels.cluster }} --by client"
+
       - alert: EbbRolloutHalted
         expr: ebb_rollouts{state="halted"} > 0
         labels: {severity: ticket}

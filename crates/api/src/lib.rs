@@ -6,6 +6,7 @@
 
 mod client;
 mod controller;
+mod diagnosis;
 mod error;
 mod fleet;
 mod home;
@@ -24,6 +25,7 @@ pub mod words;
 
 pub use client::{Client, Link, Touched, Watch};
 pub use controller::*;
+pub use diagnosis::{ClientRow, Gathered, SlowRow, TopRow};
 pub use error::{Error, ErrorKind, Result};
 pub use fleet::{Action, Resize, Retirement, Selection};
 pub use home::{ControllerList, Credentials, Home};

@@ -1,9 +1,11 @@
 //! What the operator and the gateways have counted since their processes started.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::IpAddr;
 
 use ebb_protocol::metrics::{GatewayMetrics, Histogram};
+use ebb_protocol::traffic::Traffic;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,8 +37,18 @@ pub enum GatewayName {
     Endpoint(IpAddr),
 }
 
+impl fmt::Display for GatewayName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Host(host) => f.write_str(host),
+            Self::Endpoint(ip) => write!(f, "endpoint at {ip}"),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GatewayReport {
     pub from: GatewayName,
     pub clusters: BTreeMap<String, GatewayMetrics>,
+    pub traffic: BTreeMap<String, Traffic>,
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use ebb_protocol::ClusterId;
+use ebb_protocol::traffic::{Findings, Grouping};
 use serde::{Deserialize, Serialize};
 
 use crate::{Change, OperatorMetrics};
@@ -85,7 +86,26 @@ pub enum Query {
     UiLink,
     /// From the operator.
     Metrics(OperatorMetrics),
+    /// From a gateway, which gets the inquiries that await it.
     GatewayMetrics(crate::GatewayReport),
+    Findings {
+        id: u64,
+        findings: Findings,
+    },
+    Top {
+        cluster: String,
+        by: Grouping,
+    },
+    Clients {
+        cluster: String,
+    },
+    KillClient {
+        cluster: String,
+        id: String,
+    },
+    Slowlog {
+        cluster: String,
+    },
 }
 
 /// Which objects a watch copies.

@@ -42,6 +42,8 @@ pub enum Action {
     Change(Change),
     #[command(flatten)]
     Read(Read),
+    #[command(flatten)]
+    Diagnose(crate::diagnose::Diagnose),
     /// Put load on a cluster, check every answer, and read back every acknowledged write
     Bench(crate::bench::Options),
     /// Print the JSON Schema of a spec, for editors

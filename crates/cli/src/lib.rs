@@ -6,6 +6,7 @@ mod args;
 mod bench;
 mod change;
 pub mod demo;
+mod diagnose;
 mod install;
 pub mod lab;
 mod maintenance;
@@ -43,6 +44,9 @@ pub fn main() -> ExitCode {
         Action::Change(action) => home().and_then(|home| block_on(change::run(&home, action, format))),
         Action::Read(action) => {
             home().and_then(|home| block_on(read::run(&Client::for_home(&home)?, action, format)))
+        }
+        Action::Diagnose(action) => {
+            home().and_then(|home| block_on(diagnose::run(&Client::for_home(&home)?, action, format)))
         }
         Action::Bench(options) => {
             home().and_then(|home| block_on(bench::run(&Client::for_home(&home)?, options, format)))

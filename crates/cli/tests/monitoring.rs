@@ -205,7 +205,7 @@ fn metrics_count_the_endpoints_requests_and_say_when_it_is_silent() {
 }
 
 #[test]
-fn prometheus_scrapes_with_the_viewer_key_and_not_without() {
+fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_the_dashboard() {
     let ebb = Ebb::with_three_members(4);
     let load = ebb.load("db", 1);
     let (target, folder) = (address_and_key(&ebb).0, ebb.home());
@@ -227,11 +227,19 @@ fn prometheus_scrapes_with_the_viewer_key_and_not_without() {
         &address,
     ]);
     let _server = Tool(server.current_dir(folder).stderr(Stdio::null()).spawn().expect("run prometheus"));
-    for expression in [
+    let dashboard = fs::read_to_string(format!("{RULES}/dashboard.json")).unwrap();
+    let dashboard: serde_json::Value = serde_json::from_str(&dashboard).unwrap();
+    let targets =
+        dashboard["panels"].as_array().unwrap().iter().filter_map(|panel| panel["targets"].as_array());
+    let filled = |query: &str| query.replace("$cluster", "db").replace("$__rate_interval", "1m");
+    let panels = Vec::from_iter(targets.flatten().map(|target| filled(target["expr"].as_str().unwrap())));
+    assert!(!panels.is_empty());
+    let checks = [
         r#"up{job="keyless"} == 0"#,
         r#"ebb_operator_passes_total{job="tls", result="converged"} > 0"#,
         r#"histogram_quantile(0.99, sum by (le) (rate(ebb_member_request_duration_seconds_bucket{job="plain"}[1m]))) > 0"#,
-    ] {
+    ];
+    for expression in checks.into_iter().chain(panels.iter().map(String::as_str)) {
         let mut query = Command::new("promtool");
         query.args(["query", "instant", &format!("http://{address}"), expression]);
         eventually(expression, || Outcome::from(query.output().unwrap()).stdout.contains("=>").then_some(()));

@@ -13,4 +13,5 @@ pub mod hand_over;
 pub mod moves;
 pub mod ranking;
 pub mod server;
+mod traffic;
 pub mod wire;

@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
+use ebb_protocol::traffic::Inquiry;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -166,11 +167,26 @@ async fn keep_reporting(
     mut served: watch::Receiver<BTreeMap<String, Meter>>,
 ) -> ! {
     loop {
-        let (meters, mut clusters) = (served.borrow_and_update().clone(), BTreeMap::new());
-        for (name, meter) in meters {
-            clusters.extend(meter.read().await.map(|metrics| (name, metrics)));
+        let meters = served.borrow_and_update().clone();
+        let mut report =
+            GatewayReport { from: from.clone(), clusters: BTreeMap::new(), traffic: BTreeMap::new() };
+        for (name, meter) in &meters {
+            report.clusters.extend(meter.read().await.map(|metrics| (name.clone(), metrics)));
+            if report.clusters.get(name).is_some_and(|metrics| metrics.requests > 0) {
+                report
+                    .traffic
+                    .extend(meter.inquire(&Inquiry::Traffic).await.map(|it| (name.clone(), it.traffic)));
+            }
         }
-        let report = client.report_gateway(GatewayReport { from: from.clone(), clusters });
+        let report = async {
+            for (id, cluster, inquiry) in client.report_gateway(report).await.unwrap_or_default() {
+                if let Some(meter) = meters.get(&cluster)
+                    && let Some(findings) = meter.inquire(&inquiry).await
+                {
+                    let _ = client.report_findings(id, findings).await;
+                }
+            }
+        };
         // A cluster that it has begun to serve is reported at once, or its gateway would seem to be down.
         let _ = tokio::join!(report, tokio::time::timeout(REPORT_EVERY, served.changed()));
     }

@@ -140,11 +140,16 @@ impl Collector {
             .collect()
     }
 
+    /// Some gateways that run may not have reported yet.
+    pub fn is_new(&self) -> bool {
+        self.started.elapsed() < GATEWAY_SILENCE
+    }
+
     /// `None` while it is too early to tell.
     pub fn endpoint_is_up(&self, address: std::net::SocketAddr) -> Option<bool> {
         let heard_at = lock(&self.gateways).get(&GatewayName::Endpoint(address.ip())).map(|(at, _)| *at);
         let is_up = heard_at.is_some_and(|at| at.elapsed() < GATEWAY_SILENCE);
-        (is_up || self.started.elapsed() >= GATEWAY_SILENCE).then_some(is_up)
+        (is_up || !self.is_new()).then_some(is_up)
     }
 
     /// The last report, and its age.

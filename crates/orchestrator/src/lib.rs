@@ -24,6 +24,7 @@ mod server;
 mod service;
 mod store;
 mod store_file;
+mod traffic;
 mod upgrades;
 mod watchdog;
 mod writer;

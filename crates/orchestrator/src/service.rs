@@ -27,6 +27,7 @@ use crate::{
     lookup::{self, in_member_order, is_attended},
     observer::{Haste, Observer},
     relay::Relay,
+    traffic::{History, Inquiries},
     watchdog::OperatorProgress,
     writer::Writer,
 };
@@ -50,6 +51,8 @@ pub struct Service {
     pub relay: Relay,
     pub observer: Arc<Observer>,
     pub collector: Collector,
+    pub history: History,
+    pub inquiries: Inquiries,
     pub operator: OperatorProgress,
     pub writer: Writer,
     pub programs_asked_for: crate::upgrades::AskedFor,
@@ -61,6 +64,8 @@ impl Service {
             observer: Arc::new(Observer::new(feed.clone())),
             collector: Collector::new(feed.clone()),
             feed,
+            history: History::default(),
+            inquiries: Inquiries::default(),
             relay: Relay::default(),
             programs_asked_for: Default::default(),
             operator: OperatorProgress::new(),
@@ -345,7 +350,17 @@ impl Service {
                 "the endpoint at {address} is silent, so new clients may fail to connect; try `ebb up` there"
             )
         }));
+        status.warnings.extend(self.overload_warning(name));
         Ok(Status { version, ..status })
+    }
+
+    /// For the page's history, whether or not anyone is looking.
+    pub async fn sample_drain(&self, name: &str) -> Option<()> {
+        let observed = self.observer.observe(name).await?;
+        let snapshot = self.feed.read().objects.snapshot(name)?;
+        let status = ebb_plan::status_with(&snapshot, Some(&observed), Default::default(), self.feed.now());
+        self.history.note_bytes_left(name, status.drain.bytes_left);
+        Some(())
     }
 
     /// For `wait`, which asks again and again. It troubles the members only to confirm that all is well.

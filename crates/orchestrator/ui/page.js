@@ -2,11 +2,7 @@
 
 const key = new URLSearchParams(location.search).get("key");
 const REFRESH_MS = 1000;
-const SAMPLES_KEPT = 600;
 const STAGES = ["staying", "marked", "excluded", "drained", "verified"];
-
-/** What the plots show: the samples taken of one cluster since its page was opened. */
-let samples = [];
 
 /** Children that are strings become text, never markup. */
 function element(tag, attributes, ...children) {
@@ -38,8 +34,25 @@ function duration(seconds) {
 }
 
 const milliseconds = (micros) => `${(micros / 1000).toFixed(1)} ms`;
+const count = (number) => Math.round(number).toLocaleString("en");
 const clock = (timestamp) => new Date(timestamp).toLocaleTimeString([], { hour12: false });
-const total = (zones, field) => zones.reduce((sum, zone) => sum + zone[field], 0);
+const total = (rows, field) => rows.reduce((sum, row) => sum + row[field], 0);
+
+const LOAD_HEADS = ["Clients", "Requests/s", "Refused/s"];
+
+function loadCells(loads) {
+  const refused = total(loads, "refusedPerSecond");
+  return [count(total(loads, "clients")), count(total(loads, "requestsPerSecond")), span(refused ? "bad" : "", count(refused))];
+}
+
+/** The busiest first. A row is a host's name, and the cells under `heads`. */
+function hostTable(heads, rows, loads) {
+  const byHost = Map.groupBy(loads, (load) => load.host);
+  const cells = new Map([...[...byHost.keys()].map((host) => [host, heads.map(() => "")]), ...rows.map(([host, ...rest]) => [host, rest])]);
+  const rate = (host) => total(byHost.get(host) ?? [], "requestsPerSecond");
+  const hosts = [...cells.keys()].sort((one, other) => rate(other) - rate(one) || one.localeCompare(other, "en", { numeric: true }));
+  return div("long", table(["Host", ...LOAD_HEADS, ...heads], hosts.map((host) => [host, ...loadCells(byHost.get(host) ?? []), ...cells.get(host)])));
+}
 
 const STATES = {
   deleted: ["Stopped", "quiet"],
@@ -84,17 +97,20 @@ function rolloutView(rollouts) {
   return rows.length ? [section("Rollouts", table(heads, rows))] : [];
 }
 
-function fleetView({ clusters, hosts, rollouts }) {
+function fleetView({ clusters, hosts, loads, rollouts }) {
   const rows = clusters.map((status) => [
     element("a", { href: `#${status.name}` }, status.name),
     ...[state(status), safety(status)].map(([text, style]) => span(style, text)),
     `${total(status.zones, "up")} up of ${total(status.zones, "members")}, ${status.desiredMembers} wanted`,
     bytes(total(status.zones, "bytes")),
+    ...loadCells(loads.filter((load) => load.cluster === status.name)),
     timeLeft(status),
     status.blockers[0]?.cause ?? status.waitingOn[0] ?? "",
   ]);
-  const heads = ["Name", "State", "Data", "Members", "Size", "Time left", "Waiting on"];
+  const heads = ["Name", "State", "Data", "Members", "Size", ...LOAD_HEADS, "Time left", "Waiting on"];
   const hostStyle = (host) => (host.safeToStop ? "verified" : host.retiring ? "excluded" : "staying");
+  const disk = ({ freeBytes, diskBytes }) => (diskBytes === null ? "" : `${bytes(freeBytes)} free of ${bytes(diskBytes)}`);
+  const hostRow = (host) => [host.name, host.zone, count(host.members), disk(host), host.version ?? ""];
   const hostTile = (host) => span(`member ${hostStyle(host)} ${host.ready ? "" : "down"}`, host.name);
   const zones = [...Map.groupBy(hosts, (host) => host.zone)].map(([zone, inZone]) =>
     zoneBox(zone, `${inZone.filter((host) => host.ready).length} of ${inZone.length} ready`, inZone.map(hostTile)));
@@ -102,6 +118,7 @@ function fleetView({ clusters, hosts, rollouts }) {
     ...rolloutView(rollouts.filter(({ state }) => state !== "done" && state !== "cancelled")),
     section("Clusters", rows.length ? table(heads, rows) : "None yet. Create one with ebb apply -f FILE."),
     section("Hosts", div("row", zones), legend([["staying", "ready"], ["excluded", "retiring"], ["verified", "safe to stop"], ["down", "not reporting"]])),
+    section("Load by host", hostTable(["Zone", "Members", "Disk", "Version"], hosts.map(hostRow), loads)),
   ];
 }
 
@@ -127,7 +144,7 @@ function zoneView(zone, { members, databaseUp }) {
 }
 
 /** One line of a plot. A sample whose value is unknown leaves a gap. */
-function lines({ field, style }, highest) {
+function lines(samples, { field, style }, highest) {
   const [start, end] = [samples[0].at, samples.at(-1).at];
   const runs = [[]];
   for (const { at, [field]: value } of samples) {
@@ -138,18 +155,20 @@ function lines({ field, style }, highest) {
   return runs.filter((run) => run.length).map((run) => element("polyline", { class: style, points: [run[0], ...run].join(" ") }));
 }
 
-function plot(title, format, ...series) {
+function plot(samples, title, format, ...series) {
+  if (!samples.length) return section(title, span("quiet", "No gateway has reported yet"));
   const highest = Math.max(...series.flatMap(({ field }) => samples.map((sample) => sample[field] ?? 0)));
   const grid = [2, 50, 98].map((y) => element("line", { x1: 0, x2: 100, y1: y, y2: y }));
   const latest = ({ field, name, style }) => {
-    const value = samples.at(-1)[field];
+    // The last sample is unfinished.
+    const value = samples.at(-1)[field] ?? samples.at(-2)?.[field] ?? null;
     return span(`latest ${style}`, `${name} ${value === null ? "unknown" : format(value)}`);
   };
   const frame = { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": title };
   return section(
     title,
     div("axis", span("", format(highest)), span("", series.map(latest))),
-    element("svg", frame, grid, series.flatMap((one) => lines(one, highest))),
+    element("svg", frame, grid, series.flatMap((one) => lines(samples, one, highest))),
     div("axis", span("", clock(samples[0].at)), span("", clock(samples.at(-1).at))),
   );
 }
@@ -162,11 +181,13 @@ function waitingView({ waitingOn, blockers, warnings, rollback }) {
   return section("Waiting on", items.length ? element("ul", {}, items) : span("quiet", "Nothing"));
 }
 
-function clusterView({ status, latency, events }) {
+function clusterView({ status, latency, events, history, loads }) {
   const { shards, drain, load, operation, coordinatorHealth: voters, databaseUp } = status;
   const known = (value) => (databaseUp ? value : null);
-  const sample = { at: Date.parse(status.observedAt), left: known(drain.bytesLeft), p50: latency?.p50Micros ?? null, p99: latency?.p99Micros ?? null };
-  samples = [...samples.slice(1 - SAMPLES_KEPT), sample];
+  const samples = history.map((sample) => ({ ...sample, at: Date.parse(sample.at) }));
+  const inMembers = (name) => `${name} ${latency ? milliseconds(latency[`${name}Micros`]) : "unknown"}`;
+  const hostRows = [...Map.groupBy(status.members, (member) => member.host)].map(([host, members]) =>
+    [host, members[0].zone, bytes(total(members, "bytes")), members.map((member) => member.name).join(", ")]);
   const votersWell = voters.up >= voters.desired && voters.zones >= voters.requiredZones;
   const eventRow = (event) => [clock(event.at), span(event.warning ? "busy" : "", event.reason), event.message];
   return [
@@ -174,6 +195,8 @@ function clusterView({ status, latency, events }) {
       card("State", state(status), operation && !status.converged ? `${operation.what}, by ${operation.by}` : `generation ${status.generation}`),
       card("Data", safety(status), known(`${shards.fullyReplicated} of ${shards.total} shards have 3 copies; ${shards.writable} take writes`)),
       card("Time left", [timeLeft(status), ""], known(`${bytes(drain.bytesMoved)} moved, now at ${bytes(drain.bytesPerSecond)}/s`)),
+      card("Load", [known(`${count(load.requestsPerSecond)} requests/s`) ?? "Unknown", total(loads, "refusedPerSecond") ? "bad" : ""],
+        `inside members, ${inMembers("p50")} and ${inMembers("p99")}`),
       card("Coordinators", databaseUp ? [`${voters.up} of ${voters.desired} up`, votersWell ? "good" : "busy"] : ["No answer", "bad"],
         known(`in ${voters.zones} zones, led by ${voters.leader}`))),
     ...rolloutView(status.rollout ? [status.rollout] : []),
@@ -181,9 +204,12 @@ function clusterView({ status, latency, events }) {
     section("Members", div("row", status.zones.map((zone) => zoneView(zone, status))),
       legend([...STAGES, "down", "coordinator"].map((style) => [style, style]))),
     div("row wide",
-      plot("Bytes left to move", bytes, { field: "left", name: "now", style: "main" }),
-      plot(`Latency inside members${known(`, at ${load.requestsPerSecond.toLocaleString("en")} requests/s`) ?? ""}`, milliseconds,
-        { field: "p50", name: "p50", style: "main" }, { field: "p99", name: "p99", style: "tail" })),
+      plot(samples, "Requests a second", count,
+        { field: "requestsPerSecond", name: "all", style: "main" }, { field: "refusedPerSecond", name: "refused", style: "bad" }),
+      plot(samples, "Latency at gateways", milliseconds,
+        { field: "p50Micros", name: "p50", style: "main" }, { field: "p99Micros", name: "p99", style: "tail" }),
+      plot(samples, "Bytes left to move", bytes, { field: "bytesLeft", name: "now", style: "main" })),
+    section("Hosts", hostTable(["Zone", "Data", "Members"], hostRows, loads)),
     section("Events", table(["Time", "Reason", "Message"], events.map(eventRow))),
   ];
 }

@@ -27,6 +27,7 @@ pub mod sharding;
 pub mod slots;
 pub mod store;
 pub mod token;
+pub mod traffic;
 pub mod value;
 pub mod waits;
 

@@ -9,6 +9,7 @@ mod discovery;
 mod glob;
 mod hand_over;
 mod inline;
+mod inspection;
 mod join;
 mod old_receipts;
 mod once;
@@ -28,6 +29,7 @@ use std::net::SocketAddr;
 use ebb_protocol::sharding::Sharding;
 
 pub use hand_over::migration_notice;
+pub use inspection::Inspection;
 pub use join::Join;
 pub use old_receipts::old_receipt_key;
 pub use parser::Skimmer;

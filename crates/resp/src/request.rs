@@ -14,6 +14,8 @@ use crate::watch::{self, States, Watched};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
+    #[serde(skip)]
+    pub(crate) name: &'static str,
     pub(crate) slot: u16,
     pub(crate) protocol: Protocol,
     pub(crate) bytes: usize,
@@ -73,7 +75,12 @@ impl Request {
     pub fn set(key: Bytes, value: Bytes) -> Self {
         let (slot, bytes) = (slot_of(&key), key.len() + value.len());
         let set = Command::plain_set(key, value);
-        Self { slot, protocol: Protocol::Resp2, bytes, work: Work::One(set.into()) }
+        Self { name: "set", slot, protocol: Protocol::Resp2, bytes, work: Work::One(set.into()) }
+    }
+
+    /// Of its command, in lower case. Only its gateway knows it.
+    pub fn name(&self) -> &'static str {
+        self.name
     }
 
     /// The version to [`encode`](crate::encode) its outcome in.

@@ -8,6 +8,7 @@ use subtle::ConstantTimeEq;
 use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
+use crate::inspection::{Inspection, Verb};
 use crate::once::Once;
 use crate::parser::{self, Parsed, Parser, ProtocolError, Sender, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
@@ -29,6 +30,7 @@ pub enum Step {
     Run(Request),
     /// `DBSIZE`, whose reply is an integer.
     CountKeys,
+    Inspect(Inspection),
     /// Send this after all earlier replies, then close the connection.
     Close(Bytes),
 }
@@ -51,12 +53,22 @@ pub struct Session {
     has_no_timeout: bool,
     logs_in_in_lower_case: bool,
     has_run_a_request: bool,
+    #[serde(skip)]
+    last_command: Option<&'static str>,
 }
 
 impl Session {
     /// `id` is what `CLIENT ID` reports.
     pub fn new(id: u64) -> Self {
         Self { id, ..Self::default() }
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn last_command(&self) -> Option<&'static str> {
+        self.last_command
     }
 
     /// What the client has said it is with `CLIENT SETINFO`. It is empty for one that gave no name, but has sent what
@@ -172,6 +184,7 @@ impl Session {
         let size = Size::of(&arguments);
         let name = arguments.remove(0);
         let spec = table::look_up(&name, &arguments)?;
+        self.last_command = Some(spec.name);
         if !self.authenticated && spec.needs_auth() {
             return Err(Reply::error(server.readiness().refusal()));
         }
@@ -292,6 +305,10 @@ impl Session {
                 _ => SYNTAX_ERROR,
             },
             Control::Hello => self.hello(arguments, server)?,
+            Control::Client if let Some(verb) = Verb::of_client(arguments, self.id) => {
+                return Ok(self.inspect(verb?));
+            }
+            Control::Slowlog => return Ok(self.inspect(Verb::of_slowlog(arguments)?)),
             Control::Client => self.client(&arguments[0], &arguments[1..], server)?,
             Control::DbSize => return Ok(Step::CountKeys),
             Control::Scan => {
@@ -431,11 +448,16 @@ impl Session {
 
     fn run(&self, slot: u16, size: Size, work: Work) -> Step {
         Step::Run(Request {
+            name: self.last_command.unwrap_or_default(),
             slot,
             protocol: self.protocol,
             bytes: size.memory() + work.padding_bytes(),
             work,
         })
+    }
+
+    fn inspect(&self, verb: Verb) -> Step {
+        Step::Inspect(Inspection { asker: self.id, protocol: self.protocol, verb })
     }
 
     fn close(&mut self, reply: Reply) -> Step {

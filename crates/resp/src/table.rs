@@ -82,6 +82,7 @@ pub(crate) enum Control {
     Watch,
     Scan,
     DbSize,
+    Slowlog,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,6 +173,7 @@ pub(crate) static COMMANDS: &[Spec] = &[
     query("cluster", Query::Cluster, -2),
     query("config", Query::Config, -2),
     control("dbsize", Control::DbSize, 1, ANY_TIME),
+    control("slowlog", Control::Slowlog, -2, ANY_TIME),
     query("select", Query::Select, 2),
     query("readonly", Query::Nothing, 1),
     query("readwrite", Query::Nothing, 1),

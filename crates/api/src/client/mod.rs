@@ -16,6 +16,7 @@ use std::{
 };
 
 use ebb_protocol::ClusterId;
+use ebb_protocol::traffic::{Findings, Grouping, Inquiry};
 pub use link::Link;
 use link::Location;
 use serde::de::DeserializeOwned;
@@ -370,8 +371,29 @@ impl Client {
         self.query(Query::Metrics(metrics)).await
     }
 
-    pub async fn report_gateway(&self, report: crate::GatewayReport) -> Result<()> {
+    /// Returns the inquiries that await the gateway, each after its id and its cluster.
+    pub async fn report_gateway(&self, report: crate::GatewayReport) -> Result<Vec<(u64, String, Inquiry)>> {
         self.query(Query::GatewayMetrics(report)).await
+    }
+
+    pub async fn report_findings(&self, id: u64, findings: Findings) -> Result<()> {
+        self.query(Query::Findings { id, findings }).await
+    }
+
+    pub async fn top(&self, cluster: &str, by: Grouping) -> Result<Gathered<TopRow>> {
+        self.query(Query::Top { cluster: cluster.into(), by }).await
+    }
+
+    pub async fn clients(&self, cluster: &str) -> Result<Gathered<ClientRow>> {
+        self.query(Query::Clients { cluster: cluster.into() }).await
+    }
+
+    pub async fn kill_client(&self, cluster: &str, id: &str) -> Result<ClientRow> {
+        self.query(Query::KillClient { cluster: cluster.into(), id: id.into() }).await
+    }
+
+    pub async fn slowlog(&self, cluster: &str) -> Result<Gathered<SlowRow>> {
+        self.query(Query::Slowlog { cluster: cluster.into() }).await
     }
 }
 

@@ -117,6 +117,7 @@ impl FakeCluster {
             let mut output = BytesMut::new();
             while let Some(step) = session.next(&mut input, self) {
                 match step {
+                    Step::Inspect(_) => unreachable!("the load asks nothing about clients"),
                     Step::Reply(reply) | Step::Close(reply) => output.extend_from_slice(&reply),
                     Step::CountKeys => unreachable!("no check counts keys"),
                     Step::Run(request) => {

@@ -6,6 +6,7 @@ pub mod lists;
 pub mod load;
 pub mod rollout;
 pub mod status;
+pub mod traffic;
 pub mod units;
 
 use std::io::Write;

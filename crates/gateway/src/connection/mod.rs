@@ -164,6 +164,10 @@ impl<S> Connection<S> {
         }
     }
 
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
     pub fn current_charge(&self) -> Charge {
         let under_way = self.replies.awaited_bytes();
         let held = self.input.len()

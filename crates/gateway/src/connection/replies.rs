@@ -152,6 +152,11 @@ impl Replies {
         self.joins.add(self.first_tag + self.places.len() as Tag, parts, join);
     }
 
+    /// No later request starts until this one is answered.
+    pub fn reserve_window(&mut self, now: Time) -> Tag {
+        self.reserve(WINDOW_BYTES, false, now)
+    }
+
     pub fn note_write(&mut self, tag: Tag) {
         if let Place::Awaited { is_write, .. } = &mut self.places[(tag - self.first_tag) as usize] {
             *is_write = true;

@@ -61,6 +61,9 @@ impl<S: Socket> Connection<S> {
                 }
                 Some(_) if self.is_refusing() => self.push_refusal(backend),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
+                Some(Step::Inspect(inspection)) => {
+                    backend.inspect(self.replies.reserve_window(now), inspection)
+                }
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
                 Some(Step::Run(request)) => match self.gate(&request, begins_a_send, backend, came, now) {
                     Gate::Open if request.needs_a_join() => {
@@ -108,7 +111,8 @@ impl<S: Socket> Connection<S> {
         backend.submit(burst, now);
     }
 
-    fn end(&mut self) {
+    /// Has it close once its replies so far are sent.
+    pub fn end(&mut self) {
         (self.is_ending, self.needs_bytes, self.input) = (true, true, Input::default());
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 use ebb_protocol::metrics::GatewayMetrics;
-use ebb_resp::{Request, Server, Session};
+use ebb_resp::{Inspection, Request, Server, Session};
 
 use super::greeting::KeptReplies;
 use crate::forward::{Patience, Submission, Tag};
@@ -37,6 +37,7 @@ pub trait Backend {
     fn kept_replies(&self) -> &KeptReplies;
     fn metrics(&mut self) -> &mut GatewayMetrics;
     fn count_keys(&mut self, tag: Tag);
+    fn inspect(&mut self, tag: Tag, inspection: Inspection);
     fn set_patience(&mut self, patience: Patience);
     fn submit(&mut self, burst: &mut Vec<Submission<Request>>, now: Time);
 }

@@ -1,7 +1,9 @@
 //! Requests on their way from their lanes, through the members' windows, into their slots' streams.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use ebb_protocol::MemberId;
 use ebb_protocol::operation::Operation;
 use serde::Serialize;
 
@@ -16,6 +18,11 @@ pub(super) struct Burst {
 }
 
 impl<O: Operation + Serialize> Forwarder<O> {
+    pub fn overloaded_members(&self, by_writes: bool) -> BTreeSet<MemberId> {
+        let overloaded = self.windows.overloaded(|id| self.requests[&id].arrived, self.now);
+        overloaded.filter(|id| id.is_for_writes == by_writes).map(|id| id.member).collect()
+    }
+
     /// Returns whether there was anything to look at.
     pub(super) fn admit_due(&mut self, shell: &impl Shell<O>) -> bool {
         if let Some((client, slot)) = self.due_lanes.pop() {

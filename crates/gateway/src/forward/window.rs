@@ -233,6 +233,19 @@ impl Windows {
         matches!(claim.state, State::Held(id) if Some(id.member) != member)
     }
 
+    /// Those that refuse requests, or that have long held one of a bulk load for no stall.
+    pub fn overloaded(
+        &self,
+        arrival: impl Fn(RequestId) -> Time,
+        now: Time,
+    ) -> impl Iterator<Item = WindowId> {
+        let is_overloaded = move |window: &Window| {
+            let is_behind = window.bulk.keys().next().is_some_and(|id| now > arrival(*id) + OVERLOAD_LASTS);
+            now < window.overloaded_until || is_behind && !window.is_silent(now) && now >= window.drained_at
+        };
+        self.all.iter().filter(move |(_, window)| is_overloaded(window)).map(|(id, _)| *id)
+    }
+
     /// Whether the request is held for a member that is answering.
     pub fn is_held_by_load(&self, claim: &Claim, now: Time) -> bool {
         matches!(claim.state, State::Held(id) if self.all[&id].silence(now) < LONGEST_WAIT)

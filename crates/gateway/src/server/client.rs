@@ -4,10 +4,11 @@ use std::net::IpAddr;
 
 use ebb_protocol::Time;
 use ebb_protocol::metrics::GatewayMetrics;
-use ebb_resp::{Request, Server, Session};
+use ebb_resp::{Inspection, Request, Server, Session};
 use mio::net::TcpStream;
 
 use super::ServiceId;
+use super::inquiries::{Asker, inspect};
 use super::loops::Placement;
 use super::service::Service;
 use super::slot_map::Viewer;
@@ -105,6 +106,11 @@ impl Backend for Served<'_> {
 
     fn count_keys(&mut self, tag: Tag) {
         self.service.count_keys(self.id, tag);
+    }
+
+    fn inspect(&mut self, tag: Tag, inspection: Inspection) {
+        let asker = Asker { key: self.id as usize, number: inspection.asker, tag };
+        inspect(&self.service.contacts, self.service.in_loop, asker, inspection);
     }
 
     fn set_patience(&mut self, patience: Patience) {

@@ -67,7 +67,7 @@ pub struct Contacts {
     pub kept_replies: KeptReplies,
     keys: std::sync::Mutex<BTreeMap<MemberId, u64>>,
     endpoint: Endpoint,
-    runtime: Handle,
+    pub runtime: Handle,
     count_turn: Mutex<()>,
     /// Since when each of these members has refused dials, and not been tried through others.
     refusing: Mutex<BTreeMap<MemberId, Instant>>,

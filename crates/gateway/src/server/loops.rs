@@ -100,6 +100,11 @@ impl Loops {
         self.all().take(1).chain(self.all().skip(1).filter(|&id| self.parts[id].connections.load(SeqCst) > 0))
     }
 
+    /// The others needn't be woken for an inquiry.
+    pub fn ever_used(&self) -> impl Iterator<Item = LoopId> {
+        self.all().filter(|&id| self.in_use().any(|used| used == id) || self.parts[id].metrics().requests > 0)
+    }
+
     pub fn place(self: &Arc<Self>) -> Placement {
         let Threads { handles, logins_in_each, last_connection } = &*self.threads;
         let total = |id: &LoopId| handles[*id].connections.load(SeqCst);

@@ -12,6 +12,7 @@ mod contacts;
 mod event_loop;
 mod feed;
 mod hand_over;
+mod inquiries;
 mod link;
 mod loops;
 mod pacer;
@@ -31,6 +32,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::traffic::{Findings, Inquiry};
 use ebb_protocol::{ClusterId, MemberId};
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
@@ -130,6 +132,12 @@ enum Event {
     Counted,
     /// It is to publish its figures.
     Measure(oneshot::Sender<()>),
+    Inquiry(Inquiry, oneshot::Sender<Findings>),
+    Inspected {
+        asker: inquiries::Asker,
+        reply: bytes::Bytes,
+        is_last: bool,
+    },
     Spill {
         key: usize,
         number: u64,
@@ -176,6 +184,10 @@ impl Meter {
     /// `None` once the service is closed. They come from the event loops, so a stuck one gives no answer.
     pub async fn read(&self) -> Option<GatewayMetrics> {
         self.0.loops.measure().await
+    }
+
+    pub async fn inquire(&self, inquiry: &Inquiry) -> Option<Findings> {
+        inquiries::inquire(&self.0.loops, inquiry).await
     }
 
     /// No request can start, and no write is under way.

@@ -23,6 +23,7 @@ use super::slot_map::{SlotMap, Viewer};
 use super::view::Outlook;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
+use crate::traffic::Recorder;
 
 const OVERLOADED: &str = "UNCERTAIN not run, though later requests may have: the cluster is overloaded";
 
@@ -36,12 +37,13 @@ pub struct Service {
     /// Members that are being dialled for a link to replace the one that they have.
     pub redialling: BTreeSet<MemberId>,
     pub metrics: GatewayMetrics,
+    pub recorder: Recorder,
     /// When the forwarder is next to be flushed.
     pub due: Option<Time>,
     /// For the connections that come before the next census.
     pub plan: Plan,
     is_cut_off: bool,
-    in_loop: LoopId,
+    pub in_loop: LoopId,
     outlook: watch::Receiver<Outlook>,
     /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.
     counting: Option<Vec<KeyCount>>,
@@ -66,6 +68,7 @@ impl Service {
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
+            recorder: Recorder::default(),
             due: None,
             plan: if entrance.is_sealed { Plan::sealed(entrance.address) } else { Plan::default() },
             is_cut_off: false,

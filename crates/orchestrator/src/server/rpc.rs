@@ -1,5 +1,7 @@
 //! The two paths that `ebb` itself calls.
 
+use std::time::Instant;
+
 use axum::{
     Extension, Json, Router,
     extract::{DefaultBodyLimit, rejection::JsonRejection},
@@ -12,10 +14,15 @@ use serde::Serialize;
 use super::{App, http_status};
 use crate::lookup::{self, in_member_order};
 
+/// Enough for the list of a full gateway's clients.
+const MOST_QUERY_BYTES: usize = 128 << 20;
+
 pub fn routes() -> Router {
     // A join is as large as the labels on its host's disk, and a host that is refused could never shrink them.
     let request = post(request).layer(DefaultBodyLimit::disable());
-    Router::new().route(REQUEST_PATH, request).route(QUERY_PATH, post(query))
+    Router::new()
+        .route(REQUEST_PATH, request)
+        .route(QUERY_PATH, post(query).layer(DefaultBodyLimit::max(MOST_QUERY_BYTES)))
 }
 
 pub fn failure(error: Error) -> Response {
@@ -85,9 +92,22 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(())
         }
         Query::GatewayMetrics(report) => {
+            for cluster in service.history.note_report(&report, Instant::now(), service.feed.now()) {
+                let service = service.clone();
+                tokio::spawn(async move { service.sample_drain(&cluster).await });
+            }
+            let inquiries = service.inquiries.collect(&report.from);
             service.collector.note_gateway(report);
+            json(inquiries)
+        }
+        Query::Findings { id, findings } => {
+            service.inquiries.answer(id, findings);
             json(())
         }
+        Query::Top { cluster, by } => json(service.top(&cluster, by).await?),
+        Query::Clients { cluster } => json(service.clients(&cluster).await?),
+        Query::KillClient { cluster, id } => json(service.kill_client(&cluster, &id).await?),
+        Query::Slowlog { cluster } => json(service.slowlog(&cluster).await?),
         Query::UiLink => json(&*app.ui_link),
     })
 }

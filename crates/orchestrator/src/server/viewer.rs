@@ -66,16 +66,37 @@ async fn fleet(Extension(app): Extension<App>) -> Response {
     let (mut clusters, hosts) = tokio::join!(app.service.fleet(), app.service.hosts());
     clusters.iter_mut().for_each(|status| status.members.clear());
     let objects = &app.service.feed.read().objects;
-    Json(json!({"clusters": clusters, "hosts": hosts, "rollouts": objects.rollout_rows()})).into_response()
+    let loads = Vec::from_iter(clusters.iter().flat_map(|status| loads(&app, &status.name)));
+    Json(json!({"clusters": clusters, "hosts": hosts, "loads": loads, "rollouts": objects.rollout_rows()}))
+        .into_response()
 }
 
 async fn cluster(Extension(app): Extension<App>, Path(name): Path<String>) -> Response {
     let events = app.service.events(Some(&name), 0).unwrap_or_default();
     let newest: Vec<_> = events.iter().rev().take(EVENTS_SHOWN).collect();
     let (status, latency) = tokio::join!(app.service.status(&name), app.service.collector.latency(&name));
-    let answer =
-        |status| Json(json!({"status": status, "latency": latency, "events": newest})).into_response();
+    status
+        .iter()
+        .filter(|it| it.database_up)
+        .for_each(|it| app.service.history.note_bytes_left(&name, it.drain.bytes_left));
+    let (history, loads) = (app.service.history.points(&name), loads(&app, &name));
+    let answer = |status| {
+        Json(json!({"status": status, "latency": latency, "events": newest, "history": history, "loads": loads})).into_response()
+    };
     status.map_or_else(failure, answer)
+}
+
+fn loads(app: &App, cluster: &str) -> Vec<serde_json::Value> {
+    let loads = app.service.history.loads(cluster).into_iter();
+    Vec::from_iter(loads.map(|(gateway, load)| {
+        json!({
+            "cluster": cluster,
+            "host": gateway.to_string(),
+            "clients": load.metrics.connections,
+            "requestsPerSecond": load.requests_per_second,
+            "refusedPerSecond": load.refused_per_second,
+        })
+    }))
 }
 
 async fn scrape(Extension(app): Extension<App>) -> Response {

@@ -72,6 +72,7 @@ impl Connection {
                     let parts = parts.iter().enumerate().rev();
                     output.extend(parts.filter_map(|(place, part)| join.add(place, self.run(part))));
                 }
+                Step::Inspect(inspection) => output.extend_from_slice(&inspection.reply(Default::default())),
                 Step::Run(request) => output.extend_from_slice(&self.run(&request)),
             }
         }

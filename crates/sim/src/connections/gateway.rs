@@ -165,6 +165,10 @@ impl Backend for Forwarded {
         unreachable!("no client counts keys");
     }
 
+    fn inspect(&mut self, _: Tag, _: ebb_resp::Inspection) {
+        unreachable!("no client asks about the others");
+    }
+
     fn set_patience(&mut self, patience: Patience) {
         self.patience = patience;
     }

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use ebb_protocol::MemberId;
-use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::metrics::{GatewayMetrics, RequestTimes};
 use ebb_resp::Request;
 use rustc_hash::FxHashMap;
 
+use super::inquiries::record;
 use super::sockets::Sockets;
 use super::{EventLoop, LINK, token};
 use crate::connection::ALLOWANCE;
@@ -17,6 +18,7 @@ use crate::server::link::Link;
 use crate::server::loops::LoopId;
 use crate::server::service::{self, Service};
 use crate::server::slot_map::SlotMap;
+use crate::traffic::Recorder;
 use crate::wire::Forward;
 
 impl EventLoop {
@@ -82,7 +84,7 @@ impl EventLoop {
         if let Some(service) =
             self.services.get_mut(&id).filter(|service| service.due.is_some_and(|due| due <= now))
         {
-            let Service { contacts, map, forwarder, links, metrics, due, .. } = service;
+            let Service { contacts, map, forwarder, links, metrics, recorder, due, .. } = service;
             forwarder.set_time(now);
             forwarder.set_reply_room(self.sockets.budget.room_before_overrun());
             *due = forwarder.flush(&mut Outlet {
@@ -91,6 +93,7 @@ impl EventLoop {
                 map,
                 links,
                 metrics,
+                recorder,
                 sockets: &mut self.sockets,
             });
             service.publish_metrics();
@@ -105,6 +108,7 @@ struct Outlet<'a> {
     map: &'a SlotMap,
     links: &'a mut FxHashMap<MemberId, usize>,
     metrics: &'a mut GatewayMetrics,
+    recorder: &'a mut Recorder,
     sockets: &'a mut Sockets,
 }
 
@@ -127,6 +131,11 @@ impl Shell<Request> for Outlet<'_> {
         if self.sockets.links[key].push(forward, self.sockets.now) {
             self.sockets.unsent_links.push(key);
         }
+    }
+
+    fn note_finished(&mut self, client: ClientId, request: &Request, reply: &Reply, times: RequestTimes) {
+        let asker = &self.sockets.clients[client as usize];
+        record((self.recorder, self.map), (asker, request), (reply, times), self.sockets.now);
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply) {

@@ -4,6 +4,7 @@
 
 mod census;
 mod clients;
+mod inquiries;
 mod links;
 mod memory;
 mod rounds;
@@ -272,6 +273,8 @@ impl EventLoop {
                     .for_each(|(client, tag, reply)| self.sockets.reply(client, tag, reply));
             }
             Event::Spill { key, number, progress } => self.note_spill(key, number, progress),
+            Event::Inquiry(inquiry, asker) => drop(asker.send(self.inquire(id, &inquiry))),
+            Event::Inspected { asker, reply, is_last } => self.answer_asker(asker, reply, is_last),
             Event::Measure(asker) => {
                 service.metrics.buffered_bytes = self.sockets.budget.used() as u64;
                 service.publish_metrics();

@@ -4,11 +4,10 @@
 mod processes;
 mod sheet;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{
-    ControllerRow, GatewayName, MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State,
-    Status,
+    ControllerRow, MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State, Status,
 };
 use futures::future::join_all;
 use jiff::Timestamp;
@@ -20,6 +19,7 @@ use crate::{
     collector::{Answers, Collector},
     lookup::is_attended,
     service::Service,
+    traffic::History,
 };
 
 pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String {
@@ -58,6 +58,7 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
             status.members.iter().for_each(|one| member(sheet, objects, one, status.database_up, &answers));
             gateways_up(sheet, objects, &status, &answers);
             gateways(sheet, objects, &status.name, &service.collector);
+            traffic(sheet, objects, &status.name, &service.history);
         });
     }
     // A large fleet has megabytes of them.
@@ -218,13 +219,27 @@ fn gateways(sheet: &mut Sheet, objects: &Objects, cluster: &str, collector: &Col
         sheet.gauge("endpoint_up", "Whether the process behind `ebb endpoint` is reporting", is_up);
     }
     for (name, metrics) in collector.gateways(cluster) {
-        let host = match name {
-            GatewayName::Host(host) => host,
-            GatewayName::Endpoint(ip) => format!("endpoint at {ip}"),
-        };
+        let host = name.to_string();
         let zone = objects.hosts.get(&host).map_or("", |host| &host.zone);
         sheet.labelled(&[("host", &host), ("zone", zone)], |sheet| processes::gateway(sheet, &metrics));
     }
+}
+
+fn traffic(sheet: &mut Sheet, objects: &Objects, cluster: &str, history: &History) {
+    let mut overloaded = BTreeSet::new();
+    for (name, load) in history.loads(cluster) {
+        let host = name.to_string();
+        let zone = objects.hosts.get(&host).map_or("", |host| &host.zone);
+        for (command, times) in &load.traffic.commands {
+            let help = "Time from a request's arrival at the gateway until its reply, unless it was refused for overload";
+            sheet.labelled(&[("host", &host), ("zone", zone), ("command", command)], |sheet| {
+                sheet.histogram("gateway_request_duration_seconds", help, times)
+            });
+        }
+        overloaded.extend(&load.traffic.overloaded_by_reads | &load.traffic.overloaded_by_writes);
+    }
+    let help = "Members that are sent more than they can serve";
+    sheet.gauge("cluster_overloaded_members", help, overloaded.len() as f64);
 }
 
 fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known: bool, answers: &Answers) {

@@ -65,6 +65,7 @@ pub fn gateway(sheet: &mut Sheet, metrics: &GatewayMetrics) {
         ("oom", metrics.no_room),
         ("clusterdown", metrics.cluster_down),
         ("uncertain", metrics.uncertain),
+        ("overloaded", metrics.overloaded),
     ];
     counters(sheet, "gateway_errors", "Requests that clients were told had not been done", "error", &errors);
 }

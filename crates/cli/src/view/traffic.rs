@@ -1,0 +1,49 @@
+//! Clients and their requests as tables.
+
+use ebb_api::{ClientRow, SlowRow, TopRow};
+
+use super::table;
+use super::units::{bytes, or_dash, seconds, time, yes_no};
+
+pub fn top(rows: &[TopRow]) -> String {
+    table(
+        ["NAME", "REQUESTS/S"],
+        rows.iter().map(|row| [row.name.clone(), format!("{:.1}", row.requests_per_second)]),
+    )
+}
+
+pub fn clients(rows: &[ClientRow]) -> String {
+    let rows = rows.iter().cloned().map(|ClientRow { id, host, info }| {
+        [
+            id,
+            info.address.to_string(),
+            host,
+            info.user,
+            or_dash(info.library),
+            or_dash(info.name),
+            format!("{} s", info.age_seconds),
+            format!("{} s", info.idle_seconds),
+            info.open_requests.to_string(),
+            bytes(info.unread_bytes),
+        ]
+    });
+    table(["ID", "ADDRESS", "HOST", "USER", "LIBRARY", "NAME", "AGE", "IDLE", "OPEN", "UNREAD"], rows)
+}
+
+pub fn slowlog(rows: &[SlowRow]) -> String {
+    let rows = rows.iter().cloned().map(|row| {
+        let took = seconds(row.micros as f64 / 1e6);
+        [
+            time(row.at),
+            took,
+            row.waited,
+            yes_no(row.served),
+            or_dash(row.member),
+            row.host,
+            row.client,
+            row.command,
+            or_dash(row.key),
+        ]
+    });
+    table(["AT", "TOOK", "WAITED IN", "SERVED", "MEMBER", "HOST", "CLIENT", "COMMAND", "KEY"], rows)
+}

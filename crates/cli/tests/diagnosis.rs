@@ -1,0 +1,122 @@
+//! `ebb top`, `ebb clients` and `ebb slowlog`, and their counterparts at one gateway.
+
+mod support;
+
+use ebb_check::{Connection, Value};
+use support::{Ebb, eventually, number, text};
+
+fn call(connection: &mut Connection, line: &str) -> Value {
+    connection.call(&Vec::from_iter(line.split(' '))).unwrap()
+}
+
+fn lines(connection: &mut Connection, line: &str) -> Vec<String> {
+    let Value::Bulk(list) = call(connection, line) else { panic!("{line} gives text") };
+    String::from_utf8(list).unwrap().lines().map(Into::into).collect()
+}
+
+fn connect(ebb: &Ebb, cluster: &str, gateway: usize) -> Connection {
+    let url = ebb.endpoint(cluster);
+    support::log_in(eventually("the gateway", || support::gateways(&url).get(gateway).copied()), &url)
+}
+
+#[test]
+fn top_names_the_hot_key_with_its_shard_its_member_and_its_client() {
+    let ebb = Ebb::with_three_members(8);
+    let mut connections = [0, 1].map(|gateway| connect(&ebb, "db", gateway));
+    for (connection, count) in connections.iter_mut().zip([60, 20]) {
+        (0..count).for_each(|_| drop(call(connection, "INCR hot\x1b[2J")));
+        (0..10).for_each(|key| drop(call(connection, &format!("GET {key}"))));
+    }
+    let top = |by: &str| ebb.list(&format!("top db --by {by}"));
+    let keys = top("key");
+    assert_eq!((text(&keys[0]["name"]), keys.len()), ("hot\\x1b[2J", 11));
+    let [hot, next] = [0, 1].map(|place| keys[place]["requestsPerSecond"].as_f64().unwrap());
+    assert!((35.0..45.0).contains(&(hot / next)), "both gateways count: {keys:?}");
+
+    let shards = ebb.list("shards db");
+    let shard = support::shard_of(&shards, "hot\x1b[2J");
+    assert_eq!(top("shard")[0]["name"], shard["id"].to_string());
+    assert_eq!(top("member")[0]["name"], shard["primary"]);
+    let address = format!(" addr={} ", text(&top("client")[0]["name"]));
+    assert!(lines(&mut connections[0], "CLIENT LIST").iter().any(|line| line.contains(&address)));
+    ebb.fails(1, "top nope");
+    ebb.fails(2, "top db --by zone");
+}
+
+#[test]
+fn clients_are_listed_over_all_gateways_and_only_the_one_named_is_closed() {
+    let ebb = Ebb::with_three_members(4);
+    ebb.create("other", "members: 3, coordinators: 3, shards: 4");
+    let [mut victim, mut bystander] = [0, 1].map(|gateway| connect(&ebb, "db", gateway));
+    call(&mut victim, "CLIENT SETINFO LIB-NAME odd\nlibrary");
+    let clients = ebb.list("clients db");
+    let row = clients.iter().find(|row| row["library"] == "odd\\nlibrary").expect("it is listed");
+    assert!(
+        row["user"] == "default" && clients.iter().any(|other| other["host"] != row["host"]),
+        "{clients:?}"
+    );
+
+    let id = text(&row["id"]);
+    ebb.fails(1, &format!("clients other --kill {id}"));
+    ebb.ok(&format!("clients db --kill {id} --dry-run"));
+    assert!(victim.call(&["PING"]).is_ok());
+    assert!(ebb.ok(&format!("clients db --kill {id}")).contains(text(&row["address"])));
+    assert!(victim.call(&["PING"]).is_err() && bystander.call(&["PING"]).is_ok());
+    for id in [id, "nonsense"] {
+        assert!(ebb.fails(1, &format!("clients db --kill {id}")).contains("has no client"));
+    }
+}
+
+#[test]
+fn client_list_and_kill_cover_all_threads_of_one_gateway() {
+    let ebb = Ebb::with_three_members(4);
+    let (mut elsewhere, mut asker) = (connect(&ebb, "db", 2), connect(&ebb, "db", 0));
+    let mut workers = Vec::from_iter((0..6).map(|_| connect(&ebb, "db", 0)));
+    for connection in workers.iter_mut().chain([&mut asker, &mut elsewhere]) {
+        call(connection, "CLIENT SETNAME worker");
+    }
+    assert_eq!(lines(&mut asker, "CLIENT LIST TYPE normal NAME worker").len(), 7);
+    assert_eq!(lines(&mut asker, "CLIENT LIST TYPE replica").len(), 0);
+
+    let Value::Integer(id) = call(&mut workers[0], "CLIENT ID") else { panic!("an id is a number") };
+    let listed = lines(&mut asker, &format!("CLIENT LIST ID {id} 999999")).concat();
+    let kill =
+        format!("CLIENT KILL {}", listed.split(' ').find_map(|field| field.strip_prefix("addr=")).unwrap());
+    assert_eq!(call(&mut asker, &kill), Value::Status("OK".into()));
+    assert_eq!(call(&mut asker, &kill), Value::Error("ERR No such client".into()));
+    for wrong in
+        ["KILL", "KILL ID x", "KILL USER nobody", "KILL TYPE odd", "KILL MAXAGE 0", "KILL NAME worker ID"]
+    {
+        assert!(matches!(call(&mut asker, &format!("CLIENT {wrong}")), Value::Error(_)), "{wrong}");
+    }
+    assert_eq!(call(&mut asker, "CLIENT KILL NAME worker"), Value::Integer(5));
+    assert!(workers.iter_mut().all(|worker| worker.call(&["PING"]).is_err()));
+    assert_eq!(call(&mut asker, "CLIENT KILL NAME worker SKIPME no"), Value::Integer(1));
+    assert!(asker.call(&["PING"]).is_err() && elsewhere.call(&["PING"]).is_ok());
+}
+
+#[test]
+fn the_slow_log_has_a_write_that_waited_for_a_slow_disk_but_not_its_value() {
+    let ebb = Ebb::with_three_members(4);
+    let mut connection = connect(&ebb, "db", 0);
+    call(&mut connection, "INCR card");
+    ebb.ok("chaos slow db-1 --disk 150ms");
+    let slowest = eventually("the disk to slow a write", || {
+        call(&mut connection, "SLOWLOG RESET");
+        call(&mut connection, "SET card top-secret");
+        ebb.list("slowlog db").pop().filter(|row| number(&row["replicationMicros"]) >= 150_000)
+    });
+    assert_eq!(
+        ["command", "key", "waited"].map(|field| text(&slowest[field])),
+        ["SET", "card", "replication"]
+    );
+    assert!(!(ebb.ok("slowlog db") + &slowest.to_string()).contains("top-secret"));
+
+    let Value::Array(entries) = call(&mut connection, "SLOWLOG GET -1") else { panic!("it is a list") };
+    let [Value::Array(entry)] = &entries[..] else { panic!("{entries:?}") };
+    assert_eq!(entry[2], Value::Integer(number(&slowest["micros"]) as i64));
+    assert_eq!(entry[3], Value::Array(["SET", "card"].map(|word| Value::Bulk(word.into())).into()));
+    connection.send_bytes(b"SLOWLOG LEN\r\nSLOWLOG RESET\r\nSLOWLOG LEN\r\n").unwrap();
+    let replies = [(); 3].map(|()| connection.receive().unwrap());
+    assert_eq!(replies, [Value::Integer(1), Value::Status("OK".into()), Value::Integer(0)]);
+}

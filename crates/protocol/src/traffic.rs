@@ -1,0 +1,113 @@
+//! What a gateway can tell of one cluster's clients and their requests. It is for showing, never for deciding.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::MemberId;
+use crate::metrics::{Histogram, RequestTimes};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Since the process started, by the command's name. A transaction is an `exec`. Refusals for overload are left out.
+    pub commands: BTreeMap<String, Histogram>,
+    /// Now.
+    pub overloaded_by_reads: BTreeSet<MemberId>,
+    pub overloaded_by_writes: BTreeSet<MemberId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grouping {
+    Member,
+    Shard,
+    Key,
+    Client,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inquiry {
+    Traffic,
+    Top(Grouping),
+    Clients,
+    /// Closes the connections with these numbers, and lists them.
+    Kill(BTreeSet<u64>),
+    Slowlog,
+    ResetSlowlog,
+}
+
+/// Only the part that was asked for is filled in.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    pub traffic: Traffic,
+    /// Recent requests by their group's name, which for a member or a shard is its number.
+    pub top: BTreeMap<String, u64>,
+    /// Since the first of those.
+    pub top_span: Duration,
+    pub clients: Vec<ClientInfo>,
+    pub slowlog: Vec<SlowRequest>,
+}
+
+/// Its texts are escaped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ClientInfo {
+    /// What `CLIENT ID` gives.
+    pub number: u64,
+    pub address: SocketAddr,
+    pub gateway: SocketAddr,
+    pub user: String,
+    pub name: Option<String>,
+    pub library: Option<String>,
+    pub resp: u8,
+    pub age_seconds: u64,
+    pub idle_seconds: u64,
+    pub last_command: Option<String>,
+    pub open_requests: u64,
+    pub unread_bytes: u64,
+    pub buffered_bytes: u64,
+}
+
+/// Its texts are escaped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SlowRequest {
+    /// When it ended, in microseconds since 1970.
+    pub unix_micros: u64,
+    pub command: String,
+    pub key: Option<String>,
+    pub client: String,
+    pub client_name: Option<String>,
+    pub primary: Option<MemberId>,
+    pub is_served: bool,
+    pub times: RequestTimes,
+}
+
+impl Findings {
+    pub fn add(&mut self, other: Self) {
+        for (command, times) in other.traffic.commands {
+            self.traffic.commands.entry(command).or_default().add_growth(&Histogram::default(), &times);
+        }
+        self.traffic.overloaded_by_reads.extend(other.traffic.overloaded_by_reads);
+        self.traffic.overloaded_by_writes.extend(other.traffic.overloaded_by_writes);
+        other.top.into_iter().for_each(|(name, count)| *self.top.entry(name).or_default() += count);
+        self.top_span = self.top_span.max(other.top_span);
+        self.clients.extend(other.clients);
+        self.slowlog.extend(other.slowlog);
+    }
+
+    /// The busiest first.
+    pub fn busiest(&self, most: usize) -> Vec<(String, u64)> {
+        let mut groups = Vec::from_iter(self.top.clone());
+        groups.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+        groups.truncate(most);
+        groups
+    }
+}
+
+/// A client's bytes as short, printable ASCII with no space.
+pub fn escaped(bytes: &[u8]) -> String {
+    const SHOWN_BYTES: usize = 128;
+    let text = bytes[..bytes.len().min(SHOWN_BYTES)].escape_ascii().to_string().replace(' ', "\\x20");
+    if bytes.len() > SHOWN_BYTES { text + "..." } else { text }
+}
