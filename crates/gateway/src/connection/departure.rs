@@ -227,6 +227,8 @@ impl<S: Socket> Connection<S> {
         let needed = match departure.state {
             State::Serving | State::Sealed => return None,
             _ if !Guard::SealAtPipelinesEnd.holds() => Duration::ZERO,
+            // Its transaction would follow a redirect, and run with no watch.
+            State::Draining(_) if self.session.is_watching() && !self.is_ending => return None,
             State::Draining(since)
                 if now >= since + STREAM_AFTER + TO_SHORT_SEND && self.may_be_a_stream() =>
             {
@@ -312,7 +314,11 @@ impl<S> Connection<S> {
         let all = self.replies.output.len();
         match departure.state {
             // It may await each `QUEUED`, and can't be sealed before its `EXEC` anyway.
-            State::Draining(_) if self.session.is_in_a_transaction() && self.needs_bytes => 0,
+            State::Draining(_)
+                if (self.session.is_in_a_transaction() || self.session.is_watching()) && self.needs_bytes =>
+            {
+                0
+            }
             State::Draining(_) if departure.keeps_all_replies && all <= MOST_KEPT_BYTES => all,
             State::Draining(_) => all.min(1),
             // A pilot's redirects leave together, or a new request could come between them.

@@ -100,6 +100,7 @@ impl<S> Connection<S> {
             && self.last_read_bytes <= WHOLE_SEND_BYTES
             && self.may_be_a_stream()
             && begins_a_send
+            && !self.session.is_watching()
         {
             (departure.state, departure.is_a_stream) = (State::Sealed, true);
         }
