@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_gateway::server::view::{
-    CHECK_IN_EVERY, LONGEST_POLL, MemberView, News, Presence, Question, View, Welcome,
+    CHECK_IN_EVERY, KeyCount, LONGEST_POLL, MemberView, News, Presence, Question, View, Welcome,
 };
 use ebb_net::{Handshake, NetError};
 use ebb_protocol::control::Report;
@@ -149,11 +149,19 @@ fn view(member: &Member) -> Option<View> {
     })
 }
 
-fn led_keys(member: &Member) -> u64 {
+fn led_keys(member: &Member) -> KeyCount {
     let (node, old_receipts) = (member.node.borrow(), member.map_feed.old_receipts.borrow());
     let led = node.store().shards().into_iter().filter(|&shard| node.is_serving(shard));
     let hidden = |shard| old_receipts.get(&shard).copied().unwrap_or(0);
-    led.map(|shard| node.store().usage(shard).keys.saturating_sub(hidden(shard).into())).sum()
+    let count = |shard| {
+        let usage = node.store().usage(shard);
+        KeyCount {
+            keys: usage.keys.saturating_sub(hidden(shard).into()),
+            expiring: usage.expiring_keys,
+            bytes: usage.bytes,
+        }
+    };
+    led.map(count).sum()
 }
 
 /// Goes on from the last one found, so it usually takes one lookup for each shard.

@@ -28,13 +28,19 @@ pub(crate) fn answer(query: Query, arguments: &[Bytes], is_library: bool, server
         (Query::Ping, []) => Reply::Status("PONG"),
         (Query::Ping | Query::Echo, [message]) => Reply::Bulk(message.clone()),
         (Query::Ping | Query::Echo, _) => Reply::wrong_arity("ping"),
-        (Query::Info, sections) => info(sections, server),
+        (Query::Info, sections) => {
+            // Libraries only ask whether the server is ready.
+            if !is_library {
+                server.refresh_statistics();
+            }
+            info(sections, server)
+        }
         (Query::Command, arguments) => command(arguments),
         (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], is_library, server),
         (Query::Config, arguments) => config(&arguments[0], &arguments[1..]),
         (Query::Select, arguments) => match parse_integer(&arguments[0]) {
             Some(0) => OK,
-            Some(_) => Reply::error("ERR SELECT is not allowed in cluster mode"),
+            Some(_) => Reply::error("ERR DB index is out of range"),
             None => NOT_AN_INTEGER,
         },
         (Query::Nothing, _) => OK,

@@ -56,6 +56,8 @@ pub trait Server {
     fn take_letter(&self, _text: &[u8], _signature: &[u8]) -> bool {
         false
     }
+    /// Has a later call of [`Self::statistics`] give fresher counts.
+    fn refresh_statistics(&self) {}
     /// The sections of `INFO` that the server fills in, each a name and its `field:value` lines.
     fn statistics(&self) -> Vec<(&'static str, String)> {
         Vec::new()

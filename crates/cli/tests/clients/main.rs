@@ -15,6 +15,7 @@ mod scanning;
 mod stock;
 #[path = "../support/mod.rs"]
 mod support;
+mod tools;
 
 /// The smallest cluster, for tests of the protocol alone.
 fn small_cluster() -> (support::Ebb, String) {

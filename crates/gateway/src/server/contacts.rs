@@ -20,7 +20,8 @@ use super::loops::{LoopId, Loops};
 use super::post::Post;
 use super::probe::Sightings;
 use super::spill::Spills;
-use super::view::{Outlook, Question};
+use super::statistics::Statistics;
+use super::view::{KeyCount, Outlook, Question};
 use super::{Access, Event, Gateway, Limits, Members, Role};
 use crate::connection::KeptReplies;
 use crate::hand_over::{Census, Plan};
@@ -65,7 +66,8 @@ pub struct Contacts {
     pub loops: Arc<Loops>,
     pub outlook: watch::Sender<Outlook>,
     pub kept_replies: KeptReplies,
-    keys: std::sync::Mutex<BTreeMap<MemberId, u64>>,
+    pub statistics: Statistics,
+    keys: std::sync::Mutex<BTreeMap<MemberId, KeyCount>>,
     endpoint: Endpoint,
     pub runtime: Handle,
     count_turn: Mutex<()>,
@@ -140,6 +142,7 @@ impl Contacts {
             loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
             outlook: watch::Sender::new(outlook),
             kept_replies: KeptReplies::default(),
+            statistics: Statistics::default(),
             keys: std::sync::Mutex::default(),
             runtime: Handle::current(),
             count_turn: Mutex::new(()),
@@ -175,7 +178,7 @@ impl Contacts {
     }
 
     /// How many keys each member last said that it leads.
-    pub fn keys(&self) -> MutexGuard<'_, BTreeMap<MemberId, u64>> {
+    pub fn keys(&self) -> MutexGuard<'_, BTreeMap<MemberId, KeyCount>> {
         self.keys.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -285,18 +288,19 @@ impl Contacts {
     }
 
     /// Ends in [`Event::Counted`].
-    pub fn count_keys(self: &Arc<Self>, asker: LoopId, members: Vec<(MemberId, Option<SocketAddr>)>) {
+    pub fn count_keys(self: &Arc<Self>, asker: Option<LoopId>, members: Vec<(MemberId, Option<SocketAddr>)>) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
+            let tell = || asker.into_iter().for_each(|asker| contacts.loops.tell(asker, Event::Counted));
             let (end, gap) = (Instant::now() + COUNT_ALL_WITHIN, COUNT_GAP_PER_MEMBER * members.len() as u32);
             let Ok(_turn) = timeout_at(end, contacts.count_turn.lock()).await else {
-                return contacts.loops.tell(asker, Event::Counted);
+                return tell();
             };
             let count = |(member, mapped)| timeout(COUNT_WITHIN, contacts.count_keys_of(member, mapped));
             let all = futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count();
             let mut all = Box::pin(all);
             let is_over = timeout_at(end, &mut all).await.is_ok();
-            contacts.loops.tell(asker, Event::Counted);
+            tell();
             // The rest are for the next `DBSIZE`.
             if !is_over {
                 all.await;

@@ -21,6 +21,7 @@ mod probe;
 mod service;
 mod slot_map;
 mod spill;
+mod statistics;
 mod succession;
 mod tcp;
 pub mod view;

@@ -20,7 +20,7 @@ use super::Entrance;
 use super::contacts::Contacts;
 use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
-use super::view::Outlook;
+use super::view::{KeyCount, Outlook};
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
 use crate::traffic::Recorder;
@@ -46,11 +46,11 @@ pub struct Service {
     pub in_loop: LoopId,
     outlook: watch::Receiver<Outlook>,
     /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.
-    counting: Option<Vec<KeyCount>>,
-    uncounted: Vec<KeyCount>,
+    counting: Option<Vec<CountRequest>>,
+    uncounted: Vec<CountRequest>,
 }
 
-struct KeyCount {
+struct CountRequest {
     client: ClientId,
     tag: Tag,
 }
@@ -135,31 +135,34 @@ impl Service {
     }
 
     pub fn count_keys(&mut self, client: ClientId, tag: Tag) {
-        self.uncounted.push(KeyCount { client, tag });
+        self.uncounted.push(CountRequest { client, tag });
         self.start_count();
     }
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            let members = self.map.primaries();
-            self.contacts
-                .count_keys(self.in_loop, members.into_iter().map(|id| (id, self.map.address(id))).collect());
+            self.ask_for_counts(Some(self.in_loop));
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
     }
 
+    fn ask_for_counts(&self, asker: Option<LoopId>) {
+        let members = self.map.primaries().into_iter().map(|id| (id, self.map.address(id)));
+        self.contacts.count_keys(asker, members.collect());
+    }
+
     /// The replies that waited for the count.
     pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let count = Bytes::from(format!(":{}\r\n", self.key_count()));
-        let reply = |KeyCount { client, tag }| (client, tag, count.clone());
+        let count = Bytes::from(format!(":{}\r\n", self.key_count().keys));
+        let reply = |CountRequest { client, tag }| (client, tag, count.clone());
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
         self.start_count();
         replies
     }
 
-    fn key_count(&self) -> u64 {
+    fn key_count(&self) -> KeyCount {
         let keys = self.contacts.keys();
-        self.map.primaries().iter().filter_map(|member| keys.get(member)).sum()
+        self.map.primaries().iter().filter_map(|member| keys.get(member).copied()).sum()
     }
 
     pub fn front(&self, viewer: Viewer) -> impl Server {
@@ -213,21 +216,14 @@ impl Server for Front<'_> {
 
     fn statistics(&self) -> Vec<(&'static str, String)> {
         self.service.publish_metrics();
-        let GatewayMetrics {
-            connections, most_connections, requests, refused, displaced, over_budget, ..
-        } = self.service.contacts.loops.metrics();
-        let keys = self.service.key_count();
-        vec![
-            ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),
-            (
-                "Stats",
-                format!(
-                    "total_commands_processed:{requests}\r\nrejected_connections:{refused}\r\n\
-                     evicted_clients:{displaced}\r\nclient_output_buffer_limit_disconnections:{over_budget}"
-                ),
-            ),
-            ("Keyspace", format!("db0:keys={keys},expires=0,avg_ttl=0")),
-        ]
+        let contacts = &self.service.contacts;
+        contacts.statistics.sections(contacts.loops.metrics(), self.service.key_count())
+    }
+
+    fn refresh_statistics(&self) {
+        if self.service.contacts.statistics.take_turn_to_count() {
+            self.service.ask_for_counts(None);
+        }
     }
 }
 

@@ -24,16 +24,33 @@ pub enum Question {
     Map,
     /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered by [`Welcome`].
     CheckIn { address: SocketAddr, metrics: GatewayMetrics, is_leaving: bool },
-    /// Answered by a `u64`: about how many keys there are in the shards that the member leads.
+    /// Answered by the [`KeyCount`] of the shards that the member leads.
     Keys,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Welcome {
-    /// As for [`Question::Keys`].
-    pub keys: u64,
+    pub keys: KeyCount,
     /// The member is sidelined because its answers reach the others late.
     pub is_slow: bool,
+}
+
+/// Estimates, of one copy.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KeyCount {
+    pub keys: u64,
+    pub expiring: u64,
+    pub bytes: u64,
+}
+
+impl std::iter::Sum for KeyCount {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |sum, it| Self {
+            keys: sum.keys + it.keys,
+            expiring: sum.expiring + it.expiring,
+            bytes: sum.bytes + it.bytes,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -43,6 +43,7 @@ impl EventLoop {
     }
 
     fn place_client(&mut self, service: ServiceId, socket: TcpStream, peer: SocketAddr) {
+        self.services[&service].contacts.statistics.note_connection();
         let loops = &self.services[&service].contacts.loops;
         match loops.place() {
             placement if placement.in_loop == self.id => self.add_client(service, socket, peer, placement),
