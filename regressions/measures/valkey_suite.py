@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs seven files of Valkey's own tests on Ebb, and counts those that pass. $VALKEY names a checkout of Valkey 9.1, and `tclsh` and `valkey-server` are on PATH.
 
-A copy of the suite is made to log in as `proxy`, to flush by scanning, and to go on past errors between tests.
+A copy of the suite is made to log in as `proxy`, to flush by scanning, and to go on past errors and open transactions between tests.
 """
 
 import re
@@ -16,6 +16,11 @@ proc valkey {args} {
     $client auth proxy $::env(PASSWORD)
     if {[lindex $args 2] eq 1} {$client read}
     return $client
+}
+rename test run_test
+proc test {args} {
+    catch {ask discard}
+    uplevel 1 [list run_test {*}$args]
 }
 rename r ask
 proc r {args} {

@@ -172,6 +172,7 @@ impl ShardClock {
         (shard, replicas): (ShardId, &[Replica]),
     ) -> Option<Effect> {
         let is_in_doubt = self.record.as_ref()?.jumped_at.is_some();
+        ask_for_readings(local, replicas.iter().map(|replica| replica.member));
         let next_deadline = local.store.next_deadline(shard).or(is_in_doubt.then_some(u64::MAX));
         self.jump.take_if(|_| next_deadline.is_none());
         let (next_deadline, instant) = (next_deadline?, self.read(local, replicas)?);
@@ -207,3 +208,6 @@ fn agreed(own: Option<Micros>, clocks: impl Iterator<Item = Bounds> + Clone) -> 
     let (least, most) = (second_highest(|it| it.least)?, second_highest(|it| it.most)?);
     Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(least))
 }
+
+#[cfg(test)]
+mod tests;

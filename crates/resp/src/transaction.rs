@@ -62,18 +62,17 @@ impl Transaction {
     }
 
     pub fn abort(&mut self, error: &'static str) {
-        let (crosses_slots, aborted) = (self.crosses_slots, self.aborted.take().or(Some(error.into())));
-        *self = Self { aborted, crosses_slots, ..Self::default() };
+        *self = Self { aborted: self.aborted.take().or(Some(error.into())), ..Self::default() };
     }
 
     /// The work and its slot, or the reply if no shard is needed.
     pub fn finish(mut self, watches: Watches) -> Result<(u16, Work), Reply> {
+        if let Some(error) = self.aborted {
+            return Err(Reply::error(error));
+        }
         watches.slots().for_each(|slot| self.touch(slot));
         if self.crosses_slots {
             return Err(CROSS_SLOT);
-        }
-        if let Some(error) = self.aborted {
-            return Err(Reply::error(error));
         }
         if let Some(slot) = self.slot {
             let watched = watches.finish().ok_or(Reply::Aborted)?;

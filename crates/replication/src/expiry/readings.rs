@@ -1,4 +1,4 @@
-//! What a member knows of other machines' clocks. It asks only those that a shard with deadlines needs.
+//! What a member knows of other machines' clocks. It asks only those of the shards that have had deadlines.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -11,6 +11,8 @@ use crate::memtable::Row;
 
 const QUANTILES: usize = 8;
 const MOST_SAMPLES: usize = 1024;
+/// A table of less would take more room than it frees.
+const LEAST_FLUSHED_BYTES: u64 = 32 << 10;
 
 /// Of a table's rows that have deadlines. Part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +109,8 @@ impl Tree {
     }
 
     pub fn has_expired_in_memory(&self) -> bool {
-        self.memtables.iter().any(|it| 4 * it.deadlines.count_before(self.millis()) > it.live_keys())
+        let mut large = self.memtables.iter().filter(|it| it.bytes >= LEAST_FLUSHED_BYTES);
+        large.any(|it| 4 * it.deadlines.count_before(self.millis()) > it.live_keys())
     }
 
     /// When the estimates change next.

@@ -1,0 +1,75 @@
+# Expiry: a clock that can't lose data
+
+## The problem
+
+Of 19 common uses of a Redis store, one ran on Ebb, and 14 needed expiry. An expiry is a deletion that a clock orders, so a wrong clock would be a new way to lose every session and idempotency key at once.
+
+## What the shard's time follows
+
+Only the last of these was built whole. The simulator runs the first two by switching a guard off.
+
+| Option | What breaks it |
+| --- | --- |
+| The primary's clock alone (`TwoClocksAgree` off) | One machine. In seed 0, a lock of 1.6 s went after 0.7 s |
+| The middle one of the replicas' times of day (`ExpiryGoesByUptime` off) | One time server. In seed 4, a lock of 3.2 s went after 1.8 s |
+| That, but no faster than monotonic time, and a person accepts a jump | The shard lags after each power cut until someone acts. If new deadlines are in the lagging time, catching up ends them early. If they are in the time of day, a lock of 30 s lasts as long as the outage did |
+| **Uptime alone. It never catches up, and a logged offset translates Unix times** | An outage of all three machines lengthens the lives of the keys that exist then |
+
+The last needs no command, because accepting a jump changes only the offset, and so no key's life. That also makes it safe to accept one after a day. Expiry needn't stop during a jump either: only the jump is held.
+
+A process's own monotonic clock was the first idea. It loses the time of every restart, and each loss makes all later `EXAT`s late or moves every `EXPIRETIME`. A machine's uptime, with its kernel's boot id, outlasts
+the deletion of every pod. In the audit's `clocks` and `splits` stories, none of 5,040 reads found a key late or early.
+
+Two histories can't be told apart: the machines were off for a year, or they restarted at once with a time server that is a year ahead. The shard assumes the second for the keys that it has, and the first for new Unix times.
+
+Acknowledgements could have carried the followers' clocks. But a delayed one gives only a lower bound, a key that is dated too low goes early once the bound improves, and every write would pay.
+A question each second, between members and not shards, gives both bounds. The primary uses its own exact clock while that lies within them.
+
+`ONCE` keeps [its own clock](once.md). A token's window must leave outages out and a key's life must count them, so one number can't do both. A token is a row of its own, and outlives its key.
+
+## Where the record lives
+
+The plan was a hidden row in the shard's first slot, as for `ONCE`. There a half that is split off can start again from 0. Here that would bring keys back. A second row at the next boundary would cover one split, but a split must be
+safe in any state, and two can come with no entry between. A row can also be in a damaged block. So the record travels in entries, but is kept beside the tree: in the manifest, in a copy's offer, and in both halves of a fork.
+
+## Giving room back
+
+| Option | For a million keys in one second |
+| --- | --- |
+| The primary sweeps and logs deletions, as for tokens | About 17 s of processor time, by the tokens' figure, and all on event loops. Keys are in hash order, so it would also read the whole shard again and again |
+| **Each replica's merges drop them, by the committed record** | One entry a second for each shard, and a merge at low priority |
+
+Each table's manifest has eight quantiles of its deadlines, weighted by bytes. Expired bytes count toward a merge as deleted ones do, but writes don't pay for them as they do for garbage, or a mass expiry would slow them.
+
+At first any memtable with many expired rows was flushed. That made an 8 KiB table of three keys, and `DBSIZE` counts a key twice if it is in both a table and memory. Now it takes 32 KiB.
+
+## `WATCH`
+
+| Option | Against |
+| --- | --- |
+| Compare values | Misses a change that was undone |
+| The slot's last index | A neighbour's write aborts it |
+| A version in each row | Every key pays, and an absent key has none |
+| **A version in the primary's memory, dropped by a write** | A change of primary aborts it |
+
+In the audit, 158 of 161 watches passed beside a neighbour's write, through its faults.
+
+A hand-over made watches pass wrongly: ioredis followed the redirect of a command after `WATCH`, and sent `EXEC` to a gateway that knew of no watch. That was 9 transactions in four hand-overs (`hand_over_drops_a_watch`). A watching connection now
+counts as being in a transaction, and none of 3,350 passed. The script's first version showed nothing, because its clients nearly always slept just before `EXEC`.
+
+## Commands
+
+`INCRBYFLOAT` uses 80-bit floats in software, since with 64 bits and Valkey's format `0.1` would print as `0.10000000000000001`. The slowest input found takes 0.26 ms, so a request may have 1,024.
+`SETRANGE` can make 8 MiB from 30 bytes, so its padding counts as part of the request.
+
+Django's `set_many` is a `MULTI` across slots. Running its parts separately would be a wrong answer to any client that relies on `MULTI`, so it stays refused.
+
+## Results
+
+Seven files of Valkey 9.1's own tests, by `regressions/measures/valkey_suite.py`. Before, 70 passed.
+
+| string | incr | expire | keyspace | scan | multi | hash | All |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 63/101 | 29/31 | 53/63 | 10/46 | 6/21 | 20/40 | 8/84 | 189/386 |
+
+Two fail because `DBSIZE` was one too high, and one on the limit for a key. The rest need a command, a field of `CLIENT INFO`, or a use inside `MULTI` that Ebb lacks.
