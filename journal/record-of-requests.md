@@ -53,7 +53,8 @@ frozen keepers, long enough for the operator to be moved. It now waits 3 s for s
 - A copy of the store from before its first host joined is still the same as a new installation, if only new hosts then join it.
 - A keeper whose disk went back by a snapshot of its blocks counts as read: all that is in reach is then the same as if the request had never been made. That hides a request only if the store is old too, and the other keepers that saved it are away.
 - If over half of the keepers are down, requests exit 1 and no member is added until enough return or are forgotten, even if other hosts are up. To that side it looks like being cut off.
-  They must die within 5 s of each other, except that a dead zone keeps its vote: with two zones of five down, two more keepers are enough. `most_keepers_die_together` shows it.
+  They must die within 5 s of each other, except that a dead zone keeps its vote: with two zones of five down, two more keepers are enough. Empty hosts used to fill a zone's three
+  places, so switching off six beside a cluster of three stopped it from growing (`most_keepers_die_together`). They now only stand in. Small fleets have fewer copies for it, but still one in each zone.
 - If an unsaved destruction is lost with the store after it has deleted some folders, the cluster returns without them, and waits until its spec is applied once their hosts are back.
 
 ## An independent test

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster has one host in each of three zones, and each zone has two empty hosts too. The empty ones are switched off together,
 without being retired. They are most of the keepers.
 

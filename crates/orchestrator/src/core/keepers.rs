@@ -119,7 +119,7 @@ impl Transaction<'_> {
         if zones.values().filter(|hosts| stays(hosts)).count() >= COPIES {
             zones.retain(|_, hosts| stays(hosts));
         }
-        // People switch off hosts that have no data, and many at once.
+        // People switch off hosts that have no data, and many at once. So those only stand in.
         let started = self.objects().volumes.values().filter(|volume| !volume.is_pending);
         let in_use = HashSet::<&String>::from_iter(started.map(|volume| &volume.host));
         let choose = |(zone, mut hosts): (&String, Vec<&Host>)| {
@@ -127,6 +127,11 @@ impl Transaction<'_> {
             let has_one_up = hosts.iter().any(|host| host.ready && !host.retiring);
             if stays(&hosts) {
                 hosts.retain(|host| !host.retiring || host.ready && !has_one_up);
+            }
+            let is_fit =
+                |host: &Host| host.ready && host.fault().is_none() && !host.in_maintenance(self.now.wall);
+            if hosts.iter().any(|host| is_fit(host) && in_use.contains(&host.metadata.name)) {
+                hosts.retain(|host| in_use.contains(&host.metadata.name));
             }
             hosts.sort_by_cached_key(|host| {
                 let is_new = !present.get(zone).is_some_and(|keepers| keepers.contains(&host.metadata.name));
