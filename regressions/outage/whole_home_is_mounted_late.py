@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The whole home is a mount, which comes after `ebb up` has begun a new installation in the bare mount point.
 
 The next `ebb up` must start the real one. With `--control` an `ebb down` comes first.

@@ -157,6 +157,21 @@ impl Process {
         stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with('T'))
     }
 
+    /// Whether a later mount hides the folder that it was started in, which its log shows.
+    pub fn is_mounted_over(&self, folder: &Path) -> bool {
+        let own = PathBuf::from(format!("/proc/{}/fd/2", self.pid));
+        let (Ok(path), Ok(log)) = (fs::read_link(&own), fs::metadata(&own)) else { return false };
+        let is_hidden = fs::metadata(&path).map_or_else(
+            |error| error.kind() == io::ErrorKind::NotFound,
+            |found| (found.dev(), found.ino()) != (log.dev(), log.ino()),
+        );
+        // A log that was deleted, or renamed just now, says nothing.
+        is_hidden
+            && !path.to_string_lossy().ends_with(" (deleted)")
+            && fs::read_link(&own).is_ok_and(|again| again == path)
+            && folder.canonicalize().is_ok_and(|folder| path.starts_with(folder))
+    }
+
     /// Signalling a process that has ended is no error.
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
         match rustix::process::pidfd_send_signal(&self.handle, signal) {

@@ -160,7 +160,14 @@ impl Installation {
         files::create_private_dir(&gateway::endpoint_folder(&self.home))?;
         self.home.create().map_err(limits::explain)?;
         let _turn = self.take_turn()?;
-        let running = self.processes()?;
+        let mut running = self.processes()?;
+        let is_hidden =
+            |it: &Found| it.role == Role::Orchestrator && it.process.is_mounted_over(self.home.root());
+        if running.iter().any(is_hidden) {
+            eprintln!("stopping what was started here before {} was mounted", self.home.root().display());
+            ebb_host::process::kill_all(|| self.processes())?;
+            running.clear();
+        }
         // Stamps change while their processes run.
         let is_cold = !running
             .iter()
