@@ -19,7 +19,9 @@ The watch alone cured the outage, but not a recovery before the mount. With both
 
 A first idea was to wait whenever a mount had gone. That would stop a host after a passing bind mount over its own volumes, so the agent waits only if it also finds none.
 
-A member opens files by path. So one that runs on an empty folder could still make a file on the real disk, between the mount and its own exit. The host's note rules that out for `volumes` itself.
+A member that opened files by their whole paths could still write to the real disk, between the mount and its own exit (`mount_over_a_busy_member.py`). It now makes its volume its
+working directory, which stays with the folder, and uses relative paths. That took 20 lines, where `openat` would have changed every module that has a file. Only the check that
+the log is still in its place uses the whole path.
 
 ## A pod's files
 

@@ -122,5 +122,5 @@ last written. But so is every file of a home that was rightly moved under the ol
 | `--from-copy` killed, with three controllers | Repeating it hung for a minute: the logs had new stamps, and no votes. The home's stamp, which is renewed last, now decides. |
 | Copies made 0 to 500 ms into a creation | Three of five were told to destroy the cluster, and two of those then converged by themselves. The advice now depends on `ebb status`. |
 | Three full btrfs disks, and a restart without marks | Renames failed with a warning. There was no false alarm, and nothing was lost. |
-| A late mount at a host's folder, or behind a link at `volumes` | It converges, and nothing is lost. But with the member's watching thread held up, it wrote two files into the real volume. The fix is to open every file through the folder's descriptor, which wasn't done. |
+| A late mount at a host's folder, or behind a link at `volumes` | It converges, and nothing is lost. But with the member's watching thread held up, it wrote two files into the real volume. It now [opens files from its own folder](late-mounts.md). |
 | A late mount of the whole home | The installation that began in the bare folder blocked the real one until `ebb down`. Nothing was lost. `ebb up` now stops it, once its orchestrator's log is no longer the file of that name. |

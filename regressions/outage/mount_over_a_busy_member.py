@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A host's whole folder is mounted late, while its member refills an empty volume in the bare mount point. The thread that
 notices a mount is held up, as on a busy machine.
 

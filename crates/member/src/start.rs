@@ -71,6 +71,7 @@ fn host_memory() -> u64 {
 
 fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     let volume = Volume::lock(&launch.volume)?;
+    let launch = MemberLaunch { volume: ".".into(), ..launch };
     huge_pages::suit_folder(&volume.data);
     let boot = BootId(rand::random());
     let (wake, batching) = (Arc::new(Notify::new()), Arc::new(Batching::default()));
@@ -101,7 +102,7 @@ fn open_store(
     batching: Arc<Batching>,
 ) -> io::Result<DiskStore> {
     DiskStore::open(Options {
-        dir: volume.data.clone(),
+        dir: launch.volume.join(ebb_protocol::launch::DATA),
         origin: volume.origin,
         marks_dir: launch.marks.clone(),
         cluster: launch.cluster,

@@ -38,6 +38,7 @@ impl TimedStamp {
 
 pub struct Volume {
     _lock: File,
+    /// Where it is expected.
     pub data: PathBuf,
     opened: File,
     stamp: Mutex<TimedStamp>,
@@ -45,6 +46,7 @@ pub struct Volume {
 }
 
 impl Volume {
+    /// Also makes it the working directory. Files are opened from there, so none is on a disk that is mounted over it.
     pub fn lock(path: &Path) -> anyhow::Result<Volume> {
         let lock = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         lock.lock().context("cannot lock the volume")?;
@@ -52,20 +54,21 @@ impl Volume {
     }
 
     fn read(lock: File, path: &Path) -> io::Result<Volume> {
-        let data = path.join(DATA);
+        rustix::process::fchdir(&lock)?;
+        let data = Path::new(DATA);
         if !data.try_exists()? {
-            fs::create_dir(&data)?;
+            fs::create_dir(data)?;
         }
-        let (opened, mut stamp) = (File::open(&data)?, Stamp::read(&data)?);
-        let origin = ebb_storage::origin_of(&data, &stamp);
+        let (opened, mut stamp) = (File::open(data)?, Stamp::read(data)?);
+        let origin = ebb_storage::origin_of(data, &stamp);
         match origin {
             // The stamp comes before the data that expects one.
             Origin::Unstamped => stamp.advance(Progress::default())?,
             Origin::Original(_) => {}
-            Origin::Copy => [path, &data].into_iter().try_for_each(ebb_storage::unshare)?,
+            Origin::Copy => [Path::new("."), data].into_iter().try_for_each(ebb_storage::unshare)?,
         }
         let stamp = Mutex::new(TimedStamp { stamp, advanced: Instant::now() });
-        Ok(Volume { _lock: lock, data, opened, stamp, origin })
+        Ok(Volume { _lock: lock, data: path.join(DATA), opened, stamp, origin })
     }
 
     /// Goes on for as long as the process lives. The store is open, so a copy has its new disk id.

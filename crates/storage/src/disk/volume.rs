@@ -67,6 +67,10 @@ pub enum Kind {
 }
 
 impl Kind {
+    fn name(self, number: u64) -> String {
+        format!("{number:016x}.{}", self.extension())
+    }
+
     fn extension(self) -> &'static str {
         match self {
             Self::Segment => "log",
@@ -125,6 +129,8 @@ pub fn unshare(dir: &Path) -> io::Result<()> {
 
 pub struct Volume {
     dir: PathBuf,
+    /// Where it was when it was opened. `dir` may be relative, and then follows it elsewhere.
+    place: PathBuf,
     folder: File,
     /// Checkpoints hold the present id.
     pub first_disk_id: DiskId,
@@ -133,12 +139,12 @@ pub struct Volume {
 
 impl Volume {
     pub fn open(options: &Options) -> io::Result<Self> {
-        let dir = std::path::absolute(&options.dir)?;
+        let (dir, place) = (options.dir.clone(), std::path::absolute(&options.dir)?);
         if !dir.exists() {
             fs::create_dir(&dir)?;
         }
         let mut volume =
-            Self { folder: File::open(&dir)?, dir, first_disk_id: DiskId(0), trash: Trash::default() };
+            Self { folder: File::open(&dir)?, dir, place, first_disk_id: DiskId(0), trash: Trash::default() };
         let paths = IDENTITY_FILES.map(|name| volume.dir.join(name));
         let read = |path, format| block::read_as::<Identity>(format, &mut File::open(path)?);
         let earlier = |path| (1..FORMAT).find_map(|format| read(path, format).ok());
@@ -196,7 +202,12 @@ impl Volume {
     }
 
     pub fn path(&self, kind: Kind, number: u64) -> PathBuf {
-        self.dir.join(format!("{number:016x}.{}", kind.extension()))
+        self.dir.join(kind.name(number))
+    }
+
+    /// It leads to the file only while the folder is in its place.
+    pub fn absolute_path(&self, kind: Kind, number: u64) -> PathBuf {
+        self.place.join(kind.name(number))
     }
 
     pub fn list(&self, kind: Kind) -> io::Result<BTreeSet<u64>> {

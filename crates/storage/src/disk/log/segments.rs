@@ -121,7 +121,7 @@ impl Segments {
     fn open(&self, number: u64, tail: Tail) -> io::Result<Current> {
         let path = self.volume.path(Kind::Segment, number);
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-        let id = FileId::of(&file, path)?;
+        let id = FileId::of(&file, self.volume.absolute_path(Kind::Segment, number))?;
         let writer = Writer::new(file, salt(self.volume.first_disk_id, number), tail)?;
         Ok(Current { number, id, writer, mirror: Mirror::open(&self.volume, number) })
     }
