@@ -50,7 +50,8 @@ window, which counts memory and so is usually well ahead of them.
   whose segment is sound, which any power cut can leave. So the scrub reads mirrors and manifest files, and retires a segment if either is bad. A proof reads the manifest files. It reads a mirror only
   where a start would, since that has the kernel write it out. That case shows a segment whose last frames and trailer are all gone, for which a replica used to vouch.
 - **A start on a full disk** used to fit its first frame in the rest of the last block. It may now need a block, so that frame waits for room like any other. But a last frame with no trailer
-  must be durable before the member answers, and can no longer be written in place. If there is no room for it, the start fails until there is (`upgrade_and_reboot_on_a_full_disk`).
+  can no longer be written in place, and at first a start with no room for its copy failed (`upgrade_and_reboot_on_a_full_disk`). The copy now waits too. Every acknowledgement is behind it, and
+  only the removal of replaced tables wasn't, so those stay until the next start.
 - **One bad sector** failed up to 256 blocks, because the kernel caches a file in large pieces. After the first error, the file's pages are dropped and reading ahead is
   turned off. A bad block casts doubt on the log's end only where a next frame could be. The file is never reused.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A member whose disk is full must start after an upgrade and a reboot.
 
 The build in EBB_OLD (02cd9fd) wrote no trailers, and a reboot takes the marks. So nothing shows that a log's last frame was synced, and a

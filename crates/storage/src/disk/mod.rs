@@ -131,8 +131,9 @@ impl DiskStore {
 
     pub fn open_with(options: Options, limits: Limits) -> io::Result<Self> {
         let start = std::time::Instant::now();
-        let (mut store, hidden_split) = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
-        store.check_tables().map_err(in_context(&options.dir))?;
+        let (mut store, hidden_split, is_durable) =
+            Self::recover(&options, limits).map_err(in_context(&options.dir))?;
+        store.check_tables(is_durable).map_err(in_context(&options.dir))?;
         store.summarize();
         let mut budget = 2 * limits.window_bytes;
         for shard in store.shards() {
@@ -153,8 +154,8 @@ impl DiskStore {
         self.open_tables_ahead();
     }
 
-    /// Also returns a split that has to be made again.
-    fn recover(options: &Options, limits: Limits) -> io::Result<(Self, Option<Sharding>)> {
+    /// Also returns a split that has to be made again, and whether all that was read is known to be durable.
+    fn recover(options: &Options, limits: Limits) -> io::Result<(Self, Option<Sharding>, bool)> {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
         let mut found = recovery::recover(&table_cache)?;
@@ -214,18 +215,23 @@ impl DiskStore {
             damage_news: Vec::new(),
             housekeeping,
         };
-        Ok((store, found.hidden_split))
+        let is_durable = !found.is_unproved || store.log.pending() == 0;
+        Ok((store, found.hidden_split, is_durable))
     }
 
-    /// Suspects tables that are missing, and removes those that a crash left unfinished or replaced.
-    fn check_tables(&mut self) -> io::Result<()> {
+    /// Suspects tables that are missing, and removes those that a crash left unfinished or replaced. On a full disk the
+    /// frame that replaced one may not be durable yet, and they are then left for the next start.
+    fn check_tables(&mut self, is_durable: bool) -> io::Result<()> {
         let volume = self.table_cache.volume.clone();
         let present = volume.list(Kind::Table)?;
         let mut unclaimed = present.clone();
         let claimed = self.replicas.values().flat_map(Replica::tables);
         claimed.for_each(|table| _ = unclaimed.remove(&table.meta.number));
         self.find_suspects(&present)?;
-        unclaimed.into_iter().for_each(|number| volume.remove(volume.path(Kind::Table, number)));
+        unclaimed
+            .into_iter()
+            .filter(|_| is_durable)
+            .for_each(|number| volume.remove(volume.path(Kind::Table, number)));
         Ok(())
     }
 
@@ -387,11 +393,16 @@ fn start_log(
     let (mut records, highest) = (Records::default(), found.highest_segment);
     found.to_repeat.drain(..).for_each(|(shard, it)| _ = records.push(&Record::Repeat(shard, &it.0)));
     let is_whole = disk == found.disk;
-    let may_wait = is_whole && found.end.is_some() && !found.is_unproved;
+    let may_wait = is_whole && found.end.is_some();
+    let mut resume = |segment, end| {
+        let bytes = segments.resume(segment, end)?;
+        found.is_unproved |= bytes.is_none();
+        io::Result::Ok(bytes.unwrap_or(0))
+    };
     let (segment, segment_bytes) = match found.end.take().unwrap_or_default() {
-        (segment, Some(end)) if is_whole && segment == highest => (segment, segments.resume(segment, end)?),
+        (segment, Some(end)) if is_whole && segment == highest => (segment, resume(segment, end)?),
         (segment, end) => {
-            end.map(|end| segments.resume(segment, end)).transpose()?;
+            end.map(|end| resume(segment, end)).transpose()?;
             records.push(&checkpoint(disk, found.sharding, &found.replicas));
             found.abridged.clear();
             let is_unused = segment < highest && !found.damaged;

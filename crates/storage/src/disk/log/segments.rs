@@ -95,6 +95,8 @@ struct Current {
 pub struct Segments {
     pub volume: Arc<Volume>,
     current: Option<Current>,
+    /// The segment to go on in, while the disk is too full to make its last frame durable.
+    unresumed: Option<(u64, SegmentEnd)>,
     /// What comes before the records in the frame that was last written.
     last_head: Vec<u8>,
     /// The number of the last frame with local records.
@@ -108,14 +110,31 @@ pub struct Segments {
 impl Segments {
     pub fn new(volume: Arc<Volume>, reach: Reach, last_local: u64, mark: MarkFile) -> io::Result<Self> {
         let (live, spares) = (volume.list(Kind::Segment)?, volume.list(Kind::Spare)?);
-        Ok(Self { volume, current: None, last_head: Vec::new(), last_local, live, spares, reach, mark })
+        Ok(Self {
+            volume,
+            current: None,
+            unresumed: None,
+            last_head: Vec::new(),
+            last_local,
+            live,
+            spares,
+            reach,
+            mark,
+        })
     }
 
-    /// Goes on after a segment's last frame, and makes that durable. Returns the bytes that it holds.
-    pub fn resume(&mut self, number: u64, end: SegmentEnd) -> io::Result<u64> {
-        let current = self.current.insert(self.open(number, end.tail)?);
+    /// Goes on after a segment's last frame, and makes that durable. Returns the bytes that it holds, or `None` if the disk
+    /// is full. The next write then does this first.
+    pub fn resume(&mut self, number: u64, end: SegmentEnd) -> io::Result<Option<u64>> {
+        let current = match self.open(number, end.tail.clone()) {
+            Err(error) if ebb_files::is_full(&error) => {
+                self.unresumed = Some((number, end));
+                return Ok(None);
+            }
+            current => self.current.insert(current?),
+        };
         current.mirror.write([&end.unmirrored[..]]);
-        Ok(current.writer.used_bytes())
+        Ok(Some(current.writer.used_bytes()))
     }
 
     fn open(&self, number: u64, tail: Tail) -> io::Result<Current> {
@@ -129,6 +148,9 @@ impl Segments {
     /// Adds a frame to segment `number`, which is the current one or a new one. Returns how many bytes it left unused
     /// before the frame. If the disk is full, the call can be repeated.
     pub fn write(&mut self, number: u64, records: &[&[u8]]) -> io::Result<u64> {
+        if let Some((last, end)) = self.unresumed.take() {
+            self.resume(last, end)?.ok_or(io::ErrorKind::StorageFull)?;
+        }
         if self.current.as_ref().is_none_or(|current| current.number != number) {
             self.start(number)?;
         }
