@@ -10,7 +10,7 @@ entry is what makes the writes before it outrank the log of an earlier, supersed
 
 **Fix.** The log's true end is passed on. The same rule now judges a witness, whoever heard it.
 
-**Cost.** If the only replica that the primary can't reach has opened a superseded epoch, that replica must lead. If it can't, the shard waits for the link.
-The story that expected another to lead there now expects this.
+**Cost.** If the only replica that the primary couldn't reach had opened a superseded epoch, that replica had to lead, or the shard waited for the link. Its entries are now
+relayed too.
 
 **Test.** `a_superseded_proposals_log_does_not_outrank_a_witness_that_is_heard_through_a_stand_in` in `crates/replication/tests/old_disks.rs`.

@@ -49,8 +49,8 @@ pub(crate) struct Candidate {
     /// The epoch being replaced.
     pub old: Option<ActiveEpoch>,
     pub testimonies: BTreeMap<MemberId, Testimony>,
-    /// From replicas that only another new replica can reach. These show how far the log must go, but can't supply it.
-    relayed: BTreeMap<MemberId, Witness>,
+    /// Old replicas that only another new replica can reach, each with that one.
+    relays: BTreeMap<MemberId, MemberId>,
     /// Those that have another entry than this member at some position. See [`crate::checksum`].
     differing: BTreeSet<MemberId>,
     /// This member has another entry than the one that the map knows to be committed.
@@ -84,7 +84,7 @@ impl Candidate {
             proposal: proposal.clone(),
             old: record.active.clone(),
             testimonies: BTreeMap::new(),
-            relayed: BTreeMap::new(),
+            relays: BTreeMap::new(),
             differing: BTreeSet::new(),
             lacks_recorded_commit: false,
             has_forked: false,
@@ -117,10 +117,19 @@ impl Candidate {
         }
         match answer {
             Answer::Sealed(testimony) => {
+                self.relays.remove(&from);
                 self.testimonies.insert(from, testimony);
             }
-            Answer::OtherSealed(member, witness) => {
-                self.relayed.insert(member, witness);
+            // A new replica is of no use unless it can be reached.
+            Answer::OtherSealed(member, testimony)
+                if self.proposal.epoch.replica(member).is_none()
+                    && !self.testimonies.contains_key(&member) =>
+            {
+                self.relays.insert(member, from);
+                self.testimonies.insert(member, *testimony);
+            }
+            Answer::OtherFetched { member, previous, entries } if self.relays.get(&member) == Some(&from) => {
+                self.receive(local, member, boot, Answer::Fetched { previous, entries });
             }
             Answer::Fetched { previous, entries } if self.source == Some(from) => {
                 let before = local.log(self.term.shard).last();
@@ -181,8 +190,7 @@ impl Candidate {
     }
 
     fn compare_logs<S: Store, R>(&mut self, local: &mut Local<S, R>) {
-        let direct = self.testimonies.iter().flat_map(|(member, it)| it.entries().map(|id| (*member, id)));
-        let shown = direct.chain(self.relayed.iter().map(|(member, it)| (*member, it.last_entry())));
+        let shown = self.testimonies.iter().flat_map(|(member, it)| it.entries().map(|id| (*member, id)));
         self.differing = shown.filter(|(_, id)| local.differs(self.term.shard, *id)).map(|it| it.0).collect();
         self.find_early_successions(local);
         let recorded = local.commits.recorded.get(&self.term.shard).copied();
@@ -226,7 +234,7 @@ impl Candidate {
     }
 
     fn witness(&self, member: MemberId) -> Option<Witness> {
-        self.testimonies.get(&member).map(Testimony::witness).or(self.relayed.get(&member).copied())
+        self.testimonies.get(&member).map(Testimony::witness)
     }
 
     /// Goes through all that isn't committed, to find where the source's log parts from this one.
@@ -263,7 +271,9 @@ impl Candidate {
             return;
         }
         (self.source, self.fetching) = (Some(source), Some(local.now));
-        if source != local.me {
+        if let Some(&relay) = self.relays.get(&source).filter(|_| fragment.is_none()) {
+            local.ask(relay, self.term, Ask::FetchOther { member: source, after });
+        } else if source != local.me {
             local.ask(source, self.term, Ask::Fetch { after, fragment });
         } else if let Some(answer) = local.fetched(shard, after, fragment) {
             self.receive(local, source, local.boot, answer);
@@ -288,12 +298,11 @@ impl Candidate {
         if !local.is_full(self.term.shard) || self.is_unfit {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
         }
-        let mut silent = Vec::from_iter(self.silent());
+        let silent = Vec::from_iter(self.silent());
         let is_recent = local.since(self.advanced) < timing::SILENCE;
         if self.fetching.is_some() || self.pause.is_some() || (!silent.is_empty() && is_recent) {
             return (self.is_rebuilding && is_recent).then_some(ShardNews::Rebuilding);
         }
-        silent.retain(|member| !self.relayed.contains_key(member));
         Some(match (self.silent_new_replica(), self.required_position(local)) {
             (Some(member), _) => ShardNews::Stalled(member),
             (None, Some(_)) => ShardNews::Stuck(Obstacle::PrimaryUnfit),
@@ -328,7 +337,7 @@ impl Candidate {
             None if is_given_up(*member) => Word::GivenUp,
             None => Word::Awaited,
         };
-        let heard = self.testimonies.values().map(Testimony::witness).chain(self.relayed.values().copied());
+        let heard = self.testimonies.values().map(Testimony::witness);
         let commits = heard.map(|it| it.latest_commit).chain([local.commits.of(self.term.shard)]);
         let context = Context {
             best_log: self.testimonies.values().map(|theirs| theirs.log.last()).max().unwrap_or_default(),
@@ -385,10 +394,11 @@ impl Candidate {
     /// A cut link must not keep a witness from being heard.
     fn seal_through_others<S: Store, R>(&self, local: &mut Local<S, R>) {
         let (me, new_replicas) = (local.me, self.proposal.epoch.replicas.iter().map(|it| it.member));
-        for member in self.silent().filter(|member| !self.relayed.contains_key(member)) {
+        for member in self.silent() {
             let Some(old_boot) = self.old_boot(member) else { continue };
             for other in new_replicas.clone().filter(|other| ![me, member].contains(other)) {
-                local.ask(other, self.term, Ask::SealOther { member, old_boot: Some(old_boot) });
+                let log = local.log(self.term.shard).clone();
+                local.ask(other, self.term, Ask::SealOther { member, old_boot: Some(old_boot), log });
             }
         }
     }

@@ -36,9 +36,11 @@ impl Message {
     pub fn bytes(&self) -> usize {
         let carried = match &self.body {
             Body::Ask(Ask::Append(Append { entries, .. }))
-            | Body::Answer(Answer::Fetched { entries, .. } | Answer::Committed { entries, .. }) => {
-                entries.iter().map(|entry| size_of::<Entry>() + entry.size()).sum()
-            }
+            | Body::Answer(
+                Answer::Fetched { entries, .. }
+                | Answer::OtherFetched { entries, .. }
+                | Answer::Committed { entries, .. },
+            ) => entries.iter().map(|entry| size_of::<Entry>() + entry.size()).sum(),
             Body::Answer(Answer::Rows(page) | Answer::Rest { page: Some(page), .. }) => {
                 page.rows.iter().map(|(_, value)| value.size()).sum()
             }
@@ -72,6 +74,12 @@ pub(crate) enum Ask {
     SealOther {
         member: MemberId,
         old_boot: Option<BootId>,
+        log: LogShape,
+    },
+    /// Like [`Ask::Fetch`], through a new replica, which passes on both this and its answer as they are.
+    FetchOther {
+        member: MemberId,
+        after: Position,
     },
     Fetch {
         after: Position,
@@ -100,7 +108,12 @@ pub(crate) enum Ask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Sealed(Testimony),
-    OtherSealed(MemberId, Witness),
+    OtherSealed(MemberId, Box<Testimony>),
+    OtherFetched {
+        member: MemberId,
+        previous: Position,
+        entries: Vec<Entry>,
+    },
     Fetched {
         previous: Position,
         entries: Vec<Entry>,

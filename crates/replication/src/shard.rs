@@ -333,7 +333,13 @@ impl<O: Operation> Shard<O> {
                 let testimony = local.testimony(self.id, old_boot, &log);
                 local.answer(from, term, Answer::Sealed(testimony))
             }
-            Ask::SealOther { member, old_boot } => local.seal(member, term, old_boot),
+            Ask::SealOther { member, old_boot, log } => local.ask(member, term, Ask::Seal { old_boot, log }),
+            Ask::FetchOther { member, .. } if member != local.me => local.ask(member, term, ask),
+            Ask::FetchOther { member, after } => {
+                if let Some(Answer::Fetched { previous, entries }) = local.fetched(self.id, after, None) {
+                    local.answer(from, term, Answer::OtherFetched { member, previous, entries });
+                }
+            }
             Ask::Fetch { after, fragment } => {
                 if let Some(answer) = local.fetched(self.id, after, fragment) {
                     local.answer(from, term, answer);
@@ -388,12 +394,10 @@ impl<O: Operation> Shard<O> {
             }
             (Role::Bystander | Role::Follower(_), Answer::Sealed(theirs)) => {
                 self.helping.hear(from, &theirs);
-                if let Some(Proposal { epoch, .. }) = &self.record.proposed
-                    && epoch.number == term.epoch
-                    && epoch.primary != local.me
-                {
-                    local.answer(epoch.primary, term, Answer::OtherSealed(from, theirs.witness()));
-                }
+                self.relay(local, term, Answer::OtherSealed(from, Box::new(theirs)));
+            }
+            (Role::Bystander | Role::Follower(_), answer @ Answer::OtherFetched { .. }) => {
+                self.relay(local, term, answer);
             }
             (Role::Bystander | Role::Follower(_), _) => {}
             (_, Answer::Rows(page)) => {
@@ -409,6 +413,16 @@ impl<O: Operation> Shard<O> {
             }
             (Role::Candidate(candidate), answer) => candidate.receive(local, from, boot, answer),
             (Role::Leader(leader), answer) => leader.receive(local, from, boot, answer),
+        }
+    }
+
+    /// Passes an answer on to the proposed primary, which may be unable to reach its sender.
+    fn relay<S: Store>(&self, local: &mut Local<S, O::Reply>, term: Term, answer: Answer) {
+        if let Some(Proposal { epoch, .. }) = &self.record.proposed
+            && epoch.number == term.epoch
+            && epoch.primary != local.me
+        {
+            local.answer(epoch.primary, term, answer);
         }
     }
 

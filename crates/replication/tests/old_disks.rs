@@ -36,34 +36,25 @@ fn a_third_that_the_other_two_cannot_reach_is_heard_through_a_stand_in() {
         cluster.cut_links = [(1, 2), (1, 3)].into();
         cluster.propose(&[2, 3, 4]);
         cluster.wait_seconds(2);
-        assert_eq!(cluster.activate(), !are_old);
-        if are_old {
-            assert!(cluster.news.contains(&ShardNews::Stuck(Obstacle::PrimaryUnfit)));
-            cluster.propose(&[1, 4, 5]);
-            cluster.wait_seconds(2);
-            assert!(cluster.activate());
-        }
-        assert_eq!(cluster.ask(if are_old { 1 } else { 2 }, Read), Some(Done(1)));
+        assert!(cluster.activate());
+        assert_eq!(cluster.ask(2, Read), Some(Done(1)));
     }
 }
 
 #[test]
-fn a_third_that_opened_a_superseded_epoch_leads_since_that_entry_may_be_committed() {
+fn a_third_that_opened_a_superseded_epoch_supplies_that_entry_since_it_may_be_committed() {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);
     (1..=3).for_each(|member| cluster.restart(member));
     cluster.propose(&[1, 5, 6]);
     (cluster.cut_links, cluster.known_down) = ([(1, 2), (1, 3)].into(), [1].into());
-    assert!(cluster.state(1).log.last() > cluster.state(2).log.last());
+    let opening = cluster.state(1).log.last();
+    assert!(opening > cluster.state(2).log.last());
     cluster.propose(&[2, 3, 4]);
     cluster.wait_seconds(2);
-    assert!(!cluster.activate());
-    assert!(cluster.news.contains(&ShardNews::Stuck(Obstacle::PrimaryUnfit)));
-    cluster.known_down.clear();
-    cluster.propose(&[1, 4, 5]);
-    cluster.wait_seconds(2);
+    assert!(cluster.state(2).log.contains(opening));
     assert!(cluster.activate());
-    assert_eq!(cluster.ask(1, Read), Some(Done(1)));
+    assert_eq!(cluster.ask(2, Read), Some(Done(1)));
 }
 
 #[test]
@@ -82,9 +73,6 @@ fn a_superseded_proposals_log_does_not_outrank_a_witness_that_is_heard_through_a
     (cluster.cut_off, cluster.cut_links) = ([].into(), [(1, 4), (2, 4), (3, 4)].into());
     cluster.propose(&[4, 5, 6]);
     cluster.wait_seconds(2);
-    assert!(!cluster.activate(), "it reads {:?}", cluster.ask(4, Read));
-    cluster.propose(&[1, 5, 6]);
-    cluster.wait_seconds(2);
     assert!(cluster.activate());
-    assert_eq!(cluster.ask(1, Read), Some(Done(1)));
+    assert_eq!(cluster.ask(4, Read), Some(Done(1)));
 }
