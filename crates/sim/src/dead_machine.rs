@@ -1,7 +1,7 @@
 //! The power fails everywhere, and one coordinator's machine comes back only long after it has counted as lost.
 //!
 //! With every other disk current, each shard must be served before then. Otherwise one machine's blocks are rolled back as
-//! well, and Ebb may wait, but must lose nothing.
+//! well, and Ebb may wait, but must lose nothing. In some runs the power fails again just after the quorum has restarted.
 
 use ebb_protocol::{MemberId, ShardId, Time};
 use tracing::info;
@@ -39,6 +39,8 @@ enum Stage {
 #[derive(Clone)]
 struct DeadMachine {
     rollback: Rollback,
+    cuts_again: bool,
+    second_cut: Option<Time>,
     stage: Stage,
     due: Time,
     /// The dead one, the one that is rolled back, and the third.
@@ -57,7 +59,7 @@ pub fn dead_machine(seed: u64) -> Result<Summary, Broken> {
     let conditions = &mut scenario.conditions;
     (conditions.client_gap, conditions.mishap, conditions.loses_disks_freely) = (millis(30), 0.0, false);
     let (due, voters, snapshot, map_versions) = Default::default();
-    let mut play = DeadMachine { rollback, stage: Stage::Beginning, due, voters, snapshot, map_versions };
+    let mut play = DeadMachine { rollback, cuts_again: seed / 4 % 3 == 2, second_cut: None, stage: Stage::Beginning, due, voters, snapshot, map_versions };
     salvage::play_with(scenario, move |world| play.step(world))
 }
 
@@ -65,6 +67,13 @@ impl DeadMachine {
     fn step(&mut self, world: &mut World) {
         let now = world.env.now;
         let is_proposed = world.checks.records.first().is_some_and(|record| record.proposed.is_some());
+        if self.cuts_again && matches!(self.stage, Stage::Return(_)) && world.checks.voters.len() == 1 {
+            (self.cuts_again, self.second_cut) = (false, Some(now + world.env.up_to(millis(4000))));
+        }
+        if self.second_cut.take_if(|due| now >= *due).is_some() {
+            info!("FAULT the power fails again");
+            world.stop_everything(End::PowerLost, millis(3000));
+        }
         match self.stage {
             Stage::Snapshot if is_proposed || now >= self.due => self.take_snapshot(world),
             _ if now < self.due => {}
