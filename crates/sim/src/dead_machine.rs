@@ -59,7 +59,16 @@ pub fn dead_machine(seed: u64) -> Result<Summary, Broken> {
     let conditions = &mut scenario.conditions;
     (conditions.client_gap, conditions.mishap, conditions.loses_disks_freely) = (millis(30), 0.0, false);
     let (due, voters, snapshot, map_versions) = Default::default();
-    let mut play = DeadMachine { rollback, cuts_again: seed / 4 % 3 == 2, second_cut: None, stage: Stage::Beginning, due, voters, snapshot, map_versions };
+    let mut play = DeadMachine {
+        rollback,
+        cuts_again: seed / 4 % 3 == 2,
+        second_cut: None,
+        stage: Stage::Beginning,
+        due,
+        voters,
+        snapshot,
+        map_versions,
+    };
     salvage::play_with(scenario, move |world| play.step(world))
 }
 

@@ -342,6 +342,8 @@ impl World {
         let now = self.now;
         for output in self.core(member).poll(now) {
             match output {
+                // The stories admit members that have no machine, as a way to write.
+                Output::Raft(RaftOutput::Send { to, .. }) if !self.machines.contains_key(&to) => {}
                 Output::Raft(RaftOutput::Send { to, message }) if !self.cuts.contains(&(member, to)) => {
                     self.messages_sent += 1;
                     let copies = 1 + self.has_mishap() as u32 - self.has_mishap() as u32;
