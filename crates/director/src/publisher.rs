@@ -205,6 +205,7 @@ impl Publisher {
                 view.roster.commits_lag && record.proposed.is_some() && !view.map.is_recorded(shard);
             let caveats = (view.map.passed_over(shard).map(Caveat::PassedOver))
                 .chain(view.map.must_reach.get(&shard).copied().map(Caveat::MustReach))
+                .chain(view.map.continued.get(&shard).copied().map(Caveat::Continued))
                 .chain(may_lag.then_some(Caveat::CommitsLag));
             update.caveats.extend(caveats.map(|caveat| (shard, caveat)));
             if record.is_settled() && !mentioned(record).any(|other| other == member) {

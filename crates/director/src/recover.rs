@@ -74,7 +74,8 @@ impl Situation<'_> {
         let epoch =
             self.record.proposed.as_ref().filter(|_| self.map.is_recorded(self.record.id))?.epoch.number;
         let (member, active) = (self.awaited_third()?, self.active()?.number);
-        let reached = self.replicas().iter().filter_map(|replica| self.witnessed(replica)).max()?;
+        let witnessed = self.replicas().iter().filter_map(|replica| self.witnessed(replica));
+        let reached = witnessed.chain(self.map.must_reach.get(&self.record.id).copied()).max()?;
         let is_awaited = self.map.awaited_witnesses.contains(&member);
         let is_due = self.map.members.get(&member)?.lost && !is_awaited && !self.has_only_old_witnesses();
         let is_done = self.map.passed_over(self.record.id).any(|it| it.member == member && it.epoch > active);

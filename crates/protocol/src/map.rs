@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{EntryId, Position};
-use crate::recovery::Decision;
+use crate::recovery::{Decision, next_era};
 use crate::sharding::Sharding;
 use crate::{BootId, COPIES, DiskId, EpochNumber, MemberId, ShardId};
 
@@ -231,4 +231,23 @@ pub enum Caveat {
     PassedOver(PassedOver),
     /// Its next primary needs this entry too, after an unaided restart of the quorum.
     MustReach(Position),
+    Continued(Continued),
+}
+
+/// An era that an unaided restart began. No recovery came between, so earlier copies needn't be set aside for it. Part of
+/// the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continued {
+    /// An epoch of the first era that it continues.
+    pub from: EpochNumber,
+    /// The last epoch before the restart.
+    pub until: EpochNumber,
+    /// The first after it.
+    pub by: EpochNumber,
+}
+
+impl Continued {
+    pub fn joins(&self, earlier: EpochNumber, later: EpochNumber) -> bool {
+        next_era(earlier) > self.from && earlier <= self.until && next_era(later) == next_era(self.by)
+    }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::log::{EntryId, Position};
-use ebb_protocol::map::{Caveat, PassedOver};
+use ebb_protocol::map::{Caveat, Continued, PassedOver};
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 #[derive(Default)]
@@ -22,6 +22,7 @@ pub struct Commits {
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
     /// See [`Caveat::MustReach`].
     pub(crate) must_reach: BTreeMap<ShardId, Position>,
+    pub(crate) continued: BTreeMap<ShardId, Continued>,
     /// Since when a commit of this session's leader has been slow.
     pub slow_since: Option<Time>,
 }
@@ -56,11 +57,13 @@ impl Commits {
             self.may_lag.remove(&shard);
             self.passed_over.remove(&shard);
             self.must_reach.remove(&shard);
+            self.continued.remove(&shard);
         }
         for (shard, caveat) in caveats {
             match caveat {
                 Caveat::CommitsLag => _ = self.may_lag.insert(shard),
                 Caveat::PassedOver(replica) => self.passed_over.entry(shard).or_default().push(replica),
+                Caveat::Continued(eras) => _ = self.continued.insert(shard, eras),
                 Caveat::MustReach(entry) => _ = self.must_reach.insert(shard, entry),
             }
         }

@@ -19,7 +19,6 @@ use ebb_protocol::capacity::Purpose;
 use ebb_protocol::copy::{CopyFailure, CopyProgress, CopyReport, CopyStage, FilesWanted};
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::ShardRecord;
-use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
@@ -276,7 +275,7 @@ impl Copying {
         if let Some(epoch) = installs_in
             && supersedes_log
             && keeps_log
-            && (differs || state.committed > position.index && predates_recovery(state.log.last(), epoch))
+            && (differs || state.committed > position.index && local.predates_recovery(self.shard, epoch))
             && !S::copy_has_holes(&copy)
         {
             if local.may_destroy(Term { shard: self.shard, epoch }) {
@@ -288,7 +287,7 @@ impl Copying {
         // Fragments may yet lead this tree to the recovered log, and then it mends the holes.
         let is_given_up = supersedes_log
             && !keeps_log
-            && predates_recovery(state.log.last(), position.epoch)
+            && local.predates_recovery(self.shard, position.epoch)
             && local.store.fragments().logs(self.shard).is_empty();
         if has_files && S::copy_has_holes(&copy) && !is_given_up {
             return self.fail(local.now, CopyFailure::at_source("the source's files are damaged"));

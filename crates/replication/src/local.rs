@@ -250,12 +250,19 @@ impl<S: Store, Reply> Local<S, Reply> {
         Some(Answer::Fetched { previous: after, entries })
     }
 
+    /// Whether the copy has taken no part in a recovery that came before `epoch`. An unaided restart is none.
+    pub fn predates_recovery(&self, shard: ShardId, epoch: EpochNumber) -> bool {
+        let last = self.log(shard).last();
+        predates_recovery(last, epoch)
+            && !self.commits.continued.get(&shard).is_some_and(|it| it.joins(last.epoch, epoch))
+    }
+
     /// Comes before anything that drops the replica's entries for those of `term`. A copy from before a recovery may
     /// have acknowledged writes that no other has, so it is set aside first. So may one that was passed over.
     pub fn may_destroy(&mut self, Term { shard, epoch }: Term) -> bool {
         let last = self.log(shard).last();
         let has_more = self.commits.passed_over(shard, self.me).is_some_and(|it| it.is_exceeded_by(last));
-        !(predates_recovery(last, epoch) || has_more && Guard::ThirdKeepsItsEntries.holds())
+        !(self.predates_recovery(shard, epoch) || has_more && Guard::ThirdKeepsItsEntries.holds())
             || self.store.set_aside(shard)
     }
 

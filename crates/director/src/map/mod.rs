@@ -17,7 +17,7 @@ use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::lease::Weights;
 use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{Checksum, Position};
-use ebb_protocol::map::{Forced, PassedOver, ShardRecord};
+use ebb_protocol::map::{Continued, Forced, PassedOver, ShardRecord};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Ranks;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
@@ -85,6 +85,7 @@ pub struct ClusterMap {
     pub(crate) unconfirmed: Option<unconfirmed::Unconfirmed>,
     /// See [`ebb_protocol::map::Caveat::MustReach`].
     pub(crate) must_reach: BTreeMap<ShardId, Position>,
+    pub(crate) continued: BTreeMap<ShardId, Continued>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,9 +139,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 21 fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 22 fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 21]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 22]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -403,7 +404,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=21).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=22).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

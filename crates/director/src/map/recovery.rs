@@ -71,7 +71,7 @@ impl ClusterMap {
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
         (self.plan_basis, self.rival) = (0, None);
         self.unwritten.clear();
-        (self.unconfirmed, self.must_reach) = Default::default();
+        (self.unconfirmed, self.must_reach, self.continued) = Default::default();
         self.given_up_ranks.clear();
     }
 
@@ -111,6 +111,9 @@ impl ClusterMap {
         self.given_up = members;
         for shard in (0..self.shards.len() as u16).map(ShardId) {
             let era = self.era_after_giving_up(shard);
+            if era > 0 && self.continued.remove(&shard).is_some() {
+                outcome.records.insert(shard);
+            }
             let proposed = self.shard_mut(shard).record.proposed.as_mut();
             if let Some(proposal) = proposed.filter(|proposal| proposal.epoch.number < era) {
                 proposal.epoch.number = era;
@@ -153,6 +156,7 @@ impl ClusterMap {
             outcome.members.extend(self.members.keys());
         }
         for (ForcedEpoch { shard, mut holders, mut epoch }, forced) in shards {
+            self.continued.remove(&shard);
             holders.retain(|member| self.may_vote(*member));
             for &holder in &holders {
                 self.members.entry(holder).and_modify(|member| member.held.extend([shard]));

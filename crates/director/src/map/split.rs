@@ -40,6 +40,7 @@ impl ClusterMap {
             self.recovering.extend(self.recovering.contains(&parent).then_some(child));
             self.unwritten.extend(self.unwritten.get(&parent).map(|unwritten| (child, *unwritten)));
             self.passed_over.extend(self.passed_over.get(&parent).map(|replicas| (child, replicas.clone())));
+            self.continued.extend(self.continued.get(&parent).map(|eras| (child, *eras)));
             // A member may leave only on proof of every shard that it ever had rows of.
             for member in self.members.values_mut().filter(|member| member.held.contains(&parent)) {
                 member.held.extend(Guard::HoldingsFollowSplits.holds().then_some(child));

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::control::Registration;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
+use ebb_protocol::map::Continued;
 use ebb_protocol::{DiskId, Lineage, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,20 @@ impl ClusterMap {
         unconfirmed.unheard.extend(self.unconfirmed.take().into_iter().flat_map(|earlier| earlier.unheard));
         self.unconfirmed = Some(unconfirmed).filter(|_| Guard::DisksConfirmTheMap.holds());
         self.leap(self.records().map(shards::latest_epoch).fold(lineage, u64::max));
+        let earlier = std::mem::take(&mut self.continued);
+        for record in self.shards.iter().map(|shard| &shard.record) {
+            let (active, until) =
+                (record.active.as_ref().map_or(0, |it| it.epoch.number), shards::latest_epoch(record));
+            let is_decided = record.proposed.as_ref().is_some_and(|it| it.decision().is_some());
+            // Those begin eras of their own, which this one takes the place of.
+            if !is_decided && self.era_after_giving_up(record.id) == 0 {
+                let from = earlier
+                    .get(&record.id)
+                    .filter(|it| it.joins(it.until, active))
+                    .map_or(active, |it| it.from);
+                self.continued.insert(record.id, Continued { from, until, by: self.epoch_floor });
+            }
+        }
     }
 
     fn possible_holders(&self) -> BTreeMap<MemberId, Option<DiskId>> {

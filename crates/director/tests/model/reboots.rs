@@ -329,3 +329,23 @@ fn after_an_unaided_restart_a_proposal_counts_as_if_it_had_served() {
     Guard::switch_off(Some(Guard::ProposalsMayHaveServed));
     assert!(!keeps_a_write_whose_epoch_is_only_proposed());
 }
+
+#[test]
+fn a_machine_that_misses_an_unaided_restart_sets_its_copy_aside_only_if_it_was_given_up() {
+    for is_given_up in [false, true] {
+        let (mut cluster, [.., late], _) = power_cut(0);
+        let others = Vec::from_iter(cluster.ids().into_iter().filter(|member| *member != late));
+        others.iter().for_each(|member| cluster.stop(*member));
+        cluster.change_leader();
+        cluster.map.restart_unaided(ebb_protocol::lineage::after(0, 0));
+        cluster.change_leader();
+        others.iter().for_each(|member| cluster.start(*member));
+        cluster.run_for(seconds(5));
+        cluster.change(Change::GiveUp(is_given_up.then_some(late).into_iter().collect()));
+        cluster.run_until(Cluster::is_whole);
+        cluster.start(late);
+        cluster.run_for(seconds(10));
+        cluster.settle();
+        assert_eq!(cluster.store(late).set_aside.len(), usize::from(is_given_up));
+    }
+}
