@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Runs `ebb demo` of any release, and prints what the whole machine did in each step of its shrink.
+
+usage: watch.py EBB [ARGUMENTS OF THE DEMO...]
+
+ROWS is the number of steps. With PERF=FILE, the shrink is also profiled into that file.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+Counters = dict[str, float]
+
+
+def counters() -> Counters:
+    device = os.stat(tempfile.gettempdir()).st_dev
+    disk = [int(it) for it in Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()]
+    cpu = [int(it) / 100 for it in Path("/proc/stat").read_text().split()[1:9]]
+    return {
+        "user": cpu[0] + cpu[1],
+        "sys": cpu[2] + cpu[5] + cpu[6],
+        "steal": cpu[7],
+        "readMB": disk[2] * 512 / 1e6,
+        "writeMB": disk[6] * 512 / 1e6,
+        "trimMB": disk[13] * 512 / 1e6,
+        "kReads": disk[0] / 1e3,
+        "kWrites": disk[4] / 1e3,
+    }
+
+
+def main() -> None:
+    command = [sys.argv[1], "demo", "-o", "json", *sys.argv[2:]]
+    with tempfile.TemporaryFile() as output:
+        demo = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
+        samples: list[tuple[float, Counters]] = []
+
+        def sample() -> None:
+            while demo.poll() is None:
+                samples.append((time.monotonic(), counters()))
+                time.sleep(0.05)
+
+        threading.Thread(target=sample).start()
+        asked, perf, line = 0.0, None, ""
+        for line in demo.stderr or []:
+            if "Shrinking to" in line:
+                asked = time.monotonic()
+                if "PERF" in os.environ:
+                    perf = subprocess.Popen(["perf", "record", "-qaF", "99", "-o", os.environ["PERF"]])
+            elif "Converged on" in line and perf:
+                perf.send_signal(signal.SIGINT)
+        if demo.wait():
+            print(line[:300])
+        if perf:
+            perf.send_signal(signal.SIGINT)
+            perf.wait()
+        output.seek(0)
+        show(json.load(output), [(at - asked, it) for at, it in samples])
+
+
+def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
+    zero, length, latency = report["requestedAtSeconds"], report["shrinkSeconds"], report["latency"]
+    rows = int(os.environ.get("ROWS", 12))
+    edges = [-5, *(length * row / rows for row in range(rows + 1))]
+    print("until moved p50 p99", *samples[0][1])
+    for start, end in zip(edges, edges[1:], strict=False):
+        (began, first), (ended, last) = (min(samples, key=lambda it: abs(it[0] - at)) for at in (start, end))
+        moved = max([0] + [it["bytesMoved"] for it in report["timeline"]["drain"] if it["atSeconds"] - zero <= end])
+        steps = [it["writes"] for it in report["timeline"]["latency"] if start <= it["atSeconds"] - zero < end]
+        middle = [sorted(it[name] for it in steps)[len(steps) // 2] if steps else 0 for name in ("p50Ms", "p99Ms")]
+        rates = [(last[name] - first[name]) / max(ended - began, 1e-3) for name in first]
+        print(f"{end:.1f}", *(round(it) for it in [moved / 1e6, *middle, *rates]))
+    deletion = report["deletion"] or {"atSeconds": zero, "writableSeconds": 0}
+    print(
+        f"shrink {length:.2f} s, preload {report['preloadSeconds']:.0f} s, x{report['movedOverLeast']:.2f},",
+        f"deletion at {deletion['atSeconds'] - zero:.1f} for {deletion['writableSeconds']:.1f},",
+        f"p99 {latency['before']['writes']['p99Ms']:.0f} then",
+        *(round(it["writes"]["p99Ms"]) for it in latency["windows"]),
+    )
+    print(*(f"{it['name']} {it['seconds']:.2f}" for it in report["timeline"].get("steps", [])), sep=", ")
+
+
+main()
