@@ -146,6 +146,12 @@ pub struct Drain {
     pub bytes_moved: u64,
     pub bytes_left: u64,
     pub bytes_per_second: u64,
+    /// The share of their full number of copies that receivers run, while any do. Clients' latency lowers it.
+    pub pace_percent: Option<u8>,
+    /// What the members that stay have yet to read back for the proof.
+    #[serde(default)]
+    pub bytes_to_read_back: u64,
+    /// Until the copies and that reading are done.
     pub eta_seconds: Option<f64>,
 }
 
@@ -176,6 +182,8 @@ pub struct Preview {
     /// Members that would restart with another config.
     pub restarts: u32,
     pub bytes_to_move: u64,
+    #[serde(default)]
+    pub bytes_to_read_back: u64,
     pub eta_seconds: Option<f64>,
     pub zones: Vec<ZonePreview>,
     /// Those that hold members afterwards, the fullest first.

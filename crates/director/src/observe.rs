@@ -14,6 +14,7 @@ use crate::map::{Member, named};
 use crate::ping::Confirmed;
 use crate::planning::Planning;
 use crate::proposer::Proposer;
+use crate::read_back::ReadBacks;
 use crate::room::Rooms;
 use crate::situation::Situation;
 
@@ -90,6 +91,7 @@ pub(crate) struct Observer<'a> {
     pub planning: &'a Planning,
     pub copies: &'a Copies,
     pub rooms: &'a Rooms,
+    pub read_backs: &'a ReadBacks,
     pub proposer: &'a Proposer,
 }
 
@@ -151,6 +153,8 @@ impl Observer<'_> {
             bytes_left,
             copy_bytes_per_second: self.copies.traffic().copy_bytes_per_second as u64,
             in_flight: self.copies.in_flight(),
+            pace_percent: self.copies.pace_percent(),
+            read_back: self.read_backs.forecast,
             balanced: !moving,
             requests_per_second: self.copies.traffic().requests_per_second as u64,
             mean_request_micros: self.copies.traffic().mean_request_micros as u64,

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::control::{Order, Pong};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Epoch;
@@ -46,6 +47,7 @@ struct Round {
     /// How much longer than usual members may be silent, in a cluster that is slow all over.
     extension: Duration,
     is_patient: bool,
+    is_roll_call: bool,
     /// Set while it waits for those that it has asked again.
     next_look: Option<Time>,
     pause: Duration,
@@ -80,7 +82,8 @@ impl PingRounds {
         }
     }
 
-    pub fn begin(&mut self, view: View, request: RequestId, is_patient: bool, actions: &mut Vec<Action>) {
+    pub fn begin(&mut self, view: View, request: RequestId, kind: &AdminRequest, actions: &mut Vec<Action>) {
+        let (is_patient, is_roll_call) = (*kind != AdminRequest::Ping, *kind == AdminRequest::RollCall);
         self.last_round += 1;
         let extension = view.health.patience().min(LONGEST_WAIT).saturating_sub(QUIET)
             + if is_patient { stretch(view) } else { Duration::ZERO };
@@ -89,13 +92,16 @@ impl PingRounds {
             deadline: view.now + QUIET + extension,
             extension,
             is_patient,
+            is_roll_call,
             next_look: None,
             pause: FIRST_PAUSE,
             awaited: BTreeMap::new(),
             answers: BTreeMap::new(),
             confirmed: Confirmed::default(),
         };
-        round.ask(view, self.last_round, view.roster.members.keys().copied(), actions);
+        let members =
+            view.roster.members.keys().copied().filter(|it| !is_roll_call || may_be_a_witness(view, *it));
+        round.ask(view, self.last_round, members, actions);
         self.rounds.insert(self.last_round, round);
     }
 
@@ -155,6 +161,10 @@ impl Round {
         self.confirmed.silent = view.roster.members.keys().copied().filter(is_silent).collect();
         self.confirmed.shards.resize(view.map.shards.len(), Condition::default());
         let mut doubted = self.confirmed.silent.clone();
+        if self.is_roll_call {
+            doubted.retain(|member| may_be_a_witness(view, *member));
+            return doubted;
+        }
         for record in view.map.records() {
             let situation = view.situation(record.id);
             let (shown, believed) = (self.shown(situation), situation.condition(&self.confirmed.silent));
@@ -199,6 +209,11 @@ fn may_be_about_to_fail_over(situation: Situation) -> bool {
 /// In a planned change, the proposed epoch serves before it is activated.
 fn epochs(situation: Situation<'_>) -> impl Iterator<Item = &Epoch> {
     situation.active().into_iter().chain(situation.record.proposed.as_ref().map(|next| &next.epoch))
+}
+
+/// Retired members are being stopped just as the roll is called. They count as silent, and nobody waits for them.
+fn may_be_a_witness(view: View, member: MemberId) -> bool {
+    view.map.standing(member) != Some(Standing::Retired)
 }
 
 fn session_of(view: View, member: MemberId) -> Option<SessionId> {

@@ -379,6 +379,8 @@ impl Planner<'_> {
         }
         let bytes_after = candidates.members.iter().map(|member| (*member, 0)).collect();
         let mut preview = Preview { bytes_after, ..Preview::default() };
+        let held = BTreeSet::from_iter(exclude.iter().flat_map(|leaver| self.view.map.shards_held(*leaver)));
+        let mut unread = BTreeMap::new();
         for (record, sites) in
             self.view.map.records().zip(self.run_placement(&candidates, Rebalance::IfUneven))
         {
@@ -387,11 +389,14 @@ impl Planner<'_> {
             preview.unplaced_bytes += (COPIES - sites.len()) as u64 * bytes;
             for site in sites {
                 preview.bytes_after[site].1 += bytes;
+                if held.contains(&record.id) {
+                    *unread.entry(candidates.members[site]).or_default() += bytes;
+                }
                 if !situation.is_full_replica(candidates.members[site]) {
                     preview.bytes_to_move += bytes;
                 }
             }
         }
-        preview
+        Preview { read_back: crate::read_back::preview(self.view, &unread), ..preview }
     }
 }

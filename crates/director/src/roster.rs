@@ -41,6 +41,7 @@ pub(crate) struct Session {
     /// As last reported.
     pub answered: Option<ebb_protocol::control::Answered>,
     pub copied_bytes: u64,
+    pub read_back: ebb_protocol::read_back::ReadBackReport,
     /// The digest of those that it goes by.
     pub weights: u64,
 }

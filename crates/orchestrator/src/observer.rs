@@ -122,7 +122,7 @@ impl Contact {
 }
 
 fn usual_limit(evidence: Evidence) -> Duration {
-    if evidence == Evidence::Ping { PING_TIMEOUT } else { OBSERVE_TIMEOUT }
+    if evidence == Evidence::Heartbeats { OBSERVE_TIMEOUT } else { PING_TIMEOUT }
 }
 
 /// Turns a refusal or silence into an error for people.
@@ -185,6 +185,7 @@ impl Observer {
             (Evidence::Heartbeats, _) => AdminRequest::Observe,
             (Evidence::Ping, Haste::Prompt) => AdminRequest::Ping,
             (Evidence::Ping, Haste::Patient) => AdminRequest::PatientPing,
+            (Evidence::RollCall, _) => AdminRequest::RollCall,
         };
         let stretch =
             self.last_seen(contact.id).filter(|_| haste == Haste::Patient).map(|seen| seen.proof_stretch);

@@ -82,7 +82,7 @@ function safety({ safety, survivesZoneLosses: losses }) {
 
 function timeLeft({ databaseUp, drain }) {
   if (!databaseUp) return "Unknown";
-  if (!drain.bytesLeft) return "Nothing to move";
+  if (!drain.bytesLeft && !drain.bytesToReadBack) return "Nothing to move";
   return drain.etaSeconds === null ? "Not moving" : duration(drain.etaSeconds);
 }
 

@@ -142,12 +142,16 @@ pub fn drain(world: &World, plan: &Membership, hindsight: Hindsight) -> Drain {
         Some(seen) => rate(world, plan, seen)
             .map(|rate| seconds_for(world, bytes_left, rate) + tail_seconds(world, seen, rate)),
     };
+    let has_leavers = world.members().any(|member| !plan.keeps(member));
+    let read_back = world.observation.filter(|_| has_leavers).map(|seen| seen.read_back).unwrap_or_default();
     let since_it_began = |operation: &Operation| copied.saturating_sub(operation.bytes_moved_before);
     Drain {
         bytes_moved: operation.map_or(0, since_it_began),
         bytes_left,
         bytes_per_second: world.observation.map_or(0, |seen| seen.copy_bytes_per_second),
-        eta_seconds,
+        pace_percent: world.observation.and_then(|seen| seen.pace_percent),
+        bytes_to_read_back: read_back.bytes,
+        eta_seconds: eta_seconds.map(|copies| read_back.seconds_with(copies)),
     }
 }
 

@@ -80,8 +80,9 @@ pub fn placement_question(snapshot: &Snapshot, preview: &Preview) -> AdminReques
 /// Replaces the estimates with the answer to [`placement_question`].
 pub fn refine_preview(preview: &mut Preview, snapshot: &Snapshot, volume_size: u64, placed: &admin::Preview) {
     let seconds_a_byte = preview.eta_seconds.map(|eta| eta / preview.bytes_to_move.max(1) as f64);
-    preview.eta_seconds = seconds_a_byte.map(|seconds| seconds * placed.bytes_to_move as f64);
-    preview.bytes_to_move = placed.bytes_to_move;
+    preview.eta_seconds =
+        seconds_a_byte.map(|seconds| placed.read_back.seconds_with(seconds * placed.bytes_to_move as f64));
+    (preview.bytes_to_move, preview.bytes_to_read_back) = (placed.bytes_to_move, placed.read_back.bytes);
     let joiners = preview.joining.iter().filter_map(|new| Some((id_of(&new.member)?, &new.zone)));
     let zones =
         BTreeMap::from_iter(joiners.chain(snapshot.volumes.iter().map(|(id, volume)| (*id, &volume.zone))));

@@ -124,6 +124,10 @@ fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
     let left = bytes(seen.bytes_left);
     let short = seen.shards.total.saturating_sub(seen.shards.fully_replicated);
     let proof = Wait::about(world, at(&[Stage::Drained, Stage::Verified]), |names| match short {
+        0 if seen.read_back.bytes > 0 => format!(
+            "a fresh proof that the data of {names} is safe elsewhere, with {} still to read back",
+            bytes(seen.read_back.bytes)
+        ),
         0 => format!("a fresh proof that the data of {names} is safe elsewhere"),
         _ => format!(
             "the removal of {names} waits for a proof, which needs {COPIES} full live replicas: {} short of that",

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::capacity::DiskSpace;
 use crate::copy::InFlight;
 use crate::map::ShardRecord;
+use crate::read_back::ReadBackForecast;
 use crate::recovery::{Impasses, Ruling};
 use crate::{Lineage, MemberConfig, MemberId, ShardId};
 
@@ -39,6 +40,8 @@ pub enum AdminRequest {
     Ping,
     /// A `Ping` that waits for members as much longer as a proof would. A change's end depends on its answer.
     PatientPing,
+    /// The same, but it ends once the members have answered, and confirms nothing of the shards.
+    RollCall,
     /// Like [`Change::ProveAndRetire`], but those that pass can still be called back.
     Prove {
         fence: u64,
@@ -194,6 +197,9 @@ pub struct Observation {
     pub copy_bytes_per_second: u64,
     /// `None` until this leader has measured copies.
     pub in_flight: Option<InFlight>,
+    /// The mean of those that are receiving.
+    pub pace_percent: Option<u8>,
+    pub read_back: ReadBackForecast,
     /// No move is under way or planned.
     pub balanced: bool,
     /// Recent client load, as the members measure it.
@@ -336,6 +342,7 @@ pub struct Preview {
     pub bytes_after: Vec<(MemberId, u64)>,
     /// Replicas for which no member has room.
     pub unplaced_bytes: u64,
+    pub read_back: ReadBackForecast,
 }
 
 /// Every shard that the leavers ever held had `nonce` synced by 3 full replicas in 3 zones, none leaving.

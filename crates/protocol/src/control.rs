@@ -14,7 +14,7 @@ use crate::capacity::DiskSpace;
 use crate::copy::{CopyReport, PaceOrder};
 use crate::log::{EntryId, Position};
 use crate::map::{Activation, MapUpdate};
-use crate::read_back::{Exclusion, ReadBackOrder};
+use crate::read_back::{Exclusion, ReadBackOrder, ReadBackReport};
 use crate::recovery::Decision;
 use crate::sharding::{Depth, Sharding};
 use crate::store::Ranks;
@@ -108,6 +108,7 @@ pub struct Heartbeat {
     pub copied_bytes: u64,
     /// The share of its full number of copies that it can take on.
     pub pace_percent: u8,
+    pub read_back: ReadBackReport,
     /// Since this boot.
     pub answered: Answered,
     pub waits: Waits,

@@ -46,7 +46,10 @@ impl Proof {
         // A follower vouches only once it has synced the nonce. If that is slow to be heard of, it is asked meanwhile,
         // since a slow link leaves no time for two round trips.
         let is_committed = local.committed(term.shard) >= self.index;
-        let is_due = is_committed != self.was_committed || local.since(self.asked) > timing::RESEND;
+        // A replica that is still reading its files says nothing, and mostly needs only a moment.
+        let least_gap = if is_committed { timing::TICK / 2 } else { timing::RESEND };
+        let gap = (local.since(self.started) / 4).clamp(least_gap, timing::RESEND);
+        let is_due = is_committed != self.was_committed || local.since(self.asked) > gap;
         if (is_due || self.awaits_disk) && is_committed && local.is_full(term.shard) {
             if local.store.is_on_disk(term.shard, self.exclusion) {
                 self.vouched(local.me);

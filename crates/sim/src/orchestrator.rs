@@ -86,7 +86,7 @@ impl World {
 
     /// Whether a request that came at that time must still wait for a round of pings.
     pub fn awaits_last_look(&mut self, request: &Request, came_at: Time) -> bool {
-        self.evidence_for(request) == Some(Evidence::Ping) && self.awaits_pings(came_at)
+        self.evidence_for(request) == Some(Evidence::RollCall) && self.awaits_pings(came_at)
     }
 
     /// For any cluster.
@@ -94,7 +94,7 @@ impl World {
         let now = self.orchestrator.now(&self.env);
         let is_users = matches!(request, Request::User { .. });
         let observed = match self.evidence_for(&request) {
-            Some(Evidence::Ping) => self.checks.reports.last_answer(),
+            Some(Evidence::RollCall) => self.checks.reports.last_answer(),
             None if !is_users => None,
             _ => self.story.fresh_observation(self.env.now),
         };

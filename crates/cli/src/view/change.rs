@@ -66,6 +66,10 @@ fn summary(preview: &Preview) -> Facts {
         let eta = preview.eta_seconds.map_or(String::new(), |eta| format!(", {}", estimate(eta)));
         facts.add("To move", format!("{}{eta}", bytes(preview.bytes_to_move)));
     }
+    if preview.bytes_to_read_back > 0 {
+        facts
+            .add("To prove", format!("{} to read back, within that time", bytes(preview.bytes_to_read_back)));
+    }
     let (before, after) = (&preview.coordinators_before, &preview.coordinators_after);
     if before != after && !before.is_empty() {
         facts.add_all(

@@ -137,6 +137,11 @@ fn three_answers(status: &Status) -> Facts {
         let bar = bar(drain.bytes_moved, drain.bytes_moved + drain.bytes_left);
         facts.add("Moving", format!("{bar}  {} moved, {}", bytes(drain.bytes_moved), amount_left(drain)));
     }
+    if drain.bytes_to_read_back > 0 {
+        let mut text = format!("{} left to read back", bytes(drain.bytes_to_read_back));
+        text.extend(eta(drain).filter(|_| drain.bytes_left == 0).map(|eta| format!(", {eta}")));
+        facts.add("Proving", text);
+    }
     for blocker in &status.blockers {
         facts.add_all("BLOCKED", blocked(blocker));
     }
@@ -196,7 +201,7 @@ fn amount_left(drain: &Drain) -> String {
 }
 
 fn eta(drain: &Drain) -> Option<String> {
-    drain.eta_seconds.filter(|_| drain.bytes_left > 0).map(estimate)
+    drain.eta_seconds.filter(|_| drain.bytes_left + drain.bytes_to_read_back > 0).map(estimate)
 }
 
 /// Only the coordinators know who is up and what each holds. Without them, a zero would read as lost data.
@@ -329,6 +334,8 @@ mod tests {
             bytes_moved: 3 << 30,
             bytes_left: 1 << 30,
             bytes_per_second: 1 << 20,
+            pace_percent: None,
+            bytes_to_read_back: 2 << 30,
             eta_seconds: Some(1024.0),
         };
         let help = Some("ebb cancel payments".into());
@@ -337,6 +344,7 @@ mod tests {
         let text = progress(&status);
         for expected in [
             "75%",
+            "2.0 GiB left to read back",
             "1.0 GiB left at 1.0 MiB/s, about 17 min 4 s",
             "zone a is full",
             "shards: 7, 9",

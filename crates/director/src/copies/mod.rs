@@ -76,6 +76,11 @@ impl Copies {
         self.queue.running.values().flatten().map(|copy| copy.to).collect()
     }
 
+    pub fn pace_percent(&self) -> Option<u8> {
+        let paces = Vec::from_iter(self.receivers().into_iter().filter_map(|it| self.traffic.pace_of(it)));
+        (!paces.is_empty()).then(|| (100.0 * paces.iter().sum::<f64>() / paces.len() as f64) as u8)
+    }
+
     pub fn in_flight(&self) -> Option<InFlight> {
         self.speeds.in_flight()
     }
@@ -186,13 +191,11 @@ impl Copies {
             return;
         }
         self.logged_at = view.now;
-        let receivers = self.receivers();
-        let paces = receivers.iter().filter_map(|member| self.traffic.pace_of(*member));
         tracing::info!(
             copies = self.queue.running().count(),
             waiting = self.queue.by_shard.len(),
-            receivers = receivers.len(),
-            pace_percent = (100.0 * paces.sum::<f64>()) as usize / receivers.len(),
+            receivers = self.receivers().len(),
+            pace_percent = self.pace_percent(),
             mb_per_second = self.traffic.copy_bytes_per_second as u64 / 1_000_000,
             calm_micros = self.traffic.calm_micros(),
             "copying"

@@ -211,7 +211,7 @@ impl Copies {
         view.roster.get(member).and_then(|member| usage.hosts.get(&member.host)).copied().unwrap_or(0)
     }
 
-    pub(super) fn machine_of(view: View, member: MemberId) -> Option<IpAddr> {
+    pub fn machine_of(view: View, member: MemberId) -> Option<IpAddr> {
         view.roster.session(member).map(|session| session.start.address.ip())
     }
 

@@ -229,7 +229,7 @@ impl Director {
         self.recorder.review(self.facts.view(map), &mut self.proposer, &mut self.actions);
         self.facts.roster.commits_lag = self.recorder.may_lag();
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
-        self.read_backs.review(self.facts.view(map), &self.copies, &mut self.actions);
+        self.read_backs.review(self.facts.view(map), &self.copies, &self.rooms, &mut self.actions);
         if review.barred_have_changed {
             self.planning.note_change();
         }
@@ -285,17 +285,16 @@ impl Director {
     }
 
     fn observe(&self, map: &ClusterMap, confirmed: Option<&Confirmed>) -> AdminReply {
-        let Self { planning, copies, rooms, proposer, .. } = self;
-        let observer = Observer { view: self.facts.view(map), planning, copies, rooms, proposer };
+        let Self { planning, copies, rooms, read_backs, proposer, .. } = self;
+        let observer = Observer { view: self.facts.view(map), planning, copies, rooms, read_backs, proposer };
         AdminReply::Observation(Box::new(observer.observe(confirmed)))
     }
 
     fn on_request(&mut self, map: &ClusterMap, id: RequestId, request: AdminRequest) {
         let reply = match request {
             AdminRequest::Observe => self.observe(map, None),
-            AdminRequest::Ping | AdminRequest::PatientPing => {
-                let is_patient = request == AdminRequest::PatientPing;
-                return self.pings.begin(self.facts.view(map), id, is_patient, &mut self.actions);
+            AdminRequest::Ping | AdminRequest::PatientPing | AdminRequest::RollCall => {
+                return self.pings.begin(self.facts.view(map), id, &request, &mut self.actions);
             }
             AdminRequest::Shards => {
                 let views = map.records().zip(&self.facts.shards);
@@ -364,6 +363,7 @@ impl Director {
                     self.copies.look_again();
                 }
                 Sequel::Reply(id, reply) => {
+                    let reply = self.proofs.on_committed(self.facts.now, id, reply);
                     let reply = refusals.remove(&index).map_or(reply, AdminReply::Refused);
                     self.actions.push(Action::Reply { id, reply });
                 }

@@ -182,6 +182,7 @@ impl Director {
             config,
             heard_at: self.facts.now,
             answered: None,
+            read_back: Default::default(),
             copied_bytes: 0,
             weights: 0,
         };
@@ -292,6 +293,7 @@ impl Director {
         let Some(session) = &mut presence.session else { return };
         let copied = heartbeat.copied_bytes.saturating_sub(session.copied_bytes);
         (session.copied_bytes, session.weights) = (heartbeat.copied_bytes, heartbeat.weights);
+        session.read_back = heartbeat.read_back;
         let earlier = session.answered.replace(heartbeat.answered);
         self.copies.note_heartbeat(
             member,

@@ -99,6 +99,8 @@ fn a_proof_waits_for_slow_disks_and_only_then_earns_its_ticket_more_time() {
 fn a_patient_ping_waits_for_a_late_witness_only_in_a_cluster_that_is_slow() {
     for (sync, request, is_up) in [
         (millis(800), AdminRequest::PatientPing, true),
+        (millis(800), AdminRequest::RollCall, true),
+        (millis(1), AdminRequest::RollCall, false),
         (millis(800), AdminRequest::Ping, false),
         (millis(1), AdminRequest::PatientPing, false),
     ] {
@@ -115,13 +117,17 @@ fn a_patient_ping_waits_for_a_late_witness_only_in_a_cluster_that_is_slow() {
 
 #[test]
 fn a_patient_ping_counts_no_witness_that_has_frozen_while_it_waited_for_another() {
+    [AdminRequest::PatientPing, AdminRequest::RollCall].into_iter().for_each(freeze_a_witness_during);
+}
+
+fn freeze_a_witness_during(request: AdminRequest) {
     let mut cluster = Cluster::new(&[2; 4], 32, MIB);
     let disks = cluster.members.keys().map(|member| (*member, millis(1500))).collect();
     cluster.timing = Some(Timing { disks, ..Timing::default() });
     cluster.run_for(seconds(10));
     let (late, frozen) = (cluster.in_zone('d')[1], cluster.in_zone('c')[1]);
     cluster.pause(late, seconds(3));
-    let reply = cluster.request_and(AdminRequest::PatientPing, |cluster| {
+    let reply = cluster.request_and(request, |cluster| {
         cluster.run_for(millis(300));
         cluster.pause(frozen, seconds(60));
     });

@@ -5,7 +5,7 @@
 //!
 //! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`) and in time (`clock.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;
-//! - how much copying it takes on (`pace.rs`);
+//! - how much copying it takes on (`pace.rs`), and what its store does about a removal (`removal.rs`);
 //! - when its log syncs (`sync_cycle.rs`);
 //! - when the node gets its next tick (`ticker.rs`).
 //!
@@ -16,6 +16,7 @@ mod clock;
 mod forwarded;
 mod meter;
 mod pace;
+mod removal;
 mod room;
 mod sync_cycle;
 mod ticker;
@@ -29,7 +30,7 @@ use ebb_gateway::wire::{Answer, Forward};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::log::{EntryId, Position};
-use ebb_protocol::read_back::ReadBackOrder;
+use ebb_protocol::read_back::{ReadBackOrder, ReadBackReport};
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
@@ -41,6 +42,7 @@ pub use self::admission::LinkId;
 pub use self::forwarded::{Command, Forwarded};
 pub use self::meter::RequestMeter;
 pub use self::pace::Pace;
+use self::removal::Removal;
 pub use self::sync_cycle::SyncCycle;
 use self::ticker::Ticker;
 
@@ -65,6 +67,13 @@ pub trait MemberStore: Store {
 
     /// Has that end with the drain, and take no more than this share of the time.
     fn pace_read_back(&mut self, _drain_left: Option<Duration>, _pace: f64) {}
+
+    fn read_back_report(&self) -> ReadBackReport {
+        ReadBackReport::default()
+    }
+
+    /// Puts off the merges that can wait.
+    fn defer_merges(&mut self, _defers: bool) {}
 }
 
 impl MemberStore for MemoryStore {
@@ -92,6 +101,14 @@ impl MemberStore for DiskStore {
 
     fn pace_read_back(&mut self, drain_left: Option<Duration>, pace: f64) {
         self.pace_read_back(drain_left, pace);
+    }
+
+    fn read_back_report(&self) -> ReadBackReport {
+        self.read_back_report()
+    }
+
+    fn defer_merges(&mut self, defers: bool) {
+        self.defer_merges(defers);
     }
 }
 
@@ -136,12 +153,13 @@ pub struct Core<S, C: Command> {
     reported_commits: BTreeMap<ShardId, Position>,
     map_version: u64,
     pace: Pace,
-    drain_left: Option<Duration>,
+    removal: Removal,
     sync_cycle: SyncCycle,
 }
 
 impl<S: MemberStore, C: Command> Core<S, C> {
-    pub fn new(identity: Identity, store: S) -> Self {
+    pub fn new(identity: Identity, mut store: S) -> Self {
+        let removal = Removal::new(&mut store);
         Self {
             identity,
             node: Node::new(identity.member, identity.boot, store, Time::ZERO),
@@ -151,7 +169,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             reported_commits: BTreeMap::new(),
             map_version: 0,
             pace: Pace::default(),
-            drain_left: None,
+            removal,
             sync_cycle: SyncCycle::default(),
         }
     }
@@ -172,8 +190,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.reported_sizes.clear();
         self.reported_commits.clear();
         self.note_room(BTreeMap::new());
-        self.drain_left = None;
-        self.node.store_mut().order_read_back(ReadBackOrder::default());
+        self.removal.forget(self.node.store_mut());
         let Identity { member, boot, address, config } = self.identity;
         let (disk, sidelined) = (self.node.store().disk_id(), self.node.sidelined());
         let (holdings, sharding) = (self.node.open_session(), self.node.store().sharding());
@@ -200,7 +217,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         waits.load = Load { bytes: waits.load.bytes + load.bytes, throttle, ..load };
         let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
         self.pace.observe(now, answered, waits.disk.mean());
-        self.node.store_mut().pace_read_back(self.drain_left, self.pace.share());
+        let read_back = self.removal.beat(self.node.store_mut(), now, self.pace.share());
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();
         let (commits_lag, weights) = (self.node.commits().suspects_lag, self.node.weights().digest());
@@ -214,6 +231,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             disk,
             copied_bytes,
             pace_percent,
+            read_back,
             answered,
             clock_jump: self.node.clock_jump(),
             waits,
@@ -276,10 +294,9 @@ impl<S: MemberStore, C: Command> Core<S, C> {
                 self.pace.obey(pace);
                 self.node.order(order);
             }
-            Order::ReadBack(order) => self.node.store_mut().order_read_back(order),
+            Order::ReadBack(order) => self.removal.obey(self.node.store_mut(), order),
             Order::DrainLeft(left) => {
-                self.drain_left = left;
-                self.node.store_mut().pace_read_back(left, self.pace.share());
+                self.removal.note_drain_left(self.node.store_mut(), left, self.pace.share())
             }
             Order::Room(shards) => self.note_room(shards),
             Order::VolumeSize(bytes) => self.admission.rooms.volume_size = Some(bytes),

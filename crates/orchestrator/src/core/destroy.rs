@@ -57,7 +57,8 @@ pub fn last_look(objects: &Objects, request: &Request) -> Option<(String, Eviden
         // A zone that freezes, is cut off or loses power closes no connection, so its heartbeats are missed late.
         Request::MayDelete { volume, .. } => {
             let gone = objects.tombstones.get(volume).filter(|gone| !gone.needs_proof)?;
-            let evidence = if Guard::WitnessesAnswer.holds() { Evidence::Ping } else { Evidence::Heartbeats };
+            let evidence =
+                if Guard::WitnessesAnswer.holds() { Evidence::RollCall } else { Evidence::Heartbeats };
             Some((gone.cluster.clone(), evidence))
         }
         _ => None,

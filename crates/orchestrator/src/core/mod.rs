@@ -67,6 +67,8 @@ pub enum Evidence {
     Heartbeats,
     /// It has answered the leader during this call.
     Ping,
+    /// The same, with no wait for shards that are changing hands, which under overload some always are.
+    RollCall,
 }
 
 #[derive(Clone, Copy, Debug)]

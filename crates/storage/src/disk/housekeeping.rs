@@ -53,6 +53,7 @@ pub struct Housekeeping {
     awaited_entries: Option<PendingRead>,
     /// The one under which the summaries were made.
     pub merge_policy: MergePolicy,
+    pub defers_merges: bool,
     pub map_sharding: Sharding,
     next_tick: Option<Instant>,
     clock_at_last_tick: u64,
@@ -231,6 +232,7 @@ impl DiskStore {
 
     pub(super) fn take_fault(&mut self, fault: Fault) {
         match fault {
+            Fault::CalledOff => {}
             Fault::Input(bad) => {
                 self.suspect(&bad);
                 self.retry_later();
@@ -268,7 +270,7 @@ impl DiskStore {
     }
 
     fn bound_space(&mut self) {
-        let (space, window) = (self.summaries.space, self.limits.window_bytes);
+        let (space, window) = (self.priced_space(), self.limits.window_bytes);
         self.table_cache.volume.trash.tolerate(window.max(space.live / LIVE_BYTES_PER_TRASH_BYTE));
         let price = if self.jobs.is_merging() { space.price(window) } else { 0.0 };
         self.housekeeping.debt.update(price, self.clock, self.jobs.merged_bytes());

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::log::Checksum;
@@ -12,10 +11,10 @@ use ebb_protocol::store::Place;
 
 use super::backlog::spill_row;
 use super::entry::StoredEntry;
-use super::governor::Purpose;
+use super::governor::{GOVERNOR, Purpose};
 use super::log::scrub;
 use super::mend::{Mended, Mender};
-use super::read_back::{self, Findings, Throttle};
+use super::read_back::{self, Findings, ReadSpeed, Throttle};
 use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::suspects::Rechecked;
@@ -149,6 +148,9 @@ pub struct Jobs {
     closing: Arc<AtomicBool>,
     merged_bytes: Arc<AtomicU64>,
     trimmed_bytes: Arc<AtomicU64>,
+    /// For the merges that are running now.
+    is_called_off: Arc<AtomicBool>,
+    pub read_speed: Arc<ReadSpeed>,
 }
 
 impl Jobs {
@@ -164,6 +166,8 @@ impl Jobs {
             closing: Arc::default(),
             merged_bytes: Arc::default(),
             trimmed_bytes: Arc::default(),
+            is_called_off: Arc::default(),
+            read_speed: Arc::default(),
         }
     }
 
@@ -214,13 +218,14 @@ impl Jobs {
     pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, plan: MergePlan) {
         let MergePlan { is_oldest, is_urgent, boundary } = plan;
         let merged_bytes = self.merged_bytes.clone();
+        let is_called_off = if is_urgent { Arc::default() } else { self.is_called_off.clone() };
         self.start(lane, "ebb-merge", move |writer| {
             if !is_urgent {
                 give_way();
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
-            let merged =
-                Writer { boundary, ..writer }.write(subject.own(newest_rows(sources.collect())), is_oldest);
+            let merged = Writer { boundary, is_called_off, ..writer }
+                .write(subject.own(newest_rows(sources.collect())), is_oldest);
             let output = merged.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default(), runs[0].last_entry)?;
                 if !is_oldest {
@@ -230,6 +235,11 @@ impl Jobs {
             });
             Report::Merged(subject, runs.iter().map(|run| run.id).collect(), output)
         });
+    }
+
+    /// Ends those that aren't urgent. They report [`Fault::CalledOff`].
+    pub fn call_off_merges(&mut self) {
+        std::mem::take(&mut self.is_called_off).store(true, Ordering::Relaxed);
     }
 
     /// Writes the shard's own part of each table that a clipped run shares. It reports as a merge of that one run.
@@ -253,9 +263,11 @@ impl Jobs {
     }
 
     pub fn scrub(&mut self, tables: Vec<Arc<Table>>) {
+        let speed = self.read_speed.clone();
         self.start(Lane::Scrub, "ebb-scrub", move |_| {
             give_way();
-            Report::Scrubbed(tables.iter().filter_map(|table| table.verify().err()).collect())
+            let damage = |table: &Arc<Table>| speed.pass_over(table, |_, _| GOVERNOR.wait_for_turn()).err();
+            Report::Scrubbed(tables.iter().filter_map(damage).collect())
         });
     }
 
@@ -286,29 +298,25 @@ impl Jobs {
     }
 
     pub fn read_tables_back(&mut self, tables: Vec<Arc<Table>>, throttle: Arc<Throttle>) {
+        let speed = self.read_speed.clone();
         self.start(Lane::ReadBack, "ebb-read-back", move |writer| {
-            let read = |table: &Arc<Table>| {
-                let (mut pass, mut resumed) =
-                    (Pass { began: read_back::now(), took: Duration::ZERO }, Instant::now());
-                let checked = table.verify_with_pauses(|bytes| {
-                    pass.took += resumed.elapsed();
-                    if !writer.closing.load(Ordering::Relaxed) {
-                        std::thread::sleep(throttle.pause_after(bytes, resumed.elapsed()));
-                    }
-                    resumed = Instant::now();
-                });
-                (table.meta.number, checked.map(|()| pass))
+            let pause = |bytes, took| {
+                if !writer.closing.load(Ordering::Relaxed) {
+                    std::thread::sleep(throttle.pause_after(bytes, took));
+                }
             };
+            let read = |table: &Arc<Table>| (table.meta.number, speed.pass_over(table, pause));
             Report::ReadBack(Findings::Tables(tables.iter().map(read).collect()))
         });
     }
 
     pub fn read_segment_back(&mut self, number: u64, was_last: bool) {
         // Taken here, since it may no longer be the last once the thread runs.
-        let began = read_back::now();
+        let (began, speed) = (read_back::now(), self.read_speed.clone());
         self.start(Lane::LogReadBack, "ebb-read-back", move |writer| {
             let checked = scrub::check(&writer.table_cache.volume, number, scrub::ReadMirror::IfLonger);
             let pass = Pass { began, took: read_back::now() - began };
+            checked.iter().for_each(|bytes| speed.note(*bytes, pass));
             Report::ReadBack(Findings::Segment { number, was_last, pass, checked })
         });
     }
@@ -333,7 +341,12 @@ impl Jobs {
     }
 
     fn writer(&self) -> Writer {
-        Writer { table_cache: self.table_cache.clone(), closing: self.closing.clone(), boundary: None }
+        Writer {
+            table_cache: self.table_cache.clone(),
+            closing: self.closing.clone(),
+            is_called_off: Arc::default(),
+            boundary: None,
+        }
     }
 
     fn start(&mut self, lane: Lane, name: &str, job: impl FnOnce(Writer) -> Report + Send + 'static) {
@@ -372,6 +385,7 @@ impl Drop for Jobs {
 struct Writer {
     table_cache: Arc<TableCache>,
     closing: Arc<AtomicBool>,
+    is_called_off: Arc<AtomicBool>,
     boundary: Option<u64>,
 }
 
@@ -395,6 +409,9 @@ impl Writer {
             let row = row.map_err(Fault::Input)?;
             if self.closing.load(Ordering::Relaxed) {
                 return Err(Fault::Output(std::io::ErrorKind::Interrupted.into()));
+            }
+            if self.is_called_off.load(Ordering::Relaxed) {
+                return Err(Fault::CalledOff);
             }
             if row.value.is_some() || !drop_deletions {
                 writer.push(row).map_err(Fault::Output)?;

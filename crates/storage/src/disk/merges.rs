@@ -6,7 +6,7 @@ use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
-use super::garbage::DELETED_RATIO;
+use super::garbage::{DELETED_RATIO, Space};
 use super::housekeeping::Activity;
 use super::jobs::{Lane, MergePlan, Subject};
 use super::table::Fault;
@@ -15,6 +15,11 @@ use super::tree::Run;
 pub const LANES: [Lane; 3] = [Lane::SmallMerge, Lane::LargeMerge, Lane::TrimForCopy];
 /// A tree with this many runs is half way to holding writes back.
 const URGENT_RUNS: usize = 20;
+/// Deferred merges wait until a tree has this many runs, or the member this many windows more garbage than is usual.
+const DEFERRED_RUNS: usize = 16;
+const DEFERRED_GARBAGE_WINDOWS: u64 = 8;
+/// Just short of holding writes back. Each run slows reads, so a long drain doesn't go this far.
+const DEFERRED_RUNS_IN_A_PROOF: usize = 36;
 /// A shard that is short of room is merged at this little garbage.
 const COMPACT_GARBAGE_RATIO: f64 = 0.05;
 /// A run of this part of a full table, or more, gets a table on each side of its shard's next split.
@@ -37,6 +42,7 @@ pub struct MergePolicy {
     /// A small member under overwrites would otherwise write all its data again after every other flush, to free
     /// less than its log takes.
     lets_garbage_gather: bool,
+    is_deferring: bool,
     /// Nothing has been written for a while.
     is_idle: bool,
     /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to merge.
@@ -56,9 +62,31 @@ impl DiskStore {
         self.housekeeping.map_sharding = sharding;
     }
 
+    /// Puts off the merges that can wait. In a removal they would take the disk from copies, rewrite what is about to be
+    /// destroyed, and replace tables that have been read back with others that haven't.
+    pub fn defer_merges(&mut self, defers: bool) {
+        if std::mem::replace(&mut self.housekeeping.defers_merges, defers) != defers {
+            if defers {
+                self.jobs.call_off_merges();
+            }
+            self.look_again_soon();
+        }
+    }
+
+    /// Without the garbage for which writes don't pay.
+    pub(super) fn priced_space(&self) -> Space {
+        let windows = if self.housekeeping.merge_policy.is_deferring { DEFERRED_GARBAGE_WINDOWS } else { 0 };
+        let Space { live, garbage } = self.summaries.space;
+        Space { live, garbage: garbage.saturating_sub(windows * self.limits.window_bytes) }
+    }
+
     pub(super) fn merge_policy(&self) -> MergePolicy {
-        let (space, window) = (self.summaries.space, self.limits.window_bytes);
+        let (space, window) = (self.priced_space(), self.limits.window_bytes);
         MergePolicy {
+            // Once it has had to stop, it goes on only when the garbage is back to what is usual.
+            is_deferring: self.housekeeping.defers_merges
+                && self.housekeeping.kept_compact.is_empty()
+                && space.price(window) == 0.0,
             lets_garbage_gather: self.housekeeping.activity == Activity::Writing
                 && space.garbage < window * 3 / 4,
             is_idle: self.housekeeping.was_idle && self.housekeeping.activity != Activity::Writing,
@@ -124,6 +152,8 @@ impl DiskStore {
                 true => COMPACT_GARBAGE_RATIO,
                 false if tree.has_shrunk() => 0.0,
                 false if policy.lets_garbage_gather => f64::INFINITY,
+                // Before that, freeing its garbage leaves less to read or to copy.
+                false if policy.is_deferring && self.has_begun_reading_back(shard) => f64::INFINITY,
                 false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
             };
             let need = match priced_ratio {
@@ -133,6 +163,12 @@ impl DiskStore {
                 _ => Need::Runs(tree.runs.len()),
             };
             let (fan_in, has_holes) = (6 + jitter as usize % 3, |run: &Run| self.suspects.are_in(run));
+            let most_runs = || match self.is_being_proved(shard) && self.has_begun_reading_back(shard) {
+                true => DEFERRED_RUNS_IN_A_PROOF,
+                false => DEFERRED_RUNS,
+            };
+            let fan_in =
+                if policy.is_deferring && tree.runs.len() < most_runs() { usize::MAX } else { fan_in };
             for runs in tree.runs_to_merge(garbage_ratio, fan_in, has_holes).into_iter().flatten() {
                 let input_bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
                 // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.

@@ -87,6 +87,7 @@ type Lookup = Result<Option<Option<Value>>, BadTable>;
 pub enum Fault {
     Input(BadTable),
     Output(io::Error),
+    CalledOff,
 }
 
 impl Fault {

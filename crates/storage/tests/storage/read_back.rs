@@ -9,7 +9,7 @@ use ebb_protocol::read_back::{Exclusion, ReadBackOrder};
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
-use crate::support::{EXCLUSION, Home, Running, SHARD, copy, spoil_table};
+use crate::support::{EXCLUSION, Home, Running, SHARD, TINY, copy, spoil_table};
 
 const OTHER: ShardId = ShardId(1);
 
@@ -30,6 +30,7 @@ fn read_ahead(running: &mut Running, exclusion: Exclusion) {
     running.store.order_read_back(ReadBackOrder {
         exclusions: [exclusion].into(),
         shards: [(SHARD, exclusion)].into(),
+        defers_merges: false,
     });
     running.store.pace_read_back(Some(Duration::from_secs(60)), 0.5);
     running.until(|store| store.bytes_to_read_back() == 0);
@@ -104,4 +105,16 @@ fn a_table_that_is_flushed_or_arrives_between_two_proofs_is_read_too() {
     target.store.install(SHARD, copy);
     spoil_table(&write_table(&home, &mut source, SHARD), 100);
     assert!(!source.vouches(SHARD) && !target.vouches(SHARD));
+}
+
+#[test]
+fn deferred_merges_leave_passes_standing_until_a_tree_is_crowded() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { window_bytes: Limits::default().window_bytes, ..TINY });
+    running.store.defer_merges(true);
+    let tables = Vec::from_iter((0..15).map(|_| write_table(&home, &mut running, SHARD)));
+    read_ahead(&mut running, EXCLUSION);
+    assert!(running.vouches(SHARD) && tables.iter().all(|table| table.exists()));
+    write_table(&home, &mut running, SHARD);
+    running.until(|_| !tables[14].exists());
 }

@@ -2,9 +2,10 @@
 //!
 //! Tables never change, so they are read beside the drain, each new one as it comes, at a speed that ends with the drain.
 //! The log is read once a proof asks. It never stops growing, so it is read as far as it reached at each replica's first
-//! request: what the shard logs later, no leaver has.
+//! request in its present epoch. No leaver is in that epoch, so none has what the shard logs later.
 
 mod saved;
+mod speed;
 mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,12 +14,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_protocol::read_back::{Exclusion, ReadBackOrder};
-use ebb_protocol::{BootId, ShardId, Time};
+use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::read_back::{Exclusion, ReadBackOrder, ReadBackReport};
+use ebb_protocol::{BootId, EpochNumber, ShardId, Time};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use self::saved::SavedPasses;
+pub use self::speed::ReadSpeed;
 pub use self::throttle::Throttle;
 use super::DiskStore;
 use super::jobs::Lane;
@@ -46,6 +49,16 @@ pub enum Findings {
     Segment { number: u64, was_last: bool, pass: Pass, checked: io::Result<u64> },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Request {
+    shard: ShardId,
+    exclusion: Exclusion,
+    /// A replica that starts over may log old entries again.
+    incarnation: u64,
+    /// A leaver may have stood in between two epochs, and then has entries from after the first request.
+    epoch: EpochNumber,
+}
+
 #[derive(Clone, Copy)]
 struct FirstRequest {
     at: Time,
@@ -65,8 +78,7 @@ pub struct ReadBack {
     /// Shards whose tables a proof waits for.
     awaited: BTreeSet<(ShardId, Exclusion)>,
     awaited_segments: BTreeSet<u64>,
-    /// By the replica's incarnation too, since one that starts over may log old entries again.
-    first_asked: BTreeMap<(ShardId, Exclusion, u64), FirstRequest>,
+    first_asked: BTreeMap<Request, FirstRequest>,
     /// When the latest pass over the log's last segment began.
     log_end_read: Time,
     awaits_log_end: bool,
@@ -126,6 +138,8 @@ impl DiskStore {
     pub fn order_read_back(&mut self, order: ReadBackOrder) {
         order.exclusions.iter().for_each(|exclusion| self.read_back.passes.hear_of(*exclusion, now()));
         self.read_back.order = order;
+        // Their merges may no longer have to wait.
+        self.replicas.mark_all_changed();
         self.read_tables_back();
     }
 
@@ -143,13 +157,40 @@ impl DiskStore {
         self.ordered_tables().map(|table| table.meta.bytes).sum()
     }
 
+    pub fn read_back_report(&self) -> ReadBackReport {
+        let ReadBack { first_asked, awaited_segments, order, .. } = &self.read_back;
+        let segments = match first_asked.keys().any(|asked| order.exclusions.contains(&asked.exclusion)) {
+            true => awaited_segments.len() as u64,
+            false => self.synced_segment.saturating_sub(self.oldest_pinned_segment),
+        };
+        ReadBackReport {
+            table_bytes: self.bytes_to_read_back(),
+            log_bytes: segments * self.segment_bytes(),
+            bytes_per_second: self.jobs.read_speed.bytes_per_second(),
+        }
+    }
+
+    pub(super) fn is_being_proved(&self, shard: ShardId) -> bool {
+        let least = Request { shard, exclusion: Exclusion(0), incarnation: 0, epoch: 0 };
+        self.read_back.first_asked.range(least..).next().is_some_and(|(asked, _)| asked.shard == shard)
+    }
+
+    pub(super) fn has_begun_reading_back(&self, shard: ShardId) -> bool {
+        let ReadBack { order, passes, .. } = &self.read_back;
+        order.shards.get(&shard).is_some_and(|exclusion| {
+            self.readable_tables(shard).any(|it| passes.follows(&File::Table(it.meta.number), *exclusion))
+        })
+    }
+
     /// Whether all of the replica's files have a pass that counts. The reading of the others begins.
     pub(super) fn has_read_back(&mut self, shard: ShardId, exclusion: Exclusion) -> bool {
         let (read_back, now) = (&mut self.read_back, now());
         read_back.passes.hear_of(exclusion, now);
-        let incarnation = self.replicas.get(&shard).map_or(0, |replica| replica.incarnation);
+        let (incarnation, epoch) =
+            self.replicas.get(&shard).map_or((0, 0), |it| (it.incarnation, it.state.log.last().epoch));
         let request = FirstRequest { at: now, last_segment: self.synced_segment };
-        let asked = read_back.first_asked.entry((shard, exclusion, incarnation)).or_insert(request);
+        let asked =
+            read_back.first_asked.entry(Request { shard, exclusion, incarnation, epoch }).or_insert(request);
         if !read_back.passes.is_recent(asked.at, now) {
             *asked = request;
         }
@@ -210,8 +251,9 @@ impl DiskStore {
         let ReadBack { drain_left, pace, ref throttle, .. } = self.read_back;
         let time_left = drain_left.filter(|left| *left <= HORIZON);
         let pace = if drain_left.is_some_and(|left| !left.is_zero()) { pace } else { 1.0 };
-        // In half the time, since more tables are on their way.
+        // In half the time, since more tables are on their way, and the time was told a moment ago.
         let time = if awaited.is_empty() { time_left.unwrap_or(HORIZON) / 2 } else { Duration::ZERO };
+        let time = time.saturating_sub(2 * HEARTBEAT_INTERVAL);
         throttle.set(pace, self.bytes_to_read_back(), time);
         if self.jobs.has_room(Lane::ReadBack) {
             let first =

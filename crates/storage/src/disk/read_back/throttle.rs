@@ -1,4 +1,4 @@
-//! How fast tables are read back. The store sets it, and the reading thread pauses by it.
+//! How fast tables are to be read back. The store sets it, and the reading thread pauses by it.
 
 use std::sync::Mutex;
 use std::time::Duration;

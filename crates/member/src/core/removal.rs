@@ -1,0 +1,53 @@
+//! What a store does while a removal concerns its member: it reads its replicas back, and puts off its merges.
+
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_protocol::read_back::{ReadBackOrder, ReadBackReport};
+
+use super::MemberStore;
+
+/// After a restart or an election, a leader takes up to about this long to say that a removal goes on.
+const ORDER_EXPECTED_WITHIN: Duration = Duration::from_secs(3);
+
+pub struct Removal {
+    is_ordered: bool,
+    defers_merges_until: Time,
+    drain_left: Option<Duration>,
+}
+
+impl Removal {
+    pub fn new(store: &mut impl MemberStore) -> Self {
+        store.defer_merges(true);
+        Self { is_ordered: false, defers_merges_until: ORDER_EXPECTED_WITHIN, drain_left: None }
+    }
+
+    /// A new session repeats whatever still holds.
+    pub fn forget(&mut self, store: &mut impl MemberStore) {
+        self.drain_left = None;
+        self.obey(store, ReadBackOrder::default());
+    }
+
+    pub fn obey(&mut self, store: &mut impl MemberStore, order: ReadBackOrder) {
+        self.is_ordered = order.defers_merges;
+        if self.is_ordered {
+            store.defer_merges(true);
+        }
+        store.order_read_back(order);
+    }
+
+    pub fn note_drain_left(&mut self, store: &mut impl MemberStore, left: Option<Duration>, pace: f64) {
+        self.drain_left = left;
+        store.pace_read_back(left, pace);
+    }
+
+    /// Due at each heartbeat.
+    pub fn beat(&mut self, store: &mut impl MemberStore, now: Time, pace: f64) -> ReadBackReport {
+        if self.is_ordered {
+            self.defers_merges_until = now + ORDER_EXPECTED_WITHIN;
+        }
+        store.defer_merges(now < self.defers_merges_until);
+        store.pace_read_back(self.drain_left, pace);
+        store.read_back_report()
+    }
+}

@@ -1,0 +1,75 @@
+//! How fast the device gives tables, from which the time of a proof's reading is foreseen.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use super::now;
+use crate::disk::table::{BadTable, Table};
+use crate::passes::Pass;
+
+/// Earlier pieces fade over this much reading, in time or in bytes, whichever comes first.
+const MEMORY: (f64, f64) = (5.0, 1e9);
+/// Less may all have fitted into a burst that a capped disk allows.
+const ENOUGH_BYTES: f64 = 3e6;
+
+#[derive(Default)]
+pub struct ReadSpeed(Mutex<Sums>);
+
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    seconds: f64,
+    bytes: f64,
+    until: Time,
+}
+
+impl ReadSpeed {
+    /// Reads a table from the device. `pause` follows each piece, and is told its length and how long it took.
+    pub fn pass_over(&self, table: &Table, pause: impl Fn(usize, Duration)) -> Result<Pass, BadTable> {
+        let (mut pass, mut resumed) = (Pass { began: now(), took: Duration::ZERO }, now());
+        table.verify_with_pauses(|bytes| {
+            let took = now() - resumed;
+            pass.took += took;
+            self.note(bytes as u64, Pass { began: resumed, took });
+            pause(bytes, took);
+            resumed = now();
+        })?;
+        Ok(pass)
+    }
+
+    /// Time in which several were reading counts once.
+    pub fn note(&self, bytes: u64, Pass { began, took }: Pass) {
+        let mut sums = self.0.lock().expect("a panic ends the process");
+        let (bytes, until) = (bytes as f64, sums.until.max(began + took));
+        let seconds = (until - sums.until).min(took).as_secs_f64();
+        let kept = (-(seconds / MEMORY.0).max(bytes / MEMORY.1)).exp();
+        *sums = Sums { seconds: sums.seconds * kept + seconds, bytes: sums.bytes * kept + bytes, until };
+    }
+
+    /// 0 if it isn't known.
+    pub fn bytes_per_second(&self) -> u64 {
+        let Sums { seconds, bytes, .. } = *self.0.lock().expect("a panic ends the process");
+        if bytes < ENOUGH_BYTES { 0 } else { (bytes / seconds) as u64 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_speed_needs_some_reading_and_follows_a_disk_that_slows() {
+        let (speed, mut began) = (ReadSpeed::default(), Time::ZERO);
+        let mut read = |megabytes, rate: f64| {
+            for _ in 0..megabytes {
+                let took = Duration::from_secs_f64(1.0 / rate);
+                // Two readers share the disk.
+                (0..2).for_each(|_| speed.note(500_000, Pass { began, took }));
+                began += took;
+            }
+            (speed.bytes_per_second() as f64 / 1e6).round()
+        };
+        assert_eq!([read(1, 900.0), read(50, 900.0), read(500, 20.0)], [0.0, 900.0, 20.0]);
+    }
+}
