@@ -68,14 +68,15 @@ def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
     zero, length, latency = report["requestedAtSeconds"], report["shrinkSeconds"], report["latency"]
     rows = int(os.environ.get("ROWS", 12))
     edges = [-5, *(length * row / rows for row in range(rows + 1))]
-    print("until moved p50 p99", *samples[0][1])
+    print("until moved unread pace p50 p99", *samples[0][1])
     for start, end in zip(edges, edges[1:], strict=False):
         (began, first), (ended, last) = (min(samples, key=lambda it: abs(it[0] - at)) for at in (start, end))
-        moved = max([0] + [it["bytesMoved"] for it in report["timeline"]["drain"] if it["atSeconds"] - zero <= end])
+        drain = [{}, *(it for it in report["timeline"]["drain"] if it["atSeconds"] - zero <= end)][-1]
+        state = [drain.get("bytesMoved", 0) / 1e6, drain.get("bytesToReadBack", 0) / 1e6, drain.get("pacePercent") or 0]
         steps = [it["writes"] for it in report["timeline"]["latency"] if start <= it["atSeconds"] - zero < end]
         middle = [sorted(it[name] for it in steps)[len(steps) // 2] if steps else 0 for name in ("p50Ms", "p99Ms")]
         rates = [(last[name] - first[name]) / max(ended - began, 1e-3) for name in first]
-        print(f"{end:.1f}", *(round(it) for it in [moved / 1e6, *middle, *rates]))
+        print(f"{end:.1f}", *(round(it) for it in [*state, *middle, *rates]))
     deletion = report["deletion"] or {"atSeconds": zero, "writableSeconds": 0}
     print(
         f"shrink {length:.2f} s, preload {report['preloadSeconds']:.0f} s, x{report['movedOverLeast']:.2f},",

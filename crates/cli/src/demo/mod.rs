@@ -2,8 +2,10 @@
 //! flags and fields are only ever added.
 
 mod checks;
+mod costs;
 pub mod plot;
 mod report;
+mod steps;
 mod story;
 
 use std::collections::BTreeMap;

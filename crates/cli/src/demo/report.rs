@@ -6,6 +6,8 @@ use serde::Serialize;
 
 use super::Options;
 use super::checks::{self, Check};
+use super::costs::Costs;
+use super::steps::{self, Step};
 use super::story::{Evidence, Sample};
 use crate::lab::leader;
 use crate::view::units::{bytes, seconds};
@@ -43,6 +45,9 @@ pub struct Report {
     pub requests: Counts,
     pub read_back: ReadBack,
     pub timeline: Timeline,
+    pub costs_before: Costs,
+    /// Of the shrink, with the clients' load.
+    pub costs: Costs,
 }
 
 #[derive(Serialize)]
@@ -86,6 +91,7 @@ pub struct Latency {
 pub struct Timeline {
     pub latency: Vec<Interval>,
     pub drain: Vec<DrainPoint>,
+    pub steps: Vec<Step>,
 }
 
 #[derive(Serialize)]
@@ -94,11 +100,14 @@ pub struct DrainPoint {
     pub at_seconds: f64,
     pub bytes_moved: u64,
     pub bytes_left: u64,
+    pub bytes_to_read_back: u64,
+    pub pace_percent: Option<u8>,
 }
 
 impl Report {
     pub(super) fn new(options: &Options, seen: Evidence) -> Report {
-        let checks = checks::all(options, &seen);
+        let (checks, steps) = (checks::all(options, &seen), steps::all(&seen));
+        let [costs_before, costs] = seen.costs;
         let (before, after) = (&seen.before.status, &seen.after.status);
         let leavers =
             before.members.iter().filter(|old| after.members.iter().all(|kept| kept.name != old.name));
@@ -108,6 +117,8 @@ impl Report {
             at_seconds: sample.at,
             bytes_moved: sample.bytes_moved,
             bytes_left: sample.bytes_left,
+            bytes_to_read_back: sample.bytes_to_read_back,
+            pace_percent: sample.pace_percent,
         });
         Report {
             format: 1,
@@ -141,7 +152,9 @@ impl Report {
             latency: Latency::new(&seen.load),
             requests: seen.load.counts,
             read_back: seen.load.read_back,
-            timeline: Timeline { latency: seen.load.timeline, drain: drain.collect() },
+            timeline: Timeline { latency: seen.load.timeline, drain: drain.collect(), steps },
+            costs_before,
+            costs,
         }
     }
 
@@ -234,5 +247,38 @@ pub fn text(report: &Report) -> String {
         [if check.held { "HELD" } else { "FAILED" }.into(), check.name.into(), check.detail.clone()]
     });
     let checks = indent(&table([""; 3], checks));
-    format!("\nFigures\n{}\nLatency\n{latency}\nPromises\n{checks}", facts.indented())
+    let spent = where_it_went(report).indented();
+    format!(
+        "\nFigures\n{}\nWhere the time went\n{spent}\nLatency\n{latency}\nPromises\n{checks}",
+        facts.indented()
+    )
+}
+
+fn where_it_went(Report { timeline, costs, costs_before, bytes_moved, .. }: &Report) -> Facts {
+    let mut facts = Facts::default();
+    let steps = timeline.steps.iter().map(|step| format!("{} {:.1}", step.name, step.seconds));
+    facts.add("Seconds", Vec::from_iter(steps).join(", "));
+    let paces = Vec::from_iter(timeline.drain.iter().filter_map(|point| point.pace_percent).map(usize::from));
+    if let Some(least) = paces.iter().min() {
+        let mean = paces.iter().sum::<usize>() / paces.len();
+        facts.add("Pace", format!("{mean}% on average and {least}% at least, as clients' latency allowed"));
+    }
+    let each = |bytes: fn(&Costs) -> u64| {
+        let usual = bytes(costs_before) as f64 / costs_before.seconds / 1e6;
+        format!(
+            "{:.1} bytes for each moved, with the load's ({usual:.0} MB/s before)",
+            bytes(costs) as f64 / *bytes_moved.max(&1) as f64
+        )
+    };
+    facts.add("Read", each(|costs| costs.bytes_read));
+    facts.add("Written", each(|costs| costs.bytes_written));
+    facts.add("Sent", each(|costs| costs.bytes_sent));
+    let mut kinds = Vec::from_iter(&costs.processor_seconds);
+    kinds.sort_by(|first, second| second.1.total_cmp(first.1));
+    let cores = kinds.into_iter().take(6).map(|(kind, seconds)| {
+        let before = costs_before.processor_seconds.get(kind).unwrap_or(&0.0) / costs_before.seconds;
+        format!("{:.2} ({before:.2} before) {kind}", seconds / costs.seconds)
+    });
+    facts.add_all("Cores", cores);
+    facts
 }

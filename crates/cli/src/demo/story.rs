@@ -4,14 +4,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ebb_api::{
-    Action, Command, DrainRate, ErrorKind, PodRow, Record, Resize, Retirement, Scale, Selection, ShardRow,
-    Status, VolumeRow,
+    Action, Command, Drain, DrainRate, ErrorKind, PodRow, Record, Resize, Retirement, Scale, Selection,
+    ShardRow, Status, VolumeRow,
 };
 use ebb_chaos::Fault;
 use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::costs::{CostMeter, Costs};
 use super::{Options, Report};
 use crate::lab::load::Load;
 use crate::lab::{Lab, PATIENCE, leader, timed};
@@ -32,7 +33,10 @@ pub struct Evidence {
     pub refusal: Option<String>,
     /// This and the other times below count from the start of the load.
     pub requested_at: f64,
+    pub requested_by_the_clock: Timestamp,
     pub shrink_seconds: f64,
+    /// Before the shrink, and during it.
+    pub costs: [Costs; 2],
     pub samples: Vec<Sample>,
     pub deletion: Option<Deletion>,
     pub zone_lost_at: Option<f64>,
@@ -56,6 +60,8 @@ pub struct Sample {
     pub at: f64,
     pub bytes_moved: u64,
     pub bytes_left: u64,
+    pub bytes_to_read_back: u64,
+    pub pace_percent: Option<u8>,
     pub coordinators: Vec<String>,
     pub coordinator_zones: usize,
 }
@@ -98,16 +104,20 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
     let story = Story { lab, options, load, started: Instant::now() };
     sleep(options.warm_up.0).await;
     story.load.begin_phase("before");
+    let meter = CostMeter::start(lab.home.root().into());
     sleep(options.before.0).await;
+    let costs_before = meter.finish().await;
     let before = State::of(lab).await?;
 
-    let requested_at = story.now();
+    let meter = CostMeter::start(lab.home.root().into());
+    let (requested_at, requested_by_the_clock) = (story.now(), Timestamp::now());
     let (samples, deletion, zone_lost_at) = story.shrink(&before).await?;
     let shrink_seconds = story.now() - requested_at;
     let folders = before.volumes.iter().filter(|volume| volume.path.exists());
     let folders: Vec<_> = folders.map(|volume| &volume.name).collect();
     story.load.begin_phase("after");
     note(&format!("Converged on {} members after {}", options.to(), seconds(shrink_seconds)));
+    let costs = [costs_before, meter.finish().await];
     sleep(AFTER).await;
     let after = State::of(lab).await?;
     let folders_left =
@@ -124,7 +134,9 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
         after,
         refusal,
         requested_at,
+        requested_by_the_clock,
         shrink_seconds,
+        costs,
         samples,
         deletion,
         zone_lost_at,
@@ -236,9 +248,17 @@ impl Story<'_> {
     fn sample(&self, status: &Status) -> Sample {
         let voters = status.members.iter().filter(|member| status.coordinators.contains(&member.name));
         let zones: std::collections::BTreeSet<_> = voters.map(|member| &member.zone).collect();
-        let (bytes_moved, bytes_left) = (status.drain.bytes_moved, status.drain.bytes_left);
+        let Drain { bytes_moved, bytes_left, bytes_to_read_back, pace_percent, .. } = status.drain;
         let coordinators = status.coordinators.clone();
-        Sample { at: self.now(), bytes_moved, bytes_left, coordinators, coordinator_zones: zones.len() }
+        Sample {
+            at: self.now(),
+            bytes_moved,
+            bytes_left,
+            bytes_to_read_back,
+            pace_percent,
+            coordinators,
+            coordinator_zones: zones.len(),
+        }
     }
 
     async fn lose_zone(&self, before: &State, progress: watch::Receiver<Sample>) -> Result<Option<f64>> {
