@@ -6,6 +6,7 @@ usage: watch.py EBB [ARGUMENTS OF THE DEMO...]
 ROWS is the number of steps. With PERF=FILE, the shrink is also profiled into that file.
 """
 
+import itertools
 import json
 import os
 import signal
@@ -21,7 +22,12 @@ Counters = dict[str, float]
 
 def counters() -> Counters:
     device = os.stat(tempfile.gettempdir()).st_dev
-    disk = [int(it) for it in Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()]
+    disk = [
+        int(it)
+        for it in Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        .read_text()
+        .split()
+    ]
     cpu = [int(it) / 100 for it in Path("/proc/stat").read_text().split()[1:9]]
     return {
         "user": cpu[0] + cpu[1],
@@ -38,7 +44,9 @@ def counters() -> Counters:
 def main() -> None:
     command = [sys.argv[1], "demo", "-o", "json", *sys.argv[2:]]
     with tempfile.TemporaryFile() as output:
-        demo = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
+        demo = subprocess.Popen(
+            command, stdout=output, stderr=subprocess.PIPE, text=True
+        )
         samples: list[tuple[float, Counters]] = []
 
         def sample() -> None:
@@ -52,7 +60,9 @@ def main() -> None:
             if "Shrinking to" in line:
                 asked = time.monotonic()
                 if "PERF" in os.environ:
-                    perf = subprocess.Popen(["perf", "record", "-qaF", "99", "-o", os.environ["PERF"]])
+                    perf = subprocess.Popen(
+                        ["perf", "record", "-qaF", "99", "-o", os.environ["PERF"]]
+                    )
             elif "Converged on" in line and perf:
                 perf.send_signal(signal.SIGINT)
         if demo.wait():
@@ -65,17 +75,43 @@ def main() -> None:
 
 
 def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
-    zero, length, latency = report["requestedAtSeconds"], report["shrinkSeconds"], report["latency"]
-    rows = int(os.environ.get("ROWS", 12))
+    zero, length, latency = (
+        report["requestedAtSeconds"],
+        report["shrinkSeconds"],
+        report["latency"],
+    )
+    rows = int(os.environ.get("ROWS", "12"))
     edges = [-5, *(length * row / rows for row in range(rows + 1))]
     print("until moved unread pace p50 p99", *samples[0][1])
-    for start, end in zip(edges, edges[1:], strict=False):
-        (began, first), (ended, last) = (min(samples, key=lambda it: abs(it[0] - at)) for at in (start, end))
-        drain = [{}, *(it for it in report["timeline"]["drain"] if it["atSeconds"] - zero <= end)][-1]
-        state = [drain.get("bytesMoved", 0) / 1e6, drain.get("bytesToReadBack", 0) / 1e6, drain.get("pacePercent") or 0]
-        steps = [it["writes"] for it in report["timeline"]["latency"] if start <= it["atSeconds"] - zero < end]
-        middle = [sorted(it[name] for it in steps)[len(steps) // 2] if steps else 0 for name in ("p50Ms", "p99Ms")]
-        rates = [(last[name] - first[name]) / max(ended - began, 1e-3) for name in first]
+    for start, end in itertools.pairwise(edges):
+        (began, first), (ended, last) = (
+            min(samples, key=lambda it: abs(it[0] - at)) for at in (start, end)
+        )
+        drain = [
+            {},
+            *(
+                it
+                for it in report["timeline"]["drain"]
+                if it["atSeconds"] - zero <= end
+            ),
+        ][-1]
+        state = [
+            drain.get("bytesMoved", 0) / 1e6,
+            drain.get("bytesToReadBack", 0) / 1e6,
+            drain.get("pacePercent") or 0,
+        ]
+        steps = [
+            it["writes"]
+            for it in report["timeline"]["latency"]
+            if start <= it["atSeconds"] - zero < end
+        ]
+        middle = [
+            sorted(it[name] for it in steps)[len(steps) // 2] if steps else 0
+            for name in ("p50Ms", "p99Ms")
+        ]
+        rates = [
+            (last[name] - first[name]) / max(ended - began, 1e-3) for name in first
+        ]
         print(f"{end:.1f}", *(round(it) for it in [*state, *middle, *rates]))
     deletion = report["deletion"] or {"atSeconds": zero, "writableSeconds": 0}
     print(
@@ -84,7 +120,13 @@ def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
         f"p99 {latency['before']['writes']['p99Ms']:.0f} then",
         *(round(it["writes"]["p99Ms"]) for it in latency["windows"]),
     )
-    print(*(f"{it['name']} {it['seconds']:.2f}" for it in report["timeline"].get("steps", [])), sep=", ")
+    print(
+        *(
+            f"{it['name']} {it['seconds']:.2f}"
+            for it in report["timeline"].get("steps", [])
+        ),
+        sep=", ",
+    )
 
 
 main()
