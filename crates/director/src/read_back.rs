@@ -14,7 +14,6 @@ use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::copies::Copies;
 use crate::facts::View;
-use crate::room::Rooms;
 use crate::situation::Situation;
 use crate::{Action, SessionId};
 
@@ -41,7 +40,7 @@ struct Told {
 }
 
 impl ReadBacks {
-    pub fn review(&mut self, view: View, copies: &Copies, rooms: &Rooms, actions: &mut Vec<Action>) {
+    pub fn review(&mut self, view: View, copies: &Copies, actions: &mut Vec<Action>) {
         if view.now < self.next_review {
             return;
         }
@@ -65,8 +64,7 @@ impl ReadBacks {
             reading + (1.0 - pace) * drain_left.unwrap_or_default().as_secs_f64().min(reading / pace)
         });
         self.told.keys().for_each(|member| _ = orders.entry(*member).or_default());
-        let lacks_room = rooms.tight().next().is_some()
-            || !copies.short_of_space().is_empty()
+        let lacks_room = !copies.short_of_space().is_empty()
             || view.map.shards.iter().any(|shard| shard.home.len() < COPIES);
         for (member, mut order) in orders {
             order.defers_merges = !order.exclusions.is_empty() && !lacks_room && !view.map.policy.paused;

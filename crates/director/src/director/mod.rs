@@ -229,7 +229,7 @@ impl Director {
         self.recorder.review(self.facts.view(map), &mut self.proposer, &mut self.actions);
         self.facts.roster.commits_lag = self.recorder.may_lag();
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
-        self.read_backs.review(self.facts.view(map), &self.copies, &self.rooms, &mut self.actions);
+        self.read_backs.review(self.facts.view(map), &self.copies, &mut self.actions);
         if review.barred_have_changed {
             self.planning.note_change();
         }

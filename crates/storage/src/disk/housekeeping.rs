@@ -210,7 +210,10 @@ impl DiskStore {
         match report {
             Report::Flushed(subject, plan, flushed) => self.finish_flush(subject, plan, flushed),
             Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
-            Report::Scrubbed(bad_tables) => bad_tables.iter().for_each(|bad| self.suspect(bad)),
+            Report::Scrubbed(bad_tables) => {
+                bad_tables.iter().for_each(|bad| self.suspect(bad));
+                self.scrub_log();
+            }
             Report::LogScrubbed(segment, checked) => {
                 let checked = checked.inspect_err(|error| self.read_back.note_log_damage(segment, error));
                 self.finish_log_scrub(segment, checked);
@@ -327,7 +330,10 @@ impl DiskStore {
         self.flushes.for_garbage.extend(overdue.map(|(shard, _)| *shard));
         self.upgrade_some();
         self.scrub_some();
-        self.scrub_log();
+        // One after the other, since the tables' scrub measures the disk.
+        if !self.jobs.is_running(Lane::Scrub) {
+            self.scrub_log();
+        }
     }
 
     fn scrub_some(&mut self) {

@@ -20,6 +20,7 @@ const DEFERRED_RUNS: usize = 16;
 const DEFERRED_GARBAGE_WINDOWS: u64 = 8;
 /// Just short of holding writes back. Each run slows reads, so a long drain doesn't go this far.
 const DEFERRED_RUNS_IN_A_PROOF: usize = 36;
+const CLEARED_GARBAGE_RATIO: f64 = 0.1;
 /// A shard that is short of room is merged at this little garbage.
 const COMPACT_GARBAGE_RATIO: f64 = 0.05;
 /// A run of this part of a full table, or more, gets a table on each side of its shard's next split.
@@ -43,6 +44,8 @@ pub struct MergePolicy {
     /// less than its log takes.
     lets_garbage_gather: bool,
     is_deferring: bool,
+    /// Garbage ran out of room before a proof had passed, so the next try starts with as little as can be.
+    clears_garbage: bool,
     /// Nothing has been written for a while.
     is_idle: bool,
     /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to merge.
@@ -82,13 +85,18 @@ impl DiskStore {
 
     pub(super) fn merge_policy(&self) -> MergePolicy {
         let (space, window) = (self.priced_space(), self.limits.window_bytes);
+        let before = self.housekeeping.merge_policy;
+        let is_clean = space.garbage < window || space.garbage_ratio() < 2.0 * CLEARED_GARBAGE_RATIO;
+        let is_deferring = self.housekeeping.defers_merges
+            && self.housekeeping.kept_compact.is_empty()
+            && space.price(window) == 0.0
+            && (before.is_deferring || !before.clears_garbage || is_clean);
         MergePolicy {
-            // Once it has had to stop, it goes on only when the garbage is back to what is usual.
-            is_deferring: self.housekeeping.defers_merges
-                && self.housekeeping.kept_compact.is_empty()
-                && space.price(window) == 0.0,
+            is_deferring,
+            clears_garbage: (before.clears_garbage || before.is_deferring && !is_deferring)
+                && self.owes_a_proof(),
             lets_garbage_gather: self.housekeeping.activity == Activity::Writing
-                && space.garbage < window * 3 / 4,
+                && self.summaries.space.garbage < window * 3 / 4,
             is_idle: self.housekeeping.was_idle && self.housekeeping.activity != Activity::Writing,
             priced_percent: (space.price(window) > 0.0).then(|| (space.garbage_ratio() * 100.0) as u64),
         }
@@ -154,6 +162,7 @@ impl DiskStore {
                 false if policy.lets_garbage_gather => f64::INFINITY,
                 // Before that, freeing its garbage leaves less to read or to copy.
                 false if policy.is_deferring && self.has_begun_reading_back(shard) => f64::INFINITY,
+                false if policy.clears_garbage => CLEARED_GARBAGE_RATIO,
                 false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
             };
             let need = match priced_ratio {

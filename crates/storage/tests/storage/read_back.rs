@@ -115,6 +115,7 @@ fn deferred_merges_leave_passes_standing_until_a_tree_is_crowded() {
     let tables = Vec::from_iter((0..15).map(|_| write_table(&home, &mut running, SHARD)));
     read_ahead(&mut running, EXCLUSION);
     assert!(running.vouches(SHARD) && tables.iter().all(|table| table.exists()));
+    let unmerged = running.store.usage(SHARD).bytes;
     write_table(&home, &mut running, SHARD);
-    running.until(|_| !tables[14].exists());
+    running.until(|store| store.usage(SHARD).bytes < unmerged);
 }

@@ -1,8 +1,9 @@
 //! Reads a replica's files back from the device, after a leaver's exclusion and before the replica vouches for it.
 //!
 //! Tables never change, so they are read beside the drain, each new one as it comes, at a speed that ends with the drain.
-//! The log is read once a proof asks. It never stops growing, so it is read as far as it reached at each replica's first
-//! request in its present epoch. No leaver is in that epoch, so none has what the shard logs later.
+//! So are the log's full segments, in its last seconds, and the rest once a proof asks. The log never stops growing, so it
+//! is read as far as it reached at each replica's first request in its present epoch. No leaver is in that epoch, so
+//! none has what the shard logs later.
 
 mod saved;
 mod speed;
@@ -34,6 +35,8 @@ use crate::rules::take_bytes;
 
 /// In a longer drain the reading waits, or its passes would lapse before the proof.
 const HORIZON: Duration = Duration::from_mins(20);
+/// Segments that were read sooner would be retired before the proof.
+const LOG_HORIZON: Duration = Duration::from_secs(4);
 /// A restart loses the job that was running.
 const BYTES_IN_A_JOB: usize = 8 << 20;
 
@@ -150,6 +153,19 @@ impl DiskStore {
         first_asked.retain(|_, asked| passes.is_recent(asked.at, now));
         (self.read_back.drain_left, self.read_back.pace) = (drain_left, pace);
         self.read_tables_back();
+        if drain_left.is_some_and(|left| !left.is_zero() && left <= LOG_HORIZON) {
+            self.read_full_segments_back();
+        }
+    }
+
+    /// They change no more than tables do, so the proof need wait only for the last.
+    fn read_full_segments_back(&mut self) {
+        let ReadBack { order, passes, awaited_segments, .. } = &mut self.read_back;
+        let exclusions = BTreeSet::from_iter(order.shards.values().copied());
+        let is_unread =
+            |segment: &u64| exclusions.iter().any(|it| !passes.follows(&File::Segment(*segment), *it));
+        awaited_segments.extend((self.oldest_pinned_segment..self.synced_segment).rfind(is_unread));
+        self.read_log_back();
     }
 
     /// Of the tables that are here, how much the order still wants read.
@@ -158,9 +174,8 @@ impl DiskStore {
     }
 
     pub fn read_back_report(&self) -> ReadBackReport {
-        let ReadBack { first_asked, awaited_segments, order, .. } = &self.read_back;
-        let segments = match first_asked.keys().any(|asked| order.exclusions.contains(&asked.exclusion)) {
-            true => awaited_segments.len() as u64,
+        let segments = match self.owes_a_proof() {
+            true => self.read_back.awaited_segments.len() as u64,
             false => self.synced_segment.saturating_sub(self.oldest_pinned_segment),
         };
         ReadBackReport {
@@ -168,6 +183,12 @@ impl DiskStore {
             log_bytes: segments * self.segment_bytes(),
             bytes_per_second: self.jobs.read_speed.bytes_per_second(),
         }
+    }
+
+    /// Whether one has asked, for a removal that still goes on.
+    pub(super) fn owes_a_proof(&self) -> bool {
+        let ReadBack { first_asked, order, .. } = &self.read_back;
+        first_asked.keys().any(|asked| order.exclusions.contains(&asked.exclusion))
     }
 
     pub(super) fn is_being_proved(&self, shard: ShardId) -> bool {
