@@ -54,7 +54,41 @@ Merges were the first guess, but the log mattered more. The argument for the las
 entries again, so its first request counts anew.
 
 Only both together end the harder case, `merges_outrun_the_proof`. But in 3 of 7 runs with merges that read, writes stalled for over 2 s, and in two of them some timed out. The cause wasn't
-traced; merges that fall behind do hold writes back. A removal that waits harms no client, so that design is kept as `experiments/storage/merges-read-back.patch`.
+traced; merges that fall behind do hold writes back. That design is kept as `experiments/storage/merges-read-back.patch`.
+
+"By then the leaver is out of the epoch" had a gap. A leaver can stand in later, when a survivor fails, and then has entries from after the first request. So a first request now counts for one epoch.
+
+## Putting merges off
+
+In that script the fullest member flushes 8 MB/s, and reads 15. Any merging that keeps its garbage steady writes at least 8 more, so no steady state has a moment with nothing unread. The removal has to end within a
+stretch in which garbage grows. Debug builds, on a busy machine:
+
+| While a removal concerns the member | Removal |
+|---|---|
+| No merge until a tree has 16 runs, or the member 640 MiB more garbage than usual | Over 100 s. Its small disk made for small flushes, so trees reached 16 runs in 10 s |
+| 36 runs, for a tree that is read and that a proof has asked for. It all ends when any member is 85% full | 33 s, and over 100 s. The disk was that full after about 31 s |
+| **Unread trees still free their garbage, it ends only at 90% or when a copy lacks room, and a second try starts with 10% of garbage** | 34 s |
+
+No write stalled for over 0.6 s in any of these. The price is space, and reads that look at more runs, for as long as the removal lasts. Merges that are running when it begins are called off, since a copy would have their
+output thrown away. A process also puts its merges off for its first 3 s, or each deletion of pods would start some before the order came. This mattered even more for [speed](roofline-of-a-shrink.md).
+
+## The time left
+
+Each member reports what it has yet to read, and how fast its device gave the last pieces. The scrub keeps that figure fresh before any removal. The leader adds the copies that are on their way, and takes the member that needs longest.
+The time left is the longer of that and the copies' time, plus the logs. Adding the two would suit a disk whose reads and writes share one limit, but there the measured speed already falls once the drain runs. A dry run can't know that, and is then too short.
+
+`time_left_leaves_out_the_proof` has a shrink of 46 s, of which the copies take a few. Each estimate over the truth:
+
+| Speed | Dry run | A quarter of the way | Half |
+|---|---|---|---|
+| Of each table's reader | 1.31 | 1.04 | 1.43 |
+| Of all readers together, the log's too | 1.55 | 0.90 | 0.95 |
+
+## The last seconds
+
+With 90 members on one disk, 1.6 to 2.0 s passed from the last `drained` to the last `destroyed`, in which the device read about 2 GB of logs. Full segments are now read in the drain's last 4 s.
+The operator also waits for each proof, so a leaver that drained half a second early held up the others' records, and had the logs' ends read twice. In a small shrink three such waves took 1.2 of its 2.0 s. No proof now begins
+while the rest of the drain will take under 3 s.
 
 ## Past the cache
 

@@ -10,6 +10,7 @@ use ebb_protocol::admin::{Hindrance, Observation, Standing};
 use ebb_protocol::copy::USUAL_STREAMS;
 
 use crate::membership::Membership;
+use crate::removal::Seen;
 use crate::status::Hindsight;
 use crate::world::{Member, World};
 
@@ -26,6 +27,8 @@ const WARM_UP: Duration = Duration::from_millis(1500);
 pub const STANDSTILL: u64 = 1000;
 /// At this many times the milestone's rate, the present one is believed instead.
 const SPEED_UP: u64 = 3;
+/// A drain is ending for its last seconds. Fewer bytes count as so many, since the rate of one that has stopped only fades.
+const ENDING: (u64, u64) = (3, 16 << 20);
 /// Growth is averaged over this long, since merges make it uneven.
 const GROWTH_WINDOW: Duration = Duration::from_secs(60);
 /// Here a drain takes three times as long as without writes, and beyond it soon hundreds of times.
@@ -68,6 +71,13 @@ pub fn is_in_full_flow(world: &World, plan: &Membership) -> bool {
         return false;
     };
     seen.bytes_left > 2 * in_flight.bytes_left && 2.0 * in_flight.receivers as f64 >= receivers(world, plan).1
+}
+
+/// Whether the other leavers will be drained in a moment. A proof that began now would hold theirs up, and have the
+/// same logs read twice.
+pub fn is_about_to_end(world: &World, seen: &Observation) -> bool {
+    world.members().any(|member| Seen::of(member) == Seen::Draining)
+        && seen.bytes_left.max(ENDING.1) / ENDING.0 < seen.copy_bytes_per_second
 }
 
 /// What the milestone says about later drains.

@@ -438,6 +438,7 @@ fn orders(
     changes.extend((!gone.is_empty()).then_some(Change::Forget(gone)));
 
     let at = |step| removals.iter().filter(move |(_, next)| **next == step).map(|(member, _)| *member);
+    let awaits_others = drain::is_about_to_end(world, seen);
     let requests = &world.cluster.requests;
     let drained_strays = strays(|stray| stray.standing == Standing::Excluded && stray.drained);
     let is_late = |gone: &&Volume| {
@@ -446,7 +447,7 @@ fn orders(
     let late = world.snapshot.tombstones.iter().filter(is_late).map(|gone| gone.member);
     Orders {
         changes,
-        verify: at(Next::Verify).collect(),
+        verify: at(Next::Verify).filter(|_| !awaits_others).collect(),
         retire: drained_strays.into_iter().filter(|_| !requests.paused).collect(),
         destroy: at(Next::Destroy).chain(late.filter(|_| !requests.hold_removals())).collect(),
     }

@@ -114,8 +114,16 @@ fn deferred_merges_leave_passes_standing_until_a_tree_is_crowded() {
     running.store.defer_merges(true);
     let tables = Vec::from_iter((0..15).map(|_| write_table(&home, &mut running, SHARD)));
     read_ahead(&mut running, EXCLUSION);
-    assert!(running.vouches(SHARD) && tables.iter().all(|table| table.exists()));
-    let unmerged = running.store.usage(SHARD).bytes;
+    assert!(running.vouches(SHARD));
+    (15..35).for_each(|_| _ = write_table(&home, &mut running, SHARD));
+    assert!(tables.iter().all(|table| table.exists()));
     write_table(&home, &mut running, SHARD);
-    running.until(|store| store.usage(SHARD).bytes < unmerged);
+    // A file's removal wakes nobody.
+    let is_merged = |_| {
+        running.sync();
+        running.store.maintain();
+        std::thread::sleep(Duration::from_millis(10));
+        !tables[14].exists()
+    };
+    assert!((0..6000).any(is_merged));
 }

@@ -1,0 +1,57 @@
+# The roofline of a shrink
+
+## The problem
+
+The fourth release took 50 to 56 s for the main job on one machine, where the third took 21 to 31. Nothing showed where the time went. `ebb demo` now prints its steps and
+costs, and `experiments/drain/watch.py` shows the machine second by second, for any release.
+
+## What must be done for each byte moved
+
+Two fifths of the members leave, so 1 − 0.6³ = 78% of the shards have a replica on a leaver. All three replicas of those are read back.
+
+| | Source | Survivors |
+|---|---|---|
+| Read from the device | 1, or 0 from the cache | 1.96, and each member's log |
+| Written | 0 | 1 |
+| Sent | 1 | 0, apart from those that are sources |
+
+| Where | Limit | At best |
+|---|---|---|
+| One machine, 11.2 GB moved, quick disk | One queue, which writes 1,950 MB/s or reads 3,000. The load's 270 MB/s take 14% of it | 16 s |
+| The same, slow disk | It writes 410 MB/s, of which the load takes 200 or more | 53 s; 27 s with no load |
+| One machine, 15 to 9 with 1 GB | 1.3 GB written and 3 GB read | 1.7 s |
+| Separate machines | A plain copy reaches about 310 MB/s into each | 133 GB in 7 min |
+| 333 GB a survivor, 250 MB/s for reads and writes together | 133 GB written and 261 read | 26 min |
+| The same at 1 GB/s | | 6.6 min |
+
+The machine's rates are from `experiments/drain/disk.sh`, on two machines. Its disk is virtual, and turns slow when its host throttles it: after 9 GB on one, and after 13 GB on the other. It
+recovers over seconds, so a run meets both states. The first row leaves out what the logs' 35,000 small requests a second cost, which wasn't measured. Cores are no limit: the job used 16 to 21 of 32, and copies with their
+reading back about 1.5.
+
+So a third of 53 s needs the quick disk throughout, at its roofline, and 1 s for the small shrink is below it.
+
+## Merges wrote twice as much as the copies
+
+We had expected the cores, or the proof. With 8 GB and **no load**, the shrink took 82 s. The device wrote 36 GB for 11.2 moved, and read 48 GB. The loading of the data had left every tree with
+a merge to do. Leavers merged what was about to be destroyed, and each survivor's merge replaced tables that had been read back, so 20 s passed after the last byte. With the load, the whole demo didn't end within 250 s.
+
+Members that a removal concerns now [put their merges off](reading-back.md#putting-merges-off). In a loaded run with 8 GB the device then wrote 21 GB, of which the load accounts for about 9.5.
+
+## More streams buy little
+
+One run each on one idle machine, under the main job's load and with every pod deleted. These trial builds left out the final reading of every key. The pace sat at or near its floor in all three.
+
+| Least streams; data | Shrink, s | Quick disk: MB/s moved; write p99, ms | Slow disk: the same | p99 before |
+|---|---|---|---|---|
+| **6**; 4 GB | 26.8 | 440; 95 to 105 | 60 to 170; 170 to 620 | 57 |
+| 16, and no spacing by the governor; 4 GB | 18.4 | 490; 145 to 210 | 190; 1,000 to 1,300 | 72 |
+| 12; 8 GB | 38.7 | 500; 125 to 155 | 130; 240 to 290 | 67 |
+
+The p99s are medians over quarter seconds. The times differ mostly by how long the disk was slow: about 10 s of the first run, and 6 s of the second. While it is quick, it carries 730 MB/s of writes and 700 to 1,100 of
+reads with any of these settings. Twice the streams gain an eighth, and cost a half more latency. So the floor stays. To hold the p99 at 1.5 times on the slow disk, the drain would have to stop, since the load alone nearly fills it.
+
+## Not built
+
+- **Leavers that share their shards.** If all three replicas of a shard left together, only 40% of the shards would be read back, not 78%. That is a quarter of the quick disk's time, and a third at 250 MB/s. But a shrink frees whole hosts, so placement would have to
+  align hosts across zones first. And only leavers could then be sources, which between machines would make their links the limit.
+- **A shorter tail between machines.** A copy is still one stream. On one machine the last 1% of the bytes took 0 to 2% of the time.
