@@ -245,7 +245,14 @@ impl Lease {
                 }
                 self.ask_around(now);
             }
-            LeaseMessage::Ask { at, .. } => self.grant(now, from, (boot, at)),
+            LeaseMessage::Ask { at, .. } => {
+                self.grant(now, from, (boot, at));
+                // The source polls, and may have started after it was asked.
+                let is_missed = self.renewal.as_ref().is_some_and(|it| !it.grantors.contains(&from));
+                if from == self.source && is_missed && !self.holds(now) {
+                    self.ask(now, (from, true));
+                }
+            }
             LeaseMessage::Grant { boot, at, left, warning_age, revoked } if boot == self.boot => {
                 self.warned_at = self.warned_at.max(warning_age.and_then(|age| at.checked_sub(age)));
                 if Guard::GrantsCarryRevocations.holds() {

@@ -136,3 +136,15 @@ fn a_warning_goes_round_a_dead_gatherer() {
         assert_eq!(cluster.run(2 * LEASE, |one, _| one > 0), [0].into());
     }
 }
+
+#[test]
+fn members_that_start_before_their_gatherer_wait_for_no_timer() {
+    let mut cluster = Cluster::new(10);
+    let weights = cluster.leases[0].weights.clone();
+    for id in (0..10).rev() {
+        cluster.leases[id] = Lease::new(MemberId(id as u32), BootId(1));
+        cluster.leases[id].follow_map(Time::ZERO, Some(weights.clone()), Some(MemberId(0)));
+        cluster.deliver(&|lower, _| lower >= id as u32);
+    }
+    assert!(cluster.leases.iter().all(|lease| lease.holds(Time::ZERO)));
+}
