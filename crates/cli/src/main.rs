@@ -1,6 +1,8 @@
+mod allocator;
+
 /// Members allocate several times for each write, on one thread, and free on another.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> std::process::ExitCode {
     ebb::main()
