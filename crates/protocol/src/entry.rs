@@ -143,6 +143,11 @@ impl Entry {
         Some(Self { position: read(&encoded)?.0, encoded })
     }
 
+    /// For bytes that are known to be sound. With any others, a later call may panic.
+    pub fn of_checked(encoded: Bytes) -> Self {
+        Self { position: take(&mut &encoded[..]).expect(SOUND), encoded }
+    }
+
     pub fn is_sound(encoded: &[u8]) -> bool {
         read(encoded).is_some()
     }
@@ -198,7 +203,7 @@ impl Entry {
             if part == count {
                 take::<Trailer>(&mut rest).expect(SOUND);
             }
-            let (key, change): BorrowedEffect = take(&mut rest)?;
+            let (key, change) = take_effect(&mut rest)?;
             let slice = |part| self.encoded.slice_ref(part);
             let value = match change {
                 Change::Delete => None,
@@ -243,21 +248,29 @@ impl Entry {
     }
 
     fn trailer(&self) -> Trailer {
-        read(&self.encoded).expect(SOUND).1
+        read_to_trailer(&mut &self.encoded[..]).expect(SOUND).1
     }
 }
 
 /// The position and the trailer of a sound entry.
 fn read(mut encoded: &[u8]) -> Option<(Position, Trailer)> {
-    let (position, count): (Position, u32) = take(&mut encoded)?;
-    for _ in 0..count {
-        take(&mut encoded).filter(|(key, _): &BorrowedEffect| key.len() <= MAX_KEY_BYTES)?;
-    }
-    let trailer = take(&mut encoded)?;
+    let head = read_to_trailer(&mut encoded)?;
     while !encoded.is_empty() {
-        take(&mut encoded).filter(|(key, _): &BorrowedEffect| receipt_slot(key).is_some())?;
+        take_effect(&mut encoded).filter(|(key, _)| receipt_slot(key).is_some())?;
     }
-    Some((position, trailer))
+    Some(head)
+}
+
+fn read_to_trailer(encoded: &mut &[u8]) -> Option<(Position, Trailer)> {
+    let (position, count): (Position, u32) = take(encoded)?;
+    for _ in 0..count {
+        take_effect(encoded).filter(|(key, _)| key.len() <= MAX_KEY_BYTES)?;
+    }
+    Some((position, take(encoded)?))
+}
+
+fn take_effect<'a>(bytes: &mut &'a [u8]) -> Option<BorrowedEffect<'a>> {
+    if bytes.is_empty() { None } else { take(bytes) }
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {

@@ -138,6 +138,13 @@ impl Memtable {
         }
     }
 
+    /// Finding a row takes four reads from memory, each waiting for the last. Those of different rows can overlap, if
+    /// nothing is written between them.
+    pub fn insert_together(&mut self, rows: &mut Vec<Row>) {
+        std::hint::black_box(rows.iter().filter_map(|row| self.find(row.rank, &row.key)).count());
+        self.insert(rows.drain(..));
+    }
+
     fn find(&self, rank: u64, key: &[u8]) -> Option<usize> {
         let place =
             self.places.find(Place::hash(rank as u32), |place| place.is_for(rank, key, &self.rows))?;

@@ -35,7 +35,7 @@ impl StoredEntry {
     }
 
     pub fn entry(&self) -> Entry {
-        Entry::parse(self.0.clone()).expect(CHECKED)
+        Entry::of_checked(self.0.clone())
     }
 }
 

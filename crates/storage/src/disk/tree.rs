@@ -18,6 +18,8 @@ use crate::memtable::{self, Memtable, Row};
 
 /// Runs this small all count as one size.
 const SMALL_RUN_BYTES: u64 = 256 << 10;
+/// About as many reads from memory as a core keeps under way.
+const ROWS_TOGETHER: usize = 16;
 
 pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, BadTable>> + 'a>;
 
@@ -162,23 +164,25 @@ impl Tree {
 
     /// Returns their cost.
     pub fn apply_all<'a>(&mut self, entries: impl Iterator<Item = &'a StoredEntry>) -> u64 {
-        let (cost, last) =
-            entries.fold((0, None), |(cost, _), entry| (cost + self.apply(entry), Some(entry)));
-        self.applied_checksum = last.map_or(self.applied_checksum, |last| last.entry().checksum());
-        cost
-    }
-
-    fn apply(&mut self, stored: &StoredEntry) -> u64 {
-        let entry = stored.entry();
-        assert_eq!(entry.position.index, self.applied + 1, "a tree takes each entry once, in order");
-        self.applied += 1;
-        if self.memtables.first().is_none_or(|newest| Arc::strong_count(newest) > 1) {
-            self.memtables.insert(0, Arc::default());
+        let (mut entries, mut rows, mut cost) = (entries.peekable(), Vec::new(), 0);
+        while let Some(stored) = entries.next() {
+            let entry = stored.entry();
+            assert_eq!(entry.position.index, self.applied + 1, "a tree takes each entry once, in order");
+            self.applied += 1;
+            cost += stored.head().cost;
+            let is_own = |row: &Row| self.own.as_ref().is_none_or(|own| own.contains(&row.rank));
+            rows.extend(memtable::rows_of(&entry, &mut self.clock).filter(is_own));
+            if entries.peek().is_none() {
+                self.applied_checksum = entry.checksum();
+            } else if rows.len() < ROWS_TOGETHER {
+                continue;
+            }
+            if self.memtables.first().is_none_or(|newest| Arc::strong_count(newest) > 1) {
+                self.memtables.insert(0, Arc::default());
+            }
+            Arc::make_mut(&mut self.memtables[0]).insert_together(&mut rows);
         }
-        let is_own = |row: &Row| self.own.as_ref().is_none_or(|own| own.contains(&row.rank));
-        Arc::make_mut(&mut self.memtables[0])
-            .insert(memtable::rows_of(&entry, &mut self.clock).filter(is_own));
-        stored.head().cost
+        cost
     }
 
     /// The table of each run that could hold `rank`, newest first.
