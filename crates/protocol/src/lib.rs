@@ -11,6 +11,7 @@ pub mod format;
 pub mod fragments;
 pub mod guard;
 mod ids;
+pub mod key_map;
 pub mod launch;
 pub mod lease;
 pub mod lineage;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use bytes::Bytes;
 use ebb_protocol::expiry::{Deadline, Now};
 use ebb_protocol::guard::Guard;
+use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::log::Effect;
 use ebb_protocol::map::Epoch;
 use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stamp, TOO_FEW_ZONES, Turn};
@@ -93,7 +94,7 @@ pub(crate) struct View<'a, S, R> {
     epoch: &'a Epoch,
     local: &'a mut Local<S, R>,
     overlay: &'a mut Overlay,
-    writes: BTreeMap<Bytes, Option<Value>>,
+    writes: KeyMap<Option<Value>>,
     receipts: Vec<Effect>,
     token_rows: BTreeMap<Bytes, Effect>,
     observed: u64,
@@ -120,7 +121,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             epoch,
             local,
             overlay,
-            writes: BTreeMap::new(),
+            writes: KeyMap::default(),
             receipts: Vec::new(),
             token_rows: BTreeMap::new(),
             observed: 0,
@@ -138,7 +139,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
     pub fn finish(mut self) -> (Vec<Effect>, Vec<Effect>, u64, Option<Effect>) {
         self.local.value_bytes_read += self.bytes_read;
         self.writes.keys().for_each(|key| self.local.watches.note_write(key));
-        let effects = self.writes.into_iter().map(|(key, value)| Effect { key, value }).collect();
+        let effects = self.writes.into_pairs().map(|(key, value)| Effect { key, value }).collect();
         self.receipts.extend(self.token_rows.into_values());
         let record = self.instant.filter(|_| self.needs_record);
         let record =
@@ -213,7 +214,7 @@ impl<S: Store, R> operation::Receipts for View<'_, S, R> {
     }
 
     fn discard(&mut self) {
-        self.writes.clear();
+        self.writes = KeyMap::default();
         self.token_rows.clear();
     }
 }

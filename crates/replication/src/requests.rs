@@ -114,14 +114,12 @@ impl<O: Operation> Waiters<O> {
         while let Some(write) = self.writes.pop_front_if(|write| write.index <= committed) {
             write.finish(local);
         }
-        for _ in 0..self.reads.len() {
-            let read = self.reads.pop_front().expect("counted");
-            if read.index <= committed && read.round <= confirmed_round {
-                read.finish(local);
-            } else {
-                self.reads.push_back(read);
-            }
+        // Rounds only rise along the queue, but a read that saw no uncommitted write passes one that did.
+        let mut uncommitted = Vec::new();
+        while let Some(read) = self.reads.pop_front_if(|read| read.round <= confirmed_round) {
+            if read.index <= committed { read.finish(local) } else { uncommitted.push(read) }
         }
+        uncommitted.into_iter().rev().for_each(|read| self.reads.push_front(read));
     }
 
     /// Answers the requests that a later epoch kept. Returns the others, which never took effect,

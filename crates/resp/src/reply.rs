@@ -146,8 +146,8 @@ fn write_number(marker: u8, number: impl itoa::Integer, out: &mut BytesMut) {
 }
 
 fn write_blob(marker: u8, bytes: &[u8], out: &mut BytesMut) {
+    out.reserve("$4294967295\r\n\r\n".len() + bytes.len());
     write_number(marker, bytes.len(), out);
-    out.reserve(bytes.len() + 2);
     out.put_slice(bytes);
     out.put_slice(b"\r\n");
 }

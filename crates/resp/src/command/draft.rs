@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use ebb_protocol::expiry::Now;
+use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::store::Damage;
 use ebb_protocol::token::Token;
@@ -40,8 +41,8 @@ impl From<Reply> for Stop {
 
 pub(crate) struct Draft<'a> {
     keys: &'a mut dyn Keys,
-    written: HashMap<Bytes, Option<Value>>,
-    read: HashMap<Bytes, Option<Value>>,
+    written: KeyMap<Option<Value>>,
+    read: KeyMap<Option<Value>>,
     tokens: HashMap<Token, Bytes>,
     kept_bytes: usize,
     rewritten_bytes: usize,
@@ -57,8 +58,8 @@ impl<'a> Draft<'a> {
     ) -> Result<Reply, Damage> {
         let mut draft = Self {
             keys,
-            written: HashMap::new(),
-            read: HashMap::new(),
+            written: KeyMap::default(),
+            read: KeyMap::default(),
             tokens: HashMap::new(),
             kept_bytes: 0,
             rewritten_bytes: 0,
@@ -68,7 +69,7 @@ impl<'a> Draft<'a> {
         match request(&mut draft) {
             Ok(reply) => {
                 draft.tokens.into_iter().try_for_each(|(token, kept)| draft.keys.keep_token(&token, kept))?;
-                draft.written.into_iter().for_each(|(key, value)| draft.keys.put(key, value));
+                draft.written.into_pairs().for_each(|(key, value)| draft.keys.put(key, value));
                 Ok(reply)
             }
             Err(Stop::Limit(error)) => Ok(Reply::error(error)),

@@ -11,6 +11,9 @@ use ebb_protocol::capacity::LOG_RESERVE_BYTES;
 
 use crate::disk::volume::{Kind, Volume};
 
+/// Most frames then take one call.
+const WRITE_BYTES: usize = 64 << 10;
+
 /// The log needs no mirror to go on, so one that can't be written is left as it is.
 pub struct Mirror(Option<File>);
 
@@ -24,7 +27,7 @@ impl Mirror {
     /// The pieces must be durable in the segment.
     pub fn write<'a>(&mut self, pieces: impl IntoIterator<Item = &'a [u8]>) {
         let write = |file: &File| {
-            let mut writer = BufWriter::new(file);
+            let mut writer = BufWriter::with_capacity(WRITE_BYTES, file);
             pieces.into_iter().try_for_each(|piece| writer.write_all(piece))?;
             writer.flush()
         };
