@@ -3,6 +3,7 @@
 
 usage: steady.py EBB [STEP...]
 A step is `load`, `restart`, `profile`, `pin`, `batch`, or words for the file that `switches.patch` reads.
+$STOCK, such as `w1,w64,r1,r64`, has `valkey-benchmark` send writes or reads of those depths instead.
 Figures are for one write: microseconds of processor time, with wake-ups in brackets, and bytes to the device.
 """
 
@@ -16,6 +17,7 @@ import time
 from collections import Counter
 from datetime import datetime
 from pathlib import Path
+from urllib.parse import urlparse
 
 MEMBERS = int(os.environ.get("MEMBERS", "90"))
 LOAD = os.environ.get(
@@ -88,6 +90,8 @@ def start_load(ebb: list[str], seconds: int) -> "subprocess.Popen[bytes]":
 
 
 def measure(ebb: list[str], home: str) -> str:
+    if "STOCK" in os.environ:
+        return stock_client(ebb, home)
     bench, roles = start_load(ebb, 4), processes(home)
     time.sleep(1.2)
     began, before = time.monotonic(), usage(roles, home)
@@ -104,6 +108,29 @@ def measure(ebb: list[str], home: str) -> str:
         f"{writes['perSecond'] / 1000:.0f}k/s p50 {writes['p50Ms']:.1f} p99 {writes['p99Ms']:.0f} "
         f"{used['all'] / count:.0f} us: {' '.join(parts)} {used['bytes'] / count:.0f} B"
     )
+
+
+def stock_client(ebb: list[str], home: str) -> str:
+    url = urlparse(subprocess.check_output([*ebb, "endpoint", "db"], text=True).strip())
+    client = f"valkey-benchmark -h {url.hostname} -p {url.port} -a {url.password} --cluster --csv --threads 8 -d 256 -r 20"
+    figures, roles = [], processes(home)
+    for load in os.environ["STOCK"].split(","):
+        before = usage(roles, home)
+        command = (
+            "set k:{tag}:__rand_int__ __data__"
+            if load[0] == "w"
+            else "get k:{tag}:__rand_int__"
+        )
+        line = f"{client} --duration 2 {'-c 512' if load[1] == '1' else '-c 64 -P 64'} -- {command}"
+        rate = float(
+            subprocess.check_output(line.split(), text=True)
+            .splitlines()[-1]
+            .split('","')[1]
+        )
+        figures.append(
+            f"{load} {rate / 1000:.0f}k {(usage(roles, home) - before)['all'] / rate / 2:.1f} us"
+        )
+    return ", ".join(figures)
 
 
 def restart(ebb: list[str], home: str) -> str:
