@@ -113,6 +113,11 @@ pub trait Operation {
     }
     fn run(&self, keys: &mut dyn Keys) -> Result<Self::Reply, Damage>;
 
+    /// Whether the reply says only that this run had no effect. That is true whatever is committed, and whoever leads.
+    fn is_refusal(_reply: &Self::Reply) -> bool {
+        false
+    }
+
     /// What a primary calls. An operation that may arrive twice uses the receipts around [`Self::run`].
     fn run_once(&self, shard: &mut dyn Receipts) -> Result<Self::Reply, Damage> {
         self.run(shard)

@@ -280,6 +280,9 @@ impl Leader {
         let Some(reply) = reply else {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };
+        if O::is_refusal(&reply) {
+            return local.reply(request.ticket, Outcome::Done(reply));
+        }
         let has_scanned = view.has_scanned;
         let (effects, receipts, observed, record) = view.finish();
         let observed = record.map_or(observed, |record| self.append(local, Vec::new(), None, &[record]));

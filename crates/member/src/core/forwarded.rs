@@ -99,6 +99,10 @@ impl<C: Command> Operation for Forwarded<C> {
         Ok(self.outcome(keys)?.map_or(Verdict::Done(Bytes::new()), verdict))
     }
 
+    fn is_refusal(verdict: &Verdict) -> bool {
+        matches!(verdict, Verdict::Early | Verdict::Late)
+    }
+
     fn run_once(&self, shard: &mut dyn Receipts) -> Result<Verdict, Damage> {
         self.settle_once(shard, |keys| self.outcome(keys))
     }
