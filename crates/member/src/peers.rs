@@ -123,6 +123,11 @@ async fn dial(member: Rc<Member>, to: MemberId, address: SocketAddr, link: Rc<Li
         Err(error) => {
             debug!("cannot reach member {to} at {address}: {error}");
             tokio::time::sleep(REDIAL_DELAY).await;
+            if member.node.borrow().routing().peer(to).is_some_and(|peer| peer.address != Some(address)) {
+                // Some were sent since it moved, and would otherwise wait for their resends.
+                member.peers.remove(to, &link);
+                link.queued.take().into_iter().for_each(|message| member.peers.send(&member, to, message));
+            }
         }
     }
     member.peers.remove(to, &link);

@@ -23,6 +23,8 @@ const RENEW_AT_AGE: Duration = Duration::from_secs(5);
 /// An older lease is renewed before it is passed on, so that a chain of members doesn't add up their ages.
 const SHARE_UP_TO_AGE: Duration = Duration::from_millis(2500);
 const RESEND: Duration = Duration::from_millis(500);
+/// Until a new process first hears from its source. Clients wait for that, and addresses are changing.
+const FIRST_RESEND: Duration = Duration::from_millis(40);
 /// How long the usual way is tried alone, and how much longer until a member that hears nobody polls.
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The same if the source answers, but has no lease yet. After a restart of every pod, more polls would only slow it.
@@ -147,6 +149,10 @@ impl Lease {
             (self.gatherer, self.source) = (Some(gatherer), gatherer);
             self.renewal.iter_mut().for_each(|renewal| renewal.resend_at = now);
         }
+        self.tick(now);
+    }
+
+    pub fn tick(&mut self, now: Time) {
         self.renew(now, self.unrecorded_since.is_some());
     }
 
@@ -177,7 +183,9 @@ impl Lease {
             *renewal = start(renewal.widens_at.min(now + patience));
         }
         if now >= renewal.resend_at {
-            renewal.resend_at = now + if now < renewal.widens_at { RESEND.min(patience) } else { RESEND };
+            let is_first = self.until.is_zero() && !renewal.grantors.contains(&self.source);
+            let usual = if is_first { FIRST_RESEND } else { RESEND.min(patience) };
+            renewal.resend_at = now + if now < renewal.widens_at { usual } else { RESEND };
             self.whom_to_ask(now).into_iter().for_each(|asked| self.ask(now, asked));
         }
         self.count_poll(now);

@@ -460,6 +460,9 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// Resends, reports and times out. Due every [`timing::TICK`].
     pub fn tick(&mut self) {
+        if !self.has_lease() {
+            self.with_lease(Lease::tick);
+        }
         let local = &mut self.local;
         let gap = local.since(std::mem::replace(&mut self.ticked, local.now));
         let lost = gap.saturating_sub(LONGEST_TICK);

@@ -148,3 +148,16 @@ fn members_that_start_before_their_gatherer_wait_for_no_timer() {
     }
     assert!(cluster.leases.iter().all(|lease| lease.holds(Time::ZERO)));
 }
+
+#[test]
+fn a_new_process_whose_ask_is_lost_asks_again_at_the_next_tick() {
+    let mut cluster = Cluster::new(10);
+    let weights = cluster.leases[0].weights.clone();
+    cluster.leases[5] = Lease::new(MemberId(5), BootId(1));
+    cluster.leases[5].follow_map(Time::ZERO, Some(weights), Some(MemberId(0)));
+    cluster.deliver(&|_, _| false);
+    cluster.now += crate::TICK;
+    cluster.leases[5].tick(cluster.now);
+    cluster.deliver(&|_, _| true);
+    assert!(cluster.leases[5].holds(cluster.now));
+}
