@@ -25,6 +25,7 @@ struct State {
     store_woke: Option<Instant>,
     turn_ends: Option<Instant>,
     last_batch: Option<Instant>,
+    has_long_turns: bool,
 }
 
 impl Batching {
@@ -33,8 +34,12 @@ impl Batching {
     }
 
     pub fn note_store_wake(&self) {
-        self.state().store_woke = Some(Instant::now());
-        self.store_woke.notify_one();
+        let mut state = self.state();
+        state.store_woke = Some(Instant::now());
+        if !state.has_long_turns {
+            drop(state);
+            self.store_woke.notify_one();
+        }
     }
 
     /// Called after each batch of work. Returns the time that a sync took, if one ended.
@@ -44,7 +49,7 @@ impl Batching {
         store.sync_cycle = cycle;
         let (pending, synced, next_sync) = (store.pending_sync(), store.synced(), store.next_sync());
         let mut state = self.state();
-        state.last_batch = Some(now);
+        (state.last_batch, state.has_long_turns) = (Some(now), core.sync_cycle().has_long_turns());
         let finished = state.awaited.take_if(|(sync, _)| *sync <= synced);
         if pending > synced {
             state.awaited.get_or_insert((pending, now));
@@ -54,7 +59,7 @@ impl Batching {
         finished.map(|(_, began)| state.store_woke.unwrap_or(now).saturating_duration_since(began))
     }
 
-    /// Called when the loop has nothing left to do. A finished sync ends the pause, because replies wait for it.
+    /// Called when the loop has nothing left to do. A finished sync ends a short pause, because replies wait for it.
     pub fn linger(&self) {
         let mut state = self.state();
         if let Some(pause) = state.turn_ends.take().and_then(|end| end.checked_duration_since(Instant::now()))

@@ -52,6 +52,11 @@ impl SyncCycle {
         self.length = CYCLE_PER_LOG.mul_f64((logs - 1.0).max(0.0)).min(LONGEST_CYCLE);
     }
 
+    /// Whether peers pause for so long that they would hardly hear of a sync's end any sooner.
+    pub fn has_long_turns(&self) -> bool {
+        self.length / TURNS_PER_CYCLE > 2 * USUAL_TURN
+    }
+
     /// How long the event loop may let work gather, if at all. The last turn before a sync ends just ahead of it.
     pub fn turn(&self, until_sync: Duration) -> Option<Duration> {
         self.waiting_since?;
