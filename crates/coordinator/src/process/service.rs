@@ -15,7 +15,7 @@ use ebb_net::{Channel, Handshake, NetError};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::Report;
-use ebb_protocol::launch::{CONTROL_NICENESS, COORDINATOR_MARK, TAKEN_OVER};
+use ebb_protocol::launch::{COORDINATOR_MARK, TAKEN_OVER};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -27,6 +27,9 @@ use crate::quorum::{Coordinator, Input, Output, RaftInput, RaftOutput, Settings,
 
 /// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.
 const LONGEST_GATHERING: Duration = Duration::from_millis(5);
+
+/// Three members' shares of a busy host. With more, a leader that is never idle starves them until it fails them over.
+const NICENESS: i32 = -5;
 
 type Arrival = (Handshake, std::net::TcpStream);
 
@@ -99,7 +102,7 @@ fn run(
     arrivals: &mut mpsc::UnboundedReceiver<Arrival>,
 ) -> io::Result<()> {
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
-    let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
+    let _ = rustix::process::setpriority_process(None, NICENESS);
     let (mut disk, mut found) =
         Disk::open(log_path(&shared.launch), shared.launch.marks.join(COORDINATOR_MARK))?;
     // Stopping would end the member's reads too.
