@@ -138,7 +138,7 @@ fn an_overload_is_served_at_the_peak_and_ends_with_its_load() {
     for (times, easy_requests) in [(2, 0), (5, 0), (10, 0), (5, 4)] {
         let mut gateway = Gateway { easy_requests, ..Gateway::new() };
         gateway.offer(PEAK / 2, 1000);
-        gateway.offer(times * PEAK, 1000 * times.max(5));
+        gateway.offer(times * PEAK, 3000);
         let during = gateway.offer(times * PEAK, 3000);
         assert!(during.served >= 3 * PEAK && during.slowest < Duration::from_secs(1), "{times}: {during:?}");
         assert!(during.refused > 0 && during.slowest_refusal.is_zero(), "{times}: {during:?}");
@@ -146,6 +146,16 @@ fn an_overload_is_served_at_the_peak_and_ends_with_its_load() {
         let after = gateway.offer(PEAK / 2, 1000);
         assert!(after.refused == 0 && after.slowest <= 2 * TICK, "{times}: {after:?}");
     }
+}
+
+#[test]
+fn a_violent_spike_leaves_no_backlog() {
+    let mut gateway = Gateway::new();
+    gateway.offer(PEAK / 2, 1000);
+    gateway.offer(20 * PEAK, 1000);
+    gateway.offer(PEAK / 2, 2000);
+    let after = gateway.offer(PEAK / 2, 1000);
+    assert!(after.refused == 0 && after.slowest <= 2 * TICK, "{after:?}");
 }
 
 #[test]

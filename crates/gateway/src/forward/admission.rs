@@ -37,7 +37,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         true
     }
 
-    pub(super) fn admit_probes(&mut self, shell: &impl Shell<O>) {
+    pub(super) fn sweep_windows(&mut self, shell: &impl Shell<O>) {
+        let overdue = self.windows.overdue(|id| self.requests[&id].arrived, self.now);
+        overdue.into_iter().for_each(|id| self.finish(id, Reply::Overloaded));
         self.windows.probes(self.now).into_iter().for_each(|id| self.release(id, true, shell));
     }
 
@@ -51,7 +53,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
         }
     }
 
-    /// A short pipeline is refused whole or not at all, since its client has little use for a part.
+    /// A short pipeline that meets an overload is refused whole, since its client has little use for a part.
     fn admit_burst(&mut self, Burst { client: client_id, requests, sending }: Burst, shell: &impl Shell<O>) {
         let Some(client) = self.clients.get_mut(&client_id) else { return };
         let window_of = |id| {

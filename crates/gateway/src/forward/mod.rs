@@ -538,7 +538,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.links.values_mut().for_each(|link| link.date_reading(now));
         if self.sweep_at.take_if(|at| *at <= now).is_some() {
             self.sweep();
-            self.admit_probes(shell);
+            self.sweep_windows(shell);
         }
         if std::mem::take(&mut self.are_routes_stale) {
             self.follow_routes(shell);

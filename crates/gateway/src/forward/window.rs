@@ -3,8 +3,8 @@
 //! A window holds what its member answers in [`TARGET`], whatever limits that member. The rest is *held* at the gateway,
 //! where a client that leaves takes its requests along, and where a refusal costs the member nothing and leaves no doubt.
 //!
-//! Only a request that has just come is refused, and only if those ahead of it would take too long at the rate at which
-//! the member is answering. A stall lengthens what counts as too long, so its backlog is served.
+//! A request is refused as it comes, if those ahead of it would take too long at the rate at which the member is
+//! answering. A stall lengthens what counts as too long, so its backlog is served.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -215,6 +215,13 @@ impl Windows {
         let windows = self.holding.iter().map(|id| &self.all[id]);
         let stuck = windows.filter(|it| it.is_silent(now) && now >= it.entered_at + it.silence(now) / 3);
         stuck.filter_map(|it| it.short.keys().next_back().or(it.bulk.keys().next_back()).copied()).collect()
+    }
+
+    /// What piled up before an overload was found, and would now only keep later requests out.
+    pub fn overdue(&self, arrival: impl Fn(RequestId) -> Time, now: Time) -> Vec<RequestId> {
+        let overloaded = self.holding.iter().map(|id| &self.all[id]).filter(|it| now < it.overloaded_until);
+        let is_overdue = |id: &RequestId| now > arrival(*id) + 2 * TARGET;
+        overloaded.flat_map(|it| it.short.keys().copied().take_while(&is_overdue)).collect()
     }
 
     /// Returns all held requests, since they may now belong elsewhere. A stalled member's backlog may go to any other.
