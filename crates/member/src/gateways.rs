@@ -6,12 +6,13 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ebb_gateway::wire::{Answer, Forward};
+use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_net::{FrameReader, LinkSocket, NetError, frame};
 use ebb_resp::Request;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 use tracing::debug;
 
 use crate::core::LinkId;
@@ -19,6 +20,19 @@ use crate::member::Member;
 use crate::turns::Turns;
 
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
+/// A larger request stays in its socket until there is room for it, and only so many bytes of them are read at once.
+const LARGE_BYTES: usize = 256 << 10;
+const INTAKE_BYTES: usize = 12 << 20;
+/// A gateway that stops in the middle of one holds up the others for no longer.
+const LONGEST_INTAKE: Duration = Duration::from_secs(1);
+
+struct Intake(Semaphore);
+
+impl Default for Intake {
+    fn default() -> Self {
+        Self(Semaphore::new(INTAKE_BYTES))
+    }
+}
 
 #[derive(Default)]
 struct Link {
@@ -31,6 +45,7 @@ pub struct Gateways {
     links: RefCell<FxHashMap<LinkId, Rc<Link>>>,
     last_link: Cell<LinkId>,
     flushed: Notify,
+    intake: Intake,
     pub turns: Turns,
     pub sent_bytes: Cell<u64>,
     pub received_bytes: Cell<u64>,
@@ -42,6 +57,10 @@ impl Gateways {
             let mut queued = link.queued.borrow_mut();
             if queued.is_empty() {
                 link.has_queued.notify_one();
+            }
+            if let Verdict::Done(reply) | Verdict::Preview { reply, .. } = &answer.verdict {
+                // Or the fields after a huge reply would have all of it copied again.
+                queued.reserve(reply.len() + 2 * size_of::<Answer>());
             }
             frame::encode(answer, &mut queued).expect("replies are limited to far less than a frame");
         }
@@ -79,14 +98,15 @@ async fn read_requests(
     let mut frames = FrameReader::new(socket);
     let mut busy_since = member.now();
     loop {
-        let mut next: Option<Forward<Request>> = frames.next().now_or_never().transpose()?;
-        if next.is_none() {
-            next = Some(frames.next().await?);
+        if frames.next_length().now_or_never().transpose()?.is_none() {
+            frames.next_length().await?;
             busy_since = member.now();
         }
         while !member.node.borrow().has_room_for(link) {
             gateways.flushed.notified().await;
         }
+        let (first, _permit) = read_request(member, &mut frames).await?;
+        let mut next = Some(first);
         gateways.turns.wait().await;
         while let Some(forward) = next {
             let mut core = member.feed();
@@ -99,6 +119,24 @@ async fn read_requests(
             next = if gateways.turns.is_over() { None } else { frames.buffered()? };
         }
     }
+}
+
+/// A large one comes with a permit, to be kept until the core has taken it.
+async fn read_request<'a>(
+    member: &'a Member,
+    frames: &mut FrameReader<&LinkSocket>,
+) -> Result<(Forward<Request>, Option<SemaphorePermit<'a>>), NetError> {
+    let length = frames.next_length().await?;
+    if length > LARGE_BYTES {
+        let permit = member.gateways.intake.0.acquire_many(length.min(INTAKE_BYTES) as u32).await.ok();
+        while !member.node.borrow().has_room_for_large() {
+            member.gateways.flushed.notified().await;
+        }
+        if let Ok(request) = timeout(LONGEST_INTAKE, frames.next()).await {
+            return Ok((request?, permit));
+        }
+    }
+    Ok((frames.next().await?, None))
 }
 
 async fn write_answers(

@@ -86,6 +86,16 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
+    /// The size of the next message, before most of a large one is read. Cancelling loses nothing.
+    pub async fn next_length(&mut self) -> Result<usize, NetError> {
+        loop {
+            if let Some(length) = self.buffer.first_chunk() {
+                return Ok(u32::from_le_bytes(*length) as usize);
+            }
+            self.fill().await?;
+        }
+    }
+
     /// The next message if it has been read already, for callers that take messages in batches.
     pub fn buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, FrameError> {
         let Some((message, used)) = decode(&self.buffer)? else { return Ok(None) };

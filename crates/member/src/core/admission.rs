@@ -36,6 +36,8 @@ const SMALL_REQUEST_BYTES: usize = 16 << 10;
 const BUSY_HALVINGS: f64 = 12.0;
 /// For a link's waiting requests, and again for its unsent answers.
 const LINK_BYTES: usize = 8 << 20;
+/// Links are many, so past this many in all of them no large request is read.
+const WAITING_BYTES: usize = 12 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// So that a long line doesn't hold up heartbeats.
 const STARTS_IN_A_BATCH: usize = 1024;
@@ -189,6 +191,10 @@ impl<C: Command> Admission<C> {
 
     pub fn has_room_for(&self, link: LinkId) -> bool {
         self.links.get(&link).is_none_or(|link| link.waiting_bytes.max(link.unsent_bytes) < LINK_BYTES)
+    }
+
+    pub fn has_room_for_large(&self) -> bool {
+        self.links.values().map(|link| link.waiting_bytes).sum::<usize>() < WAITING_BYTES
     }
 
     pub fn note_unsent(&mut self, link: LinkId, bytes: usize) {

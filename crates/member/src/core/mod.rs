@@ -336,6 +336,11 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.admission.has_room_for(link)
     }
 
+    /// Whether to read a large request, from any link.
+    pub fn has_room_for_large(&self) -> bool {
+        self.admission.has_room_for_large()
+    }
+
     /// Says how many bytes of answers a link has yet to send.
     pub fn note_unsent(&mut self, link: LinkId, bytes: usize) {
         self.admission.note_unsent(link, bytes);
