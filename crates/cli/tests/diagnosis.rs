@@ -120,3 +120,26 @@ fn the_slow_log_has_a_write_that_waited_for_a_slow_disk_but_not_its_value() {
     let replies = [(); 3].map(|()| connection.receive().unwrap());
     assert_eq!(replies, [Value::Integer(1), Value::Status("OK".into()), Value::Integer(0)]);
 }
+
+#[test]
+fn status_names_an_overload_for_as_long_as_it_lasts() {
+    let ebb = Ebb::with_three_members(4);
+    let mut connection = connect(&ebb, "db", 0);
+    let is_named =
+        || ebb.status("db")["warnings"].to_string().contains("overloaded: clients send more writes");
+    ebb.ok("chaos slow all --disk 300ms");
+    eventually("the disks to slow a write", || {
+        let began = std::time::Instant::now();
+        call(&mut connection, "INCR {hot}");
+        (began.elapsed().as_millis() >= 300).then_some(())
+    });
+    let loader = std::thread::spawn(move || {
+        let value = support::noise(1, 100_000);
+        (0..300).for_each(|key| connection.send(&["SET", &format!("{{hot}}{key}"), &value]).unwrap());
+        (0..300).all(|_| connection.receive().unwrap() == Value::Status("OK".into()))
+    });
+    eventually("the warning", || is_named().then_some(()));
+    ebb.ok("chaos heal");
+    assert!(loader.join().unwrap(), "a bulk load is never refused");
+    eventually("the warning to go", || (!is_named()).then_some(()));
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ebb_gateway::forward::{ClientId, Forwarder, Patience, Reply, Sending, Shell, Submission, Tag};
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
-use ebb_protocol::operation::{Keys, Operation, Session};
+use ebb_protocol::operation::{HOLD, Keys, Operation, Session};
 use ebb_protocol::store::Damage;
 use ebb_protocol::{MemberId, Time};
 use serde::Serialize;
@@ -52,6 +52,8 @@ struct Outside {
     delay: Duration,
     queue: VecDeque<(Time, CopyId)>,
     answers: BTreeMap<Time, Vec<(CopyId, Duration)>>,
+    /// As it does with requests that wait for its disk.
+    gives_back: bool,
     tally: Tally,
 }
 
@@ -120,11 +122,18 @@ impl Gateway {
                 self.submit([(self.clients % u64::from(EASY)) as u16].into_iter(), Sending::Begins);
                 self.submit(EASY..EASY + self.easy_requests, Sending::Begins);
             }
+            while let Some((came, id)) =
+                self.outside.queue.pop_front_if(|(came, _)| self.outside.gives_back && now >= *came + HOLD)
+            {
+                self.outside.serve(came, id);
+            }
             if let Some((came, id)) = self.outside.queue.pop_front_if(|_| !self.outside.is_stalled) {
                 self.outside.serve(came, id);
             }
             for (id, queued) in self.outside.answers.remove(&now).unwrap_or_default() {
-                let (verdict, serials) = (Verdict::Done("+OK\r\n".into()), Default::default());
+                let is_late = self.outside.gives_back && queued >= HOLD;
+                let verdict = if is_late { Verdict::Late } else { Verdict::Done("+OK\r\n".into()) };
+                let serials = Default::default();
                 self.core.receive(self.outside.primary, Answer { id, verdict, clock: now, serials, queued });
             }
             self.core.flush(&mut self.outside);
@@ -156,6 +165,17 @@ fn a_violent_spike_leaves_no_backlog() {
     gateway.offer(PEAK / 2, 2000);
     let after = gateway.offer(PEAK / 2, 1000);
     assert!(after.refused == 0 && after.slowest <= 2 * TICK, "{after:?}");
+}
+
+#[test]
+fn dear_requests_that_a_wide_window_let_in_do_not_go_round_for_long() {
+    let mut gateway = Gateway::new();
+    gateway.outside.gives_back = true;
+    gateway.submit(EASY..EASY + 5000, Sending::Bulk);
+    gateway.offer(0, 100);
+    gateway.offer(100 * PEAK, 100);
+    gateway.offer(0, 2000);
+    assert!(gateway.outside.queue.is_empty());
 }
 
 #[test]

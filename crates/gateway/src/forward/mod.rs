@@ -524,6 +524,17 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 request.preview = Some((digest, reply));
                 stream.note_progress();
             }
+            Verdict::Late
+                if queued >= HOLD
+                    && request.copies_in_doubt == 0
+                    && self.windows.refuses_given_back(
+                        &request.claim,
+                        self.now.saturating_sub(request.arrived),
+                        self.now,
+                    ) =>
+            {
+                return self.finish(id, Reply::Overloaded);
+            }
             Verdict::Late => stream.note_progress(),
             Verdict::Early | Verdict::Uncertain | Verdict::AsPreviewed(_) => {}
         }

@@ -201,6 +201,20 @@ impl Windows {
         }
     }
 
+    /// Whether to refuse a request that its member has given back, after this long, for the length of its queue. A window
+    /// that was sized by cheap requests lets in far too many dear ones, which would otherwise go round for long.
+    pub fn refuses_given_back(&mut self, claim: &Claim, waited: Duration, now: Time) -> bool {
+        let State::Inside(id, _) = claim.state else { return false };
+        let window = self.window(id);
+        let is_overfull = window.load > 2 * window.limit + claim.cost && now >= window.drained_at;
+        let is_refused =
+            is_overfull && !claim.is_bulk && (waited > LONGEST_WAIT || now < window.overloaded_until);
+        if is_refused {
+            window.overloaded_until = now + OVERLOAD_LASTS;
+        }
+        is_refused
+    }
+
     /// A held request for which there is room. It is to leave, and then to enter.
     pub fn next_due(&mut self) -> Option<RequestId> {
         let id = *self.holding.iter().find(|id| self.all[id].load < self.all[id].limit)?;
