@@ -13,6 +13,8 @@ A reply of over 9 MiB is not stored in a receipt.
 
 **Cost.** Large writes wait for each other sooner, also behind a shard that is stalled. A member whose flushes hang stops syncing, and is left out like any hung disk.
 
-**Still open.** On a busy machine, one member reached 323 MiB in one run of four. The others peaked at 247 to 258. It isn't traced, and the script is marked as expected to fail.
+**A second cause.** On a busy machine, one member still reached 323 MiB in one run of four. The limit on waiting requests was for each link, and a link could hold two more in its reader. A large request now stays in its socket until
+under 12 MiB wait in all. The highest peak went from 298 MiB in one run to 276, 258, 268 and 295, and with 48 clients on two keys from 289 to 231. The failure itself didn't recur before the change, so this cause is inferred.
+Sizing a reply's frame beforehand took the transaction's peak from between 242 and 298 to between 208 and 221. The price is that a stalled shard with 36 MiB of writes holds up every link whose next request is large.
 
 **Tests.** `no_write_is_synced_while_memory_is_full_...` in `crates/storage/tests/storage/space.rs`, and `regressions/outage/large_writes_pass_memory_bound.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: on a busy machine, now and then.
 """A member needs at most cacheSize plus 256 MiB, which is 320 MiB by default, with the largest requests too (S10, C12).
 
   1. One client sends one transaction that reads 64 MiB of values and sets one small key.

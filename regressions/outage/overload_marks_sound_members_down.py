@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """200 members on 50 hosts share six processors with far more load than they can serve, and shrink to 120.
 
 Nothing is at fault, so no member may be marked down, replaced for a stall or sidelined. Those on the host of the
-coordinators' leader still are, now and then. With `--control` there is no load.
+coordinators' leader are the likeliest. With `--control` there is no load.
 """
 
 import re

@@ -1,0 +1,73 @@
+# Ending an overload when its load ends
+
+## The problem
+
+After 10 s of too many cold reads, nothing was answered within a second for 45 s, though those clients had gone. A member's queue was bounded by bytes, some 55,000 small reads a link,
+and nothing told it that a client had left. Large writes and scans did the same.
+
+Every figure here is from `experiments/overload/goodput.py`, with debug builds, which are optimised, and volumes in memory. Other work kept the machine's load average between 60 and 190, and it shared the cluster's processors.
+So a peak moved by a quarter within one run, and figures over 100% are that noise. Each cell is one run, unless it lists several.
+
+## Where the queue should be
+
+| Option | Verdict |
+| --- | --- |
+| In the member, with cancellations and a limit on each queue's delay | Weighed on paper. A request waits in its socket, for the disk, for room, and then for replicas, and the last can't be dropped. Each needs a detector. A refusal costs the overloaded process time, has carried its whole body there, and makes the slot's later writes `Early` |
+| Refuse at the gateway while a link's oldest request is late | On paper. The signal lags, so at five times the peak the wait swings up to five times the target. It also refuses in a stall |
+| **A window for each member at the gateway, and a queue in front of it** | Built. One rule covers every bottleneck. Leaving costs no message, and a refused request has never left, so it can't have run |
+
+A window is sized by Little's law: the load when a request was sent, times 250 ms over the time that it took. Only the slowest recent answer may widen it, or cache hits would hide the cold reads' queue.
+A slow disk or link is slow at any load, and would close such a window altogether. So it stays at 64 KiB unless the member says that the request *queued*.
+
+Reads got no lifetime on the gateway's clock, since the harm comes from clients that leave long before their 30 s. A member gives back what has waited 500 ms, and the gateway, which knows, sends it again or doesn't.
+
+## Who is refused
+
+The error is `UNCERTAIN not run`, on which [no client resends](pipeline-order.md). A request is held before it gets its number, so a refusal leaves no gap.
+
+- **A bulk load isn't.** `redis-cli --pipe` and a shared connection at five times the peak give the same history: a socket that is never empty. Refusing the first loses data that its user expects to be loaded. So both are slowed down.
+- **A stall's backlog isn't.** A silence adds its length to the wait that is allowed, and that fades in eight times as long. A failover passes it to every window, since the backlog moves.
+- Overload begins at a wait of 1 s, and not at the 250 ms to which it is then held, so that a saturating benchmark gets no errors.
+
+## What went wrong
+
+The share of the peak that was answered in time, over 12 s at five times the peak:
+
+| Step | Cold reads | 32 KiB writes | Scans |
+| --- | --- | --- | --- |
+| Before | 35% | 3% | 30% |
+| Windows with a floor of 256 KiB, or none if most of the time was queueing | 99% | 20% | 29% |
+| A floor of 64 KiB, and a stall must be four times the usual gap | | 33% | |
+| Below the floor, go by the queueing time alone | | 7% | 41% |
+| Probe only a silent window, and put a silence in a surge down to load | | 105% | 126% |
+| Refuse what piled up before the overload was found | 107% | 88% | 51% |
+| Refuse what an overfull window gets back | | | 87% |
+
+Before, none of the three was normal within the 5 s that were watched, and after the reads and scans no key could be read back in the next 12 s. Now each is within 1 s, and the median refusal takes 1 ms.
+
+We had reasoned about busy links. With 24 event loops and 10 members, a window saw 5 requests a second. A probe every 100 ms, meant to get past a stalled shard, was then twice the member's rate. And every ordinary gap passed for a stall,
+whose excuses added up until nothing was refused. The first version also promised to serve whatever it had let in. That kept a violent spike alive for ten times its length.
+
+Small writes, with the members on one processor and the gateways on others, gave 102%, with refusals in 52 ms. Our first runs gave 6%, which was the generator: one thread couldn't offer 78,000 requests a second.
+
+Connections that are shared get their replies in order, so a refusal waits behind the request before it. Cold reads on 100 gave 120%, with refusals in 431 ms. Small writes on 1,200 gave 105%, with refusals in 792 ms and 31% of all replies late, and were normal in 2 s.
+An earlier run gave 14%. It lacked the refusal of what had piled up, and its connections were new, so their own windows of 16 closed and made bulk loads of them. The two weren't measured apart.
+
+A shrink of 15 members to 9 on two processors, at twice the peak and with every pod deleted, took 21 and 17 s and lost nothing (`shrink_ends_under_overload.py`).
+
+## What is missed
+
+**Where gateways are the bottleneck, or share its processors, small writes miss the four fifths.** That gave 17% and 19%, though with the generator that was too slow. A refusal is a read and a write on a socket. At an estimated 20 µs against a write's 150,
+refusing four in five leaves 38% at best. Only leaving requests unread would do better, and a client then gets no answer. It was normal within 2 s.
+
+## The cost
+
+By `perf`, under pipelines on five members, the windows' functions take 0.3% of the gateways' and members' processor time for writes, and 0.5% for reads. A request carries up to 12 bytes more, and its answer 2 to 6.
+
+## Clusters in turn
+
+A quiet cluster's request waited for whole batches of a busy one, twice. Shorter batches would have cost the busy one its large packets, and a thread for each cluster would have split the limit on connections. So a cluster's round is now cut into slices of 60 µs, only while the thread is shared,
+and its packets still leave at the round's end. The pacer's pause is off meanwhile, which [gained pipelines 10%](gateway.md#what-the-hop-costs). What the slices cost wasn't measured.
+
+In `noisy_cluster_slows_a_quiet_one.py`, at a load average of 95, the quiet median went from 1.1 ms to 4.0 before, to 2.9 now, and to 1.2 with the noise at another gateway. At 190 it went from 2.0 to 10.1, and twice from 7.4 to under 11.
+**So "at most double" is not shown.** A thread that never sleeps is preempted on such a machine, which no slice mends. It needs a quiet one.
