@@ -14,8 +14,8 @@ use serde::Serialize;
 use super::{App, http_status};
 use crate::lookup::{self, in_member_order};
 
-/// Enough for the list of a full gateway's clients.
-const MOST_QUERY_BYTES: usize = 128 << 20;
+/// Enough for a gateway's list of 60,000 clients.
+const MOST_QUERY_BYTES: usize = 16 << 20;
 
 pub fn routes() -> Router {
     // A join is as large as the labels on its host's disk, and a host that is refused could never shrink them.
