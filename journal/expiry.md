@@ -18,7 +18,7 @@ Only the last of these was built whole. The simulator runs the first two by swit
 The last needs no command, because accepting a jump changes only the offset, and so no key's life. That also makes it safe to accept one after a day. Expiry needn't stop during a jump either: only the jump is held.
 
 A process's own monotonic clock was the first idea. It loses the time of every restart, and each loss makes all later `EXAT`s late or moves every `EXPIRETIME`. A machine's uptime, with its kernel's boot id, outlasts
-the deletion of every pod. In the audit's `clocks` and `splits` stories, none of 5,040 reads found a key late or early.
+the deletion of every pod. In the audit's `clocks` and `splits` stories, none of 5,040 reads found a key late or early. Nor did 600 simulated runs.
 
 Two histories can't be told apart: the machines were off for a year, or they restarted at once with a time server that is a year ahead. The shard assumes the second for the keys that it has, and the first for new Unix times.
 
@@ -61,6 +61,8 @@ counts as being in a transaction, and none of 3,350 passed. The script's first v
 
 `INCRBYFLOAT` uses 80-bit floats in software, since with 64 bits and Valkey's format `0.1` would print as `0.10000000000000001`. The slowest input found takes 0.26 ms, so a request may have 1,024.
 `SETRANGE` can make 8 MiB from 30 bytes, so its padding counts as part of the request.
+
+An `MGET` across slots of 30 large values hung at first. The gateway counts a reply as unread until its next write to the socket, and a part that is kept for the join leads to no write.
 
 Django's `set_many` is a `MULTI` across slots. Running its parts separately would be a wrong answer to any client that relies on `MULTI`, so it stays refused.
 

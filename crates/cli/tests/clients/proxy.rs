@@ -38,6 +38,21 @@ fn proxied_clients_notice_neither_a_shrink_nor_the_deletion_of_every_pod() {
 }
 
 #[test]
+fn an_mget_across_slots_is_answered_up_to_the_limit_on_a_reply_and_refused_past_it() {
+    let (_ebb, url) = crate::small_cluster();
+    let mut client = log_in_as_proxy(&url);
+    let mget = Vec::from_iter("MGET a b c d e f g h i j k l m n o p".split(' '));
+    for key in &mget[1..] {
+        assert_eq!(client.call(&["SETRANGE", key, "7999999", key]).unwrap(), Value::Integer(8_000_000));
+    }
+    assert!(
+        matches!(client.call(&mget).unwrap(), Value::Error(error) if error.starts_with("ERR reply is too large"))
+    );
+    let Value::Array(values) = client.call(&mget[..9]).unwrap() else { panic!("eight values fit") };
+    assert!(values.iter().map(|value| &value.text().unwrap()[7_999_999..]).eq(mget[1..9].iter().copied()));
+}
+
+#[test]
 fn each_proxied_increment_counts_once_and_in_order_while_pods_are_killed_under_it() {
     let (ebb, url) = cluster();
     let (url, stopping, rounds) = (&url, &AtomicBool::new(false), &AtomicI64::new(0));

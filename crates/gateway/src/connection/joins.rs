@@ -19,6 +19,10 @@ impl Joins {
         self.open.insert(first, (parts, join));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }

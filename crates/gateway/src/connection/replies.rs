@@ -157,6 +157,10 @@ impl Replies {
         self.reserve(WINDOW_BYTES, false, now)
     }
 
+    pub fn is_joining(&self) -> bool {
+        !self.joins.is_empty()
+    }
+
     pub fn note_write(&mut self, tag: Tag) {
         if let Place::Awaited { is_write, .. } = &mut self.places[(tag - self.first_tag) as usize] {
             *is_write = true;

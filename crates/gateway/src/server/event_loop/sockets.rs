@@ -70,6 +70,11 @@ impl Sockets {
         let came = self.clients[client as usize].connection.replies.fill(tag, reply);
         self.pacer.note_reply(self.now - came);
         self.review(client as usize);
+        // The forwarder counts a reply as unread until the next write, and a join may leave nothing to write.
+        let (key, client) = (client as usize, &mut self.clients[client as usize]);
+        if client.connection.replies.is_joining() && !std::mem::replace(&mut client.is_unsent, true) {
+            self.unsent_clients.push(key);
+        }
     }
 
     pub fn remove_link(&mut self, key: usize) -> Link {
