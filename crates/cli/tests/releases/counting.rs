@@ -1,4 +1,4 @@
-//! A connection to each gateway and to the endpoint, which counts with no pause and never reconnects.
+//! A connection to each gateway and to the endpoint, which counts steadily and never reconnects.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,7 +10,7 @@ use ebb_check::{Endpoint, Value};
 use crate::support::{eventually, gateways, log_in_as_proxy};
 
 /// This many increments are always under way.
-const DEPTH: i64 = 8;
+const DEPTH: i64 = 64;
 
 pub struct Counting {
     is_over: Arc<AtomicBool>,
@@ -19,17 +19,24 @@ pub struct Counting {
 
 impl Counting {
     pub fn start(url: &str) -> Counting {
-        let (Endpoint { address, password }, is_over) =
+        let (Endpoint { address: endpoint, password }, is_over) =
             (Endpoint::parse(url).unwrap(), Arc::<AtomicBool>::default());
         let hosts = eventually("three gateways", || Some(gateways(url)).filter(|all| all.len() >= 3));
         let start = |address| {
             let (mut connection, is_over) =
                 (log_in_as_proxy(&format!("redis://:{password}@{address}")), is_over.clone());
+            // A library's connection has more to it than a proxy's.
+            if address != endpoint {
+                connection.call(&["AUTH", &password]).unwrap();
+                connection.call(&["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]).unwrap();
+            }
             let request = ["INCR".into(), format!("count at {address}")];
             std::thread::spawn(move || {
                 (0..DEPTH).for_each(|_| connection.send(&request).unwrap());
                 let mut longest = Duration::ZERO;
                 for count in (1..).take_while(|_| !is_over.load(Relaxed)) {
+                    // Requests then arrive while others are under way, and so are left for a successor to parse.
+                    std::thread::sleep(Duration::from_micros(500));
                     let began = Instant::now();
                     assert_eq!(connection.call(&request).unwrap(), Value::Integer(count), "at {address}");
                     longest = longest.max(began.elapsed());
@@ -37,7 +44,7 @@ impl Counting {
                 longest
             })
         };
-        Counting { counters: hosts.into_iter().chain([address]).map(start).collect(), is_over }
+        Counting { counters: hosts.into_iter().chain([endpoint]).map(start).collect(), is_over }
     }
 
     /// Fails if a connection closed, or if an increment failed, ran twice or changed its place.

@@ -1,7 +1,9 @@
 //! Releases that fail, and crashes in mid-upgrade.
 
+use ebb_check::Value;
+
 use crate::counting::Counting;
-use crate::support::{BINARY, Ebb, check, eventually};
+use crate::support::{BINARY, Ebb, check, eventually, log_in_as_proxy};
 use crate::{assert_all_run, go_to, next, upgrade, with_line};
 
 /// Returns why it was rolled back.
@@ -35,6 +37,25 @@ fn a_release_that_fails_before_the_clusters_turn_is_rolled_back_by_itself() {
         ("abort agent", "the agent of a-1"),
         ("abort gateway", "the gateway of a-1"),
     ]);
+}
+
+#[test]
+fn a_watch_outlasts_its_gateway() {
+    let ebb = Ebb::with_three_members(4);
+    let [mut quiet, mut overtaken] = ["quiet", "changed"].map(|key| {
+        let mut connection = log_in_as_proxy(&ebb.endpoint("db"));
+        connection.call(&["WATCH", key]).unwrap();
+        connection
+    });
+    // The endpoint changes its program twice, and no member does.
+    is_rolled_back(&ebb, "abort agent");
+    quiet.call(&["SET", "changed", "1"]).unwrap();
+    let run = |connection: &mut ebb_check::Connection, key| {
+        [&["MULTI"][..], &["INCR", key], &["EXEC"]].map(|command| connection.call(command).unwrap())[2]
+            .clone()
+    };
+    assert_eq!(run(&mut quiet, "quiet"), Value::Array(vec![Value::Integer(1)]));
+    assert_eq!(run(&mut overtaken, "changed"), Value::Null);
 }
 
 #[test]

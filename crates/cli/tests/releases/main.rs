@@ -58,6 +58,21 @@ fn upgrade(ebb: &Ebb, arguments: &str) {
     ebb.ok("wait --all --timeout 120s");
 }
 
+/// Writes until the members of `db` have a new table. The function that it returns reads all of that back.
+fn write_a_table(ebb: &Ebb, prefix: &'static str) -> impl FnOnce() + use<> {
+    let volumes = ebb.list("get volumes");
+    let data = Path::new(text(&volumes[0]["path"])).join("data");
+    let files = || std::fs::read_dir(&data).unwrap().map(|file| file.unwrap().path());
+    let newest_table = || files().filter(|file| file.extension() == Some("table".as_ref())).max();
+    let (mut connection, before) = (log_in_as_proxy(&ebb.endpoint("db")), newest_table());
+    let (key, value) = (move |number| format!("{{one shard}}{prefix}{number}"), support::noise(2, 256 << 10));
+    let write = |number| connection.call(&["SET", &key(number), &value]).unwrap();
+    let count = (0..).take_while(|_| newest_table() == before).map(write).collect::<Vec<_>>().len();
+    move || {
+        (0..count).for_each(|it| assert!(connection.call(&["GET", &key(it)]).unwrap().text() == Some(&value)))
+    }
+}
+
 fn go_to(program: &str) -> String {
     format!("--to {program} --soak 1s")
 }
@@ -74,13 +89,9 @@ fn a_fleet_goes_forward_back_and_forward_for_good_and_no_connection_notices() {
     // One is in a transaction, one in a request, and one has left its replies unread.
     let [mut queuing, mut sending, mut unread] = [(); 3].map(|()| log_in_as_proxy(&url));
     let id = queuing.call(&["CLIENT", "ID"]).unwrap();
-    for command in [
-        &["CLIENT", "SETNAME", "ana"][..],
-        &["WATCH", "t"],
-        &["MULTI"],
-        &["ONCE", "t", "token"],
-        &["INCRBY", "t", "7"],
-    ] {
+    for command in
+        [&["CLIENT", "SETNAME", "ana"][..], &["MULTI"], &["ONCE", "t", "token"], &["INCRBY", "t", "7"]]
+    {
         queuing.call(command).unwrap();
     }
     sending.send_bytes(b"*3\r\n$3\r\nSET\r\n$4\r\nhalf\r\n$6\r\nabc").unwrap();
@@ -94,7 +105,9 @@ fn a_fleet_goes_forward_back_and_forward_for_good_and_no_connection_notices() {
         [&version_of(&next()), &version_of(BINARY)]
     );
     assert!(ebb.fails(3, "upgrade --finalize").contains("left out other"));
+    let read_back = write_a_table(&ebb, "on trial");
     upgrade(&ebb, "--rollback");
+    read_back();
     assert_all_run(&ebb, BINARY);
 
     ebb.ok(&format!("upgrade {} --at-once 2", go_to(&next())));
@@ -104,8 +117,10 @@ fn a_fleet_goes_forward_back_and_forward_for_good_and_no_connection_notices() {
     upgrade(&ebb, "--finalize");
     assert!(ebb.fails(3, "upgrade --rollback").contains("finalized"));
     assert!(ebb.fails(3, &format!("upgrade --to {BINARY}")).contains("older"));
+    let read_back = write_a_table(&ebb, "final");
     ebb.ok("delete pods --all");
     ebb.ok("wait --all --timeout 120s");
+    read_back();
     assert_all_run(&ebb, &next());
 
     let ok = Value::Status("OK".into());

@@ -108,6 +108,7 @@ impl<S> Connection<S> {
         self.last_read = now.saturating_sub(snapshot.read_ago);
         snapshot.held_for.into_iter().for_each(|held| self.hold.note(now.saturating_sub(held)));
         self.input.push(&snapshot.unparsed);
+        self.bytes_read = snapshot.unparsed.len() as u64;
         self.needs_bytes = snapshot.unparsed.is_empty();
         if snapshot.has_run_requests {
             // It stands for those, and adds nothing to the output.
