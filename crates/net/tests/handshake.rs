@@ -39,7 +39,7 @@ async fn answer_to(bytes: &[u8]) -> Vec<u8> {
 async fn hello_of(dialler: &Endpoint, wanted: MemberId) -> Vec<u8> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let record = async {
-        let mut hello = vec![0; 75];
+        let mut hello = vec![0; 77];
         listener.accept().await.unwrap().0.read_exact(&mut hello).await.unwrap();
         hello
     };
