@@ -28,6 +28,7 @@ A lookup takes blocks from the process's cache, and from the kernel's if `mincor
 The simulator now makes real reads fail as pending, where it only delayed a request. That found two faults at once: a line that was listed twice, and a rehearsal that showed an operation some keys and not others.
 
 Looks at files' names for a proof, the notes of suspect tables and the measuring of files to remove have left the loop too. Syncs, manifests and stamps already had threads.
+`event_loop_touches_no_file` follows the loop with `strace` through writes, reads, a scan and a shrink.
 
 ## A wrong guess
 

@@ -1,7 +1,7 @@
 //! mimalloc, behind a short stack of freed blocks for each small size and thread.
 //!
 //! mimalloc goes through a whole page before it uses a freed block again. Where processes share a core, each block has
-//! left the cache by then. The block that was freed last hasn't. See `journal/cost-of-a-write.md`.
+//! left the cache by then. The block that was freed last hasn't. See `journal/rooflines-of-requests.md`.
 
 #![allow(unsafe_code)]
 
