@@ -337,6 +337,15 @@ impl Leader {
         !rows.is_empty()
     }
 
+    pub fn resume_sweep<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) {
+        if self.serving_since.is_some() && self.stage == Stage::Active && self.epoch.takes_writes() {
+            let rows = self.overlay.tokens.resume_sweep(&mut local.store, local.now, budget);
+            if !rows.is_empty() {
+                self.append(local, Vec::new(), None, &rows);
+            }
+        }
+    }
+
     pub fn clock_jump(&self) -> Option<i64> {
         self.overlay.clock.jump
     }

@@ -43,6 +43,8 @@ pub struct Node<S, O: Operation> {
     /// Requests that came before the first map.
     unrouted: VecDeque<Request<O>>,
     requests: u64,
+    /// What is left of the last heartbeat's budget.
+    rows_to_sweep: usize,
     deferred: Vec<Deferred<O>>,
     ticked: Time,
     /// `None` if the leader was last told that there are none.
@@ -104,6 +106,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             fence: Fence::default(),
             unrouted: VecDeque::new(),
             requests: 0,
+            rows_to_sweep: 0,
             deferred: Vec::new(),
             ticked: now,
             copies_reported_at: None,
@@ -438,8 +441,9 @@ impl<S: Store, O: Operation> Node<S, O> {
         let (mut budget, mut swept) = (Budget::new(&has_time), Vec::new());
         for (id, shard) in &mut self.shards.all {
             swept.extend(shard.sweep_receipts(&mut self.local, &mut budget).then_some(*id));
+            self.local.await_reads(*id);
         }
-        self.local.await_reads(None);
+        self.rows_to_sweep = budget.rows;
         self.finish_reads();
         swept.iter().for_each(|id| _ = self.shards.touch(*id));
         !swept.is_empty()
@@ -447,7 +451,10 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     fn finish_reads(&mut self) {
         for shard in self.local.awaited.take_done(self.local.now) {
-            self.shards.touch(shard).read_done(&mut self.local);
+            let mut budget = Budget::new(&|| true);
+            budget.rows = self.rows_to_sweep;
+            self.shards.touch(shard).read_done(&mut self.local, &mut budget);
+            self.rows_to_sweep = budget.rows;
         }
     }
 

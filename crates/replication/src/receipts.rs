@@ -67,7 +67,7 @@ pub(crate) struct Receipts {
 
 /// What is left of one sweep, in all shards together. Rows may be large, so a count of them is not enough.
 pub(crate) struct Budget<'a> {
-    rows: usize,
+    pub rows: usize,
     has_time: &'a dyn Fn() -> bool,
 }
 
@@ -76,9 +76,13 @@ impl<'a> Budget<'a> {
         Self { rows: SWEPT_ROWS, has_time }
     }
 
+    pub fn is_left(&self) -> bool {
+        self.rows > 0 && (self.has_time)()
+    }
+
     /// Returns whether it allows the reads.
     pub fn spend(&mut self, rows: usize) -> bool {
-        let is_left = self.rows > 0 && (self.has_time)();
+        let is_left = self.is_left();
         self.rows = self.rows.saturating_sub(rows);
         is_left
     }

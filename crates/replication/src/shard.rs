@@ -310,7 +310,11 @@ impl<O: Operation> Shard<O> {
     }
 
     /// The disk has given something that it waited for.
-    pub fn read_done<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+    pub fn read_done<S: Store>(&mut self, local: &mut Local<S, O::Reply>, budget: &mut Budget) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.resume_sweep(local, budget);
+            local.await_reads(self.id);
+        }
         for (from, term, ask) in std::mem::take(&mut self.unanswered) {
             self.asked(local, from, term, ask);
         }

@@ -136,8 +136,27 @@ impl Tokens {
             self.since_logged = Duration::ZERO;
         }
         // A new primary waits a step before it reads, and so does one that met damage, which the store reports.
-        let loaded = if ends_step { self.load(store).ok() } else { self.sweep };
-        let Some(before) = loaded.filter(|sweep| sweep.pass != Pass::Unneeded) else { return Vec::new() };
+        if ends_step {
+            let _ = self.load(store);
+        }
+        self.sweep_due_slots(store, now, budget, gap, ends_step)
+    }
+
+    /// Goes on with that, once a page that was pending has been read.
+    pub fn resume_sweep(&mut self, store: &mut impl Store, now: Time, budget: &mut Budget) -> Vec<Effect> {
+        self.sweep_due_slots(store, now, budget, Duration::ZERO, false)
+    }
+
+    fn sweep_due_slots(
+        &mut self,
+        store: &mut impl Store,
+        now: Time,
+        budget: &mut Budget,
+        gap: Duration,
+        ends_step: bool,
+    ) -> Vec<Effect> {
+        let Some(window) = self.window else { return Vec::new() };
+        let Some(before) = self.sweep.filter(|sweep| sweep.pass != Pass::Unneeded) else { return Vec::new() };
 
         let pass_length = window / PASSES_PER_WINDOW;
         let slot_length = pass_length / self.slots.len() as u32;
@@ -149,18 +168,14 @@ impl Tokens {
                 break;
             };
             let page_bytes = if sweep.cursor == first_rank(slot) { FIRST_PAGE_BYTES } else { PAGE_BYTES };
-            if !budget.spend(page_bytes.div_ceil(BYTES_PER_READ)) {
+            if !budget.is_left() {
                 break;
             }
             swept_bytes += page_bytes;
             let Ok(next) = self.sweep_page(store, &mut sweep, page_bytes, (window, now), &mut rows) else {
-                // The other slots that are due are read meanwhile.
-                let later = (slot + 1..self.slots.end).take(self.due.div_duration_f64(slot_length) as usize);
-                for slot in later.take_while(|_| budget.spend(1)) {
-                    let _ = store.rows(self.shard, &(first_rank(slot), Bytes::new()), FIRST_PAGE_BYTES);
-                }
                 break;
             };
+            budget.spend(page_bytes.div_ceil(BYTES_PER_READ));
             sweep.cursor = next.filter(|next| Token::ranks(slot).contains(next)).unwrap_or_else(|| {
                 self.due -= slot_length;
                 first_rank(slot + 1)

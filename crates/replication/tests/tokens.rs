@@ -77,3 +77,16 @@ fn the_window_goes_on_from_one_primary_to_the_next() {
     }
     assert_eq!(tokens(&mut cluster, 1), 0);
 }
+
+#[test]
+fn a_sweep_goes_on_as_soon_as_the_disk_has_given_its_page() {
+    let mut cluster = with_window(10);
+    for _ in 0..300 {
+        cluster.store(1).miss_after(0);
+        cluster.wait(ebb_replication::TICK, ebb_replication::TICK);
+    }
+    assert_eq!(tokens(&mut cluster, 1), 1);
+    cluster.store(1).finish_reads();
+    cluster.run();
+    assert_eq!(tokens(&mut cluster, 1), 0);
+}

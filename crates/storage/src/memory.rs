@@ -495,6 +495,7 @@ impl Store for MemoryStore {
     }
 
     fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage> {
+        self.misses.check()?;
         let end = self.sharding().ranks(shard).end;
         self.read(shard, |replica| replica.page(from, end, max_bytes))
     }
