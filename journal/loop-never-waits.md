@@ -30,10 +30,13 @@ The simulator now makes real reads fail as pending, where it only delayed a requ
 Looks at files' names for a proof, the notes of suspect tables and the measuring of files to remove have left the loop too. Syncs, manifests and stamps already had threads.
 `event_loop_touches_no_file` follows the loop with `strace` through writes, reads, a scan and a shrink.
 
-## A wrong guess
+## Wrong guesses
 
 We first asked the kernel's cache with `RWF_NOWAIT` alone. `abandoned_reads_outlast_an_overload` then gave no answer for 12 s after its clients had gone. Such a read refuses to wait, but the kernel starts it anyway, so every request
 queued at the device, past our 16 threads and beyond recall. Hence `mincore`, at one more system call for each block.
+
+Reading the change again showed two more. The sweep of tokens would have got one page for each heartbeat, so it now goes on when the page arrives. And a proof's twenty quick looks would have started 16 threads in every member
+of a fleet, so threads now start one after another.
 
 That pipeline's test now passes in 13 s with its setup, on a busy machine, where its last pass took 56 s.
 

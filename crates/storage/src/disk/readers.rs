@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Condvar, Mutex, Weak};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -12,7 +12,7 @@ use ebb_protocol::store::BackgroundRead;
 use super::volume::stop;
 
 const THREADS: usize = 16;
-const LINGER: Duration = Duration::from_secs(10);
+const LINGER: Duration = Duration::from_secs(3);
 /// While results of this size wait to be used, each thread rests between two reads. It can't stop, since their callers
 /// may need another result first.
 const MOST_UNUSED_BYTES: usize = 32 << 20;
@@ -33,6 +33,7 @@ struct Queue {
     arrivals: u64,
     threads: usize,
     idle_threads: usize,
+    is_starting_one: bool,
 }
 
 /// Gives a result and its size.
@@ -84,7 +85,8 @@ impl Readers {
         })
     }
 
-    fn serve(&self) {
+    fn serve(self: &Arc<Self>) {
+        self.queue.lock().unwrap().is_starting_one = false;
         while let Some(read) = self.next() {
             let work = read.upgrade().and_then(|read| read.work.lock().unwrap().take());
             let Some(((result, bytes), read)) = work.map(|work| work()).zip(read.upgrade()) else { continue };
@@ -101,7 +103,7 @@ impl Readers {
     }
 
     /// A thread that gets `None` no longer counts.
-    fn next(&self) -> Option<Weak<Read>> {
+    fn next(self: &Arc<Self>) -> Option<Weak<Read>> {
         let mut queue = self.queue.lock().unwrap();
         queue.idle_threads += 1;
         let (mut queue, _) =
@@ -109,7 +111,21 @@ impl Readers {
         let next = queue.reads.pop_first().map(|(_, read)| read);
         queue.idle_threads -= 1;
         queue.threads -= usize::from(next.is_none());
+        self.add_thread_if_needed(queue);
         next
+    }
+
+    /// Threads start one after another, so a burst of quick reads is over before there are many.
+    fn add_thread_if_needed(self: &Arc<Self>, mut queue: MutexGuard<Queue>) {
+        if queue.reads.len() <= queue.idle_threads || queue.threads == THREADS || queue.is_starting_one {
+            return;
+        }
+        let readers = self.clone();
+        match std::thread::Builder::new().name("ebb-read".into()).spawn(move || readers.serve()) {
+            Ok(_) => (queue.threads, queue.is_starting_one) = (queue.threads + 1, true),
+            Err(_) if queue.threads > 0 => {}
+            Err(error) => stop("a thread can't start (check the limit on processes, ulimit -u)", error),
+        }
     }
 }
 
@@ -129,16 +145,10 @@ impl BackgroundRead for Read {
         queue.arrivals += 1;
         let place = (waiting_since, queue.arrivals);
         queue.reads.insert(place, Arc::downgrade(&self));
-        if queue.reads.len() <= queue.idle_threads {
-            drop(queue);
+        let has_idle_thread = queue.idle_threads > 0;
+        self.readers.add_thread_if_needed(queue);
+        if has_idle_thread {
             self.readers.has_work.notify_one();
-        } else if queue.threads < THREADS {
-            let readers = self.readers.clone();
-            match std::thread::Builder::new().name("ebb-read".into()).spawn(move || readers.serve()) {
-                Ok(_) => queue.threads += 1,
-                Err(_) if queue.threads > 0 => {}
-                Err(error) => stop("a thread can't start (check the limit on processes, ulimit -u)", error),
-            }
         }
     }
 
