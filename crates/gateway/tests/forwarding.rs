@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Patience, Reply, Shell, Submission, Tag, Unread};
 use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_protocol::operation::{Keys, Operation, Serials, Session, TOO_FEW_ZONES};
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 use ebb_protocol::{MemberId, Time};
 use serde::Serialize;
 
@@ -42,7 +42,7 @@ impl Operation for Op {
         !matches!(self, Op::Set(..))
     }
 
-    fn run(&self, _: &mut dyn Keys) -> Result<(), Damage> {
+    fn run(&self, _: &mut dyn Keys) -> Result<(), ReadError> {
         unreachable!("a gateway runs nothing")
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_gateway::forward::{ClientId, Forwarder, Patience, Reply, Sending, Shell, Submission, Tag};
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
 use ebb_protocol::operation::{HOLD, Keys, Operation, Session};
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 use ebb_protocol::{MemberId, Time};
 use serde::Serialize;
 
@@ -30,7 +30,7 @@ impl Operation for Write {
         true
     }
 
-    fn run(&self, _: &mut dyn Keys) -> Result<(), Damage> {
+    fn run(&self, _: &mut dyn Keys) -> Result<(), ReadError> {
         unreachable!("a gateway runs nothing")
     }
 }

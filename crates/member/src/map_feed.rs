@@ -14,7 +14,7 @@ use ebb_protocol::control::Report;
 use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::slots::slot_of_rank;
-use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::store::{ReadError, Store};
 use ebb_protocol::waits::SlowPart;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::Routing;
@@ -172,7 +172,7 @@ async fn count_old_receipts(member: &Member) {
         let lane = found.get(&shard).unwrap_or(&0) + 1;
         let value =
             node.is_serving(shard).then(|| node.store_mut().get(shard, &old_receipt_key(slot, lane)))?;
-        if value != Err(Damage::Pending) {
+        if value != Err(ReadError::Pending) {
             value.ok()??;
             found.insert(shard, lane);
         }

@@ -9,7 +9,7 @@ use ebb_protocol::operation::{Keys, Lifetime, Operation, Serials, Session, Stamp
 use ebb_protocol::recovery::{Decision, next_era};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::first_rank;
-use ebb_protocol::store::{Damage, Ranks, Store};
+use ebb_protocol::store::{Ranks, ReadError, Store};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
 use ebb_replication::Output;
 use ebb_storage::{MemoryDisk, MemoryStore};
@@ -34,7 +34,7 @@ impl Operation for Op {
         self.writes.is_some()
     }
 
-    fn run(&self, keys: &mut dyn Keys) -> Result<Bytes, Damage> {
+    fn run(&self, keys: &mut dyn Keys) -> Result<Bytes, ReadError> {
         let key = Bytes::from(self.slot.to_string());
         let before = keys.get(&key)?.unwrap_or_default();
         self.writes.into_iter().for_each(|value| keys.set(key.clone(), Some(value.into())));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ebb_gateway::wire::{CopyId, Forward};
 use ebb_member::core::Command;
 use ebb_protocol::operation::{Keys, Operation, Session, Stamp};
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 
 use crate::member::Input;
 use crate::world::Event;
@@ -29,7 +29,7 @@ impl Operation for Request {
         self.is_write
     }
 
-    fn run(&self, keys: &mut dyn Keys) -> Result<(), Damage> {
+    fn run(&self, keys: &mut dyn Keys) -> Result<(), ReadError> {
         if self.is_write {
             keys.set(Bytes::from_static(b"key"), Some(Bytes::from_static(b"value")));
         }

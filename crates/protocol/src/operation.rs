@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::expiry::Now;
-use crate::store::{Damage, KeyPage};
+use crate::store::{KeyPage, ReadError};
 use crate::token::Token;
 use crate::value::Value;
 
@@ -27,34 +27,34 @@ pub const SMALL_REPLY_BYTES: usize = 4 << 10;
 /// One shard's keys as its primary sees them: pending writes and the operation's own are included.
 pub trait Keys {
     /// `None` if the key has expired, too.
-    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage>;
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError>;
     /// `None` deletes.
     fn put(&mut self, key: Bytes, value: Option<Value>);
     /// These two do the same without the header.
-    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         Ok(self.value(key)?.map(|value| value.bytes))
     }
     fn set(&mut self, key: Bytes, value: Option<Bytes>) {
         self.put(key, value.map(Into::into));
     }
     /// It stands still while an operation runs. It fails while the replicas' clocks can't be read.
-    fn now(&mut self) -> Result<Now, Damage>;
+    fn now(&mut self) -> Result<Now, ReadError>;
     /// The key's version. Two calls, on any primaries, give the same one only if no write of the key came between them.
     fn watch(&mut self, key: &[u8]) -> u64;
     /// What was kept with a token of `ONCE`, if its window is still open.
-    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage>;
+    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, ReadError>;
     /// Keeps a token, atomically with the operation's writes.
-    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage>;
+    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), ReadError>;
     /// See [`crate::store::Store::scan`]. At the end of the shard, the next rank may be the next shard's first.
-    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
+    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError>;
 }
 
 /// The same, with the receipts of the requests that have run.
 pub trait Receipts: Keys {
-    fn recall(&mut self, stamp: &Stamp) -> Result<Recall, Damage>;
+    fn recall(&mut self, stamp: &Stamp) -> Result<Recall, ReadError>;
     /// Records a numbered request that is [`Recall::Due`], atomically with its writes. Nothing may fail after this.
     /// With no receipt, it only drops those that are no longer needed.
-    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage>;
+    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError>;
     /// Whether a numbered request that is [`Recall::Due`] may follow those of other gateways. `serial` is a new one.
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced>;
     /// Takes back all that the operation has written to keys and tokens.
@@ -111,7 +111,7 @@ pub trait Operation {
     fn may_return_values(&self) -> bool {
         false
     }
-    fn run(&self, keys: &mut dyn Keys) -> Result<Self::Reply, Damage>;
+    fn run(&self, keys: &mut dyn Keys) -> Result<Self::Reply, ReadError>;
 
     /// Whether the reply says only that this run had no effect. That is true whatever is committed, and whoever leads.
     fn is_refusal(_reply: &Self::Reply) -> bool {
@@ -119,7 +119,7 @@ pub trait Operation {
     }
 
     /// What a primary calls. An operation that may arrive twice uses the receipts around [`Self::run`].
-    fn run_once(&self, shard: &mut dyn Receipts) -> Result<Self::Reply, Damage> {
+    fn run_once(&self, shard: &mut dyn Receipts) -> Result<Self::Reply, ReadError> {
         self.run(shard)
     }
 

@@ -23,7 +23,7 @@ pub fn held_log_room(least: u64, tree_bytes: u64) -> u64 {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Damage {
+pub enum ReadError {
     /// Stored bytes failed a checksum or couldn't be read.
     #[error("shard {shard} is damaged on this disk: {cause}")]
     Damaged { shard: ShardId, cause: String },
@@ -154,7 +154,7 @@ pub enum Salvage<Copy> {
 /// Counts a process's syncs, from 1.
 pub type SyncId = u64;
 
-/// All of a member's replicas. No call waits for the disk: a read that would fails with [`Damage::Pending`].
+/// All of a member's replicas. No call waits for the disk: a read that would fails with [`ReadError::Pending`].
 /// Every change is visible at once,
 /// and durable when [`Store::synced`] reaches the [`Store::pending_sync`] read after it. A crash keeps
 /// some prefix of the changes that weren't durable yet. What a store recovers is durable before it is used.
@@ -179,7 +179,7 @@ pub trait Store {
     fn append(&mut self, shard: ShardId, entries: &[Entry]);
     /// Entries from `from`, which is above the log's base: at least one, if there is one, and more up
     /// to about `max_bytes`. Recent entries come from memory.
-    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage>;
+    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, ReadError>;
     /// The log's checksum at an index that it has, if that is known without an entry. It is at a full replica's commit
     /// point, and at the base of a log that has no entries.
     fn kept_checksum(&self, shard: ShardId, index: u64) -> Checksum;
@@ -210,15 +210,15 @@ pub trait Store {
     }
 
     /// Committed values of a full replica.
-    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage>;
+    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError>;
     /// The same without the header.
-    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         Ok(self.value(shard, key)?.map(|value| value.bytes))
     }
     /// The same for a row of receipts, which no key can name, and which scans and counts of keys leave out.
-    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage>;
+    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
-    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
+    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError>;
 
     /// Whether some of a full replica's tree failed a read or a checksum, and hasn't passed since. No call hides a
     /// hole: one that needs what was there fails, and all others work as ever. A restart, a split and a copy keep it.
@@ -229,14 +229,14 @@ pub trait Store {
     /// The last entry in a part of the log that failed in the same way, or 0.
     fn last_unreadable_entry(&self, shard: ShardId) -> u64;
     /// A full replica's rows up to about `max_bytes`, or up to its next hole. It fails if `from` is in one.
-    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage>;
+    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, ReadError>;
     /// Starts or goes on mending a tree that has holes. Returns from where it needs another replica's rows, if it does.
     fn mend(&mut self, shard: ShardId) -> Option<Place>;
     /// Takes such rows, unless they are newer than the commit point. Rows that are older than the tree's files count
     /// as a layer.
     fn fill_hole(&mut self, shard: ShardId, page: RowPage);
     /// What a tree that has no [`Self::rows`] at `from` can still read there, above and below its bad files.
-    fn layers(&mut self, _shard: ShardId, _from: &Place, _max_bytes: usize) -> Result<Vec<Layer>, Damage> {
+    fn layers(&mut self, _shard: ShardId, _from: &Place, _max_bytes: usize) -> Result<Vec<Layer>, ReadError> {
         Ok(Vec::new())
     }
     /// Keeps another replica's layer, and fills the hole once the layers leave out no entry.
@@ -249,7 +249,7 @@ pub trait Store {
         shard: ShardId,
         from: &Place,
         max_bytes: usize,
-    ) -> Result<Option<RowPage>, Damage>;
+    ) -> Result<Option<RowPage>, ReadError>;
     /// Starts or goes on with a mend of the whole committed tree that leaves the replica as it is. The result is a copy
     /// at `position`. A commit starts it again, and [`Self::mend`] calls it off.
     fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<Self::Copy>;

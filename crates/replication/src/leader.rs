@@ -17,7 +17,7 @@ use ebb_protocol::log::{Effect, Entry, EntryId, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Forced, Proposal, Replica};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::read_back::Exclusion;
-use ebb_protocol::store::{Damage, PendingRead, Store};
+use ebb_protocol::store::{PendingRead, ReadError, Store};
 use ebb_protocol::{BootId, COPIES, MemberId, Time};
 
 use crate::candidate::Candidate;
@@ -266,7 +266,7 @@ impl Leader {
         self.overlay.tokens.window = local.once_window;
         let mut view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
         let mut reply = match request.operation.run_once(&mut view) {
-            Err(Damage::Pending) => return deferred.push(self.defer(local, request)),
+            Err(ReadError::Pending) => return deferred.push(self.defer(local, request)),
             reply => reply.ok(),
         };
         if let Some(reason) = view.lacks_the_time {

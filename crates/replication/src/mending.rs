@@ -20,7 +20,7 @@ use std::time::Duration;
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Held, better_log, catch_up_from, logs_of, next_era, readable_log, rebuild};
-use ebb_protocol::store::{Damage, Place, Store, SyncId};
+use ebb_protocol::store::{Place, ReadError, Store, SyncId};
 use ebb_protocol::{EpochNumber, MemberId, Time};
 
 use crate::leader::Leader;
@@ -151,7 +151,7 @@ impl Helping {
         let mut in_hole = None;
         if has_tree && (connects || next_era(last.epoch) == era) {
             let page = local.store.rows(shard, &hole.from, BATCH_BYTES);
-            if matches!(page, Err(Damage::Pending)) {
+            if matches!(page, Err(ReadError::Pending)) {
                 return;
             } else if let Ok(page) = page {
                 local.answer(primary, term, Answer::Rows(page));

@@ -13,7 +13,7 @@ use ebb_protocol::log::Effect;
 use ebb_protocol::map::Epoch;
 use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stamp, TOO_FEW_ZONES, Turn};
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{Damage, KeyPage, Store};
+use ebb_protocol::store::{KeyPage, ReadError, Store};
 use ebb_protocol::token::Token;
 use ebb_protocol::value::Value;
 use ebb_protocol::{ShardId, Time};
@@ -45,7 +45,7 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     /// For a primary that begins to serve.
-    pub fn of_uncommitted(store: &mut impl Store, shard: ShardId, tokens: Tokens) -> Result<Self, Damage> {
+    pub fn of_uncommitted(store: &mut impl Store, shard: ShardId, tokens: Tokens) -> Result<Self, ReadError> {
         let mut overlay =
             Self { tokens, clock: ShardClock::new(store.clock(shard).cloned()), ..Self::default() };
         let mut next = store.state(shard).committed + 1;
@@ -147,7 +147,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
         (effects, self.receipts, self.observed, record)
     }
 
-    fn look_up(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
+    fn look_up(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
         if let Some(value) = self.writes.get(key) {
             return Ok(value.clone());
         }
@@ -168,7 +168,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
         }
     }
 
-    fn has_passed(&mut self, deadline: Deadline) -> Result<bool, Damage> {
+    fn has_passed(&mut self, deadline: Deadline) -> Result<bool, ReadError> {
         if deadline.get() < self.overlay.clock.logged_millis() {
             self.observed = self.observed.max(self.overlay.clock.index);
             return Ok(true);
@@ -181,9 +181,9 @@ impl<'a, S: Store, R> View<'a, S, R> {
         Ok(has_passed)
     }
 
-    fn fail(&mut self, reason: &'static str) -> Damage {
+    fn fail(&mut self, reason: &'static str) -> ReadError {
         self.lacks_the_time = Some(reason);
-        Damage::Damaged { shard: self.shard, cause: reason.into() }
+        ReadError::Damaged { shard: self.shard, cause: reason.into() }
     }
 
     fn last_index(&self) -> u64 {
@@ -192,7 +192,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
 }
 
 impl<S: Store, R> operation::Receipts for View<'_, S, R> {
-    fn recall(&mut self, stamp: &Stamp) -> Result<Recall, Damage> {
+    fn recall(&mut self, stamp: &Stamp) -> Result<Recall, ReadError> {
         // What it learns may rest on any entry so far, and so must not be told until they are all committed.
         self.observed = self.last_index();
         let recall = self.overlay.receipts.recall(&mut self.local.store, self.shard, stamp)?;
@@ -202,7 +202,7 @@ impl<S: Store, R> operation::Receipts for View<'_, S, R> {
         Ok(recall)
     }
 
-    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage> {
+    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError> {
         let entry = (self.shard, self.last_index() + 1);
         self.receipts = self.overlay.receipts.keep(&mut self.local.store, entry, (*stamp, turn), receipt)?;
         self.overlay.made.push_back((entry.1, self.local.now));
@@ -220,7 +220,7 @@ impl<S: Store, R> operation::Receipts for View<'_, S, R> {
 }
 
 impl<S: Store, R> Keys for View<'_, S, R> {
-    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
         let value = self.look_up(key)?;
         self.bytes_read += value.as_ref().map_or(0, Value::size);
         Ok(value)
@@ -231,7 +231,7 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         self.writes.insert(key, value);
     }
 
-    fn now(&mut self) -> Result<Now, Damage> {
+    fn now(&mut self) -> Result<Now, ReadError> {
         self.instant = self.instant.or_else(|| self.overlay.clock.read(self.local, &self.epoch.replicas));
         self.instant.map(Instant::now).ok_or_else(|| self.fail(NO_CLOCKS))
     }
@@ -241,20 +241,20 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         self.local.watches.version(key, stale)
     }
 
-    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
+    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, ReadError> {
         self.observed = self.last_index();
         let reply = self.overlay.tokens.reply(&mut self.local.store, token)?;
         self.bytes_read += reply.as_ref().map_or(0, Bytes::len);
         Ok(reply)
     }
 
-    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage> {
+    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), ReadError> {
         let rows = self.overlay.tokens.rows_for(&mut self.local.store, token, reply, self.local.now)?;
         self.token_rows.extend(rows.into_iter().flatten().map(|row| (row.key.clone(), row)));
         Ok(())
     }
 
-    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError> {
         let KeyPage { mut keys, deadlines, mut next_rank } =
             self.local.store.scan(self.shard, from_rank, limit)?;
         for (place, deadline) in deadlines.into_iter().rev() {

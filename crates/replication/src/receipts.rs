@@ -30,7 +30,7 @@ use bytes::Bytes;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Effect;
 use ebb_protocol::operation::{MANY_RECEIPTS, RENEWAL_SECONDS, Recall, Receipt, Session, Stamp, Turn};
-use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::store::{ReadError, Store};
 use ebb_protocol::{ShardId, Time};
 use rustc_hash::FxHashMap;
 
@@ -139,7 +139,7 @@ impl Receipts {
         store: &mut S,
         shard: ShardId,
         stamp: &Stamp,
-    ) -> Result<Recall, Damage> {
+    ) -> Result<Recall, ReadError> {
         let now = self.listened;
         let (list, mut stored) = self.open(store, shard, stamp.slot)?;
         let (known, mut last) = (list.seat_of(stamp.session), 0);
@@ -177,7 +177,7 @@ impl Receipts {
         (shard, index): (ShardId, u64),
         (Stamp { slot, session, .. }, turn): (Stamp, Turn),
         receipt: Option<&Receipt>,
-    ) -> Result<Vec<Effect>, Damage> {
+    ) -> Result<Vec<Effect>, ReadError> {
         let (mut rows, now) = (Vec::with_capacity(1), self.listened);
         let (list, mut stored) = self.open(store, shard, slot)?;
         let known = list.seat_of(session);
@@ -250,7 +250,7 @@ impl Receipts {
                     if !is_due || !budget.spend(SWEPT_SEAT_COST) {
                         continue;
                     }
-                    if matches!(list.cells(&mut stored, seat), Err(Damage::Pending)) {
+                    if matches!(list.cells(&mut stored, seat), Err(ReadError::Pending)) {
                         is_pending = true;
                         continue;
                     }
@@ -276,7 +276,7 @@ impl Receipts {
             } else if let Some(slot) = slots.clone().nth(self.searched).filter(|_| budget.spend(1)) {
                 if !self.slots.contains_key(&slot) {
                     match self.open(store, shard, slot).map(|(list, _)| list.first_heard()) {
-                        Err(Damage::Pending) => break,
+                        Err(ReadError::Pending) => break,
                         Ok(None) => _ = self.slots.remove(&slot),
                         _ => {}
                     }
@@ -294,7 +294,7 @@ impl Receipts {
         store: &'a mut S,
         shard: ShardId,
         slot: u16,
-    ) -> Result<(&'a mut List, Stored<'a, S>), Damage> {
+    ) -> Result<(&'a mut List, Stored<'a, S>), ReadError> {
         let mut stored = Stored { store, inherited: &self.inherited, shard, slot };
         let list = match self.slots.entry(slot) {
             Entry::Occupied(list) => list.into_mut(),
@@ -314,7 +314,7 @@ impl List {
     }
 
     /// A new seat, or one whose session is to leave.
-    fn seat_for<S: Store>(&mut self, stored: &mut Stored<S>, newcomer: Session) -> Result<usize, Damage> {
+    fn seat_for<S: Store>(&mut self, stored: &mut Stored<S>, newcomer: Session) -> Result<usize, ReadError> {
         let count = self.seats.len();
         let lowest = (0..count).min_by_key(|&seat| self.seats[seat].session).filter(|&seat| {
             let behind = newcomer.generation.saturating_sub(self.seats[seat].session.generation);
@@ -337,7 +337,7 @@ impl List {
         &mut self,
         stored: &mut Stored<S>,
         seat: usize,
-    ) -> Result<&mut VecDeque<Cell>, Damage> {
+    ) -> Result<&mut VecDeque<Cell>, ReadError> {
         let cells = &mut self.seats[seat].cells;
         if cells.is_none() {
             *cells = Some(stored.cells(seat)?);
@@ -362,7 +362,7 @@ fn clear(cells: &mut VecDeque<Cell>, slot: u16, seat: usize) -> impl Iterator<It
 }
 
 impl<S: Store> Stored<'_, S> {
-    fn list(&mut self) -> Result<List, Damage> {
+    fn list(&mut self) -> Result<List, ReadError> {
         let (mut list, mut pages) = (List::default(), 0);
         while list.seats.len() == pages * PAGE_SEATS
             && let Some(row) = self.row(&page_key(self.slot, pages))?
@@ -376,7 +376,7 @@ impl<S: Store> Stored<'_, S> {
         Ok(list)
     }
 
-    fn cells(&mut self, seat: usize) -> Result<VecDeque<Cell>, Damage> {
+    fn cells(&mut self, seat: usize) -> Result<VecDeque<Cell>, ReadError> {
         let mut cells = Vec::new();
         while let Some(row) = self.cell(seat, cells.len() as u32)? {
             let (number, _) = decode_cell(&row).ok_or_else(|| self.malformed())?;
@@ -387,16 +387,20 @@ impl<S: Store> Stored<'_, S> {
     }
 
     /// If it is pending, as many again as have been found are read beside it.
-    fn cell(&mut self, seat: usize, place: u32) -> Result<Option<Bytes>, Damage> {
+    fn cell(&mut self, seat: usize, place: u32) -> Result<Option<Bytes>, ReadError> {
         let row = self.row(&cell_key(self.slot, seat, place));
-        if row == Err(Damage::Pending) {
+        if row == Err(ReadError::Pending) {
             (place + 1..=2 * place + 1).for_each(|later| _ = self.row(&cell_key(self.slot, seat, later)));
         }
         row
     }
 
     /// `None` if it was dropped.
-    fn receipt(&mut self, seat: usize, Cell { place, index, .. }: Cell) -> Result<Option<Receipt>, Damage> {
+    fn receipt(
+        &mut self,
+        seat: usize,
+        Cell { place, index, .. }: Cell,
+    ) -> Result<Option<Receipt>, ReadError> {
         let key = cell_key(self.slot, seat, place);
         let row = if index > self.store.state(self.shard).committed {
             let entries = self.store.entries(self.shard, index, 0)?;
@@ -410,12 +414,12 @@ impl<S: Store> Stored<'_, S> {
         Ok(row.as_ref().and_then(decode_cell).ok_or_else(|| self.malformed())?.1)
     }
 
-    fn row(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn row(&mut self, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         self.inherited.0.get(key).map_or_else(|| self.store.receipt(self.shard, key), |row| Ok(row.clone()))
     }
 
-    fn malformed(&self) -> Damage {
-        Damage::Damaged { shard: self.shard, cause: "a receipt is missing or malformed".into() }
+    fn malformed(&self) -> ReadError {
+        ReadError::Damaged { shard: self.shard, cause: "a receipt is missing or malformed".into() }
     }
 }
 

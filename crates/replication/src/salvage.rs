@@ -21,7 +21,7 @@ use ebb_protocol::log::{Effect, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::slots::slot_of_rank;
-use ebb_protocol::store::{self, Damage, Place, Ranks, RowPage, Store, end_rank};
+use ebb_protocol::store::{self, Place, Ranks, ReadError, RowPage, Store, end_rank};
 use ebb_protocol::{MemberId, Time};
 
 use crate::candidate::Candidate;
@@ -108,7 +108,7 @@ impl Salvage {
                 Some(own) => Ok(self.what_is_left(local, term, &from, own)),
                 None => local.store.rows(shard, &from, BATCH_BYTES).map(Some),
             });
-            let Ok(Some(page)) = page else { return !matches!(page, Err(Damage::Pending)) };
+            let Ok(Some(page)) = page else { return !matches!(page, Err(ReadError::Pending)) };
             local.store.fill_hole(shard, page);
         }
     }

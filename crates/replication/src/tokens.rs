@@ -21,7 +21,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Effect;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{first_rank, slot_of_rank};
-use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::store::{ReadError, Store};
 use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, Time};
 use rustc_hash::FxHashMap;
@@ -98,7 +98,7 @@ impl Tokens {
     }
 
     /// The token's reply, unless its window is over.
-    pub fn reply(&mut self, store: &mut impl Store, token: &Token) -> Result<Option<Bytes>, Damage> {
+    pub fn reply(&mut self, store: &mut impl Store, token: &Token) -> Result<Option<Bytes>, ReadError> {
         let row = match self.pending.get(token).filter(|_| Guard::UncommittedTokensCount.holds()) {
             Some((_, row)) => row.clone(),
             None => store.receipt(self.shard, &token.key())?,
@@ -116,7 +116,7 @@ impl Tokens {
         token: &Token,
         reply: Bytes,
         now: Time,
-    ) -> Result<[Option<Effect>; 2], Damage> {
+    ) -> Result<[Option<Effect>; 2], ReadError> {
         let sweep = self.load(store)?;
         let before = if Guard::TokensAreDatedByTheShard.holds() { sweep.served } else { Duration::ZERO };
         let kept = Kept { written: before + self.clock.at_most(now), reply };
@@ -196,10 +196,10 @@ impl Tokens {
         page_bytes: usize,
         (window, now): (Duration, Time),
         rows: &mut Vec<Effect>,
-    ) -> Result<Option<u64>, Damage> {
+    ) -> Result<Option<u64>, ReadError> {
         let Some(slot) = slot_of_rank(sweep.cursor) else { return Ok(None) };
         let page = match store.rows(self.shard, &(sweep.cursor, Bytes::new()), page_bytes) {
-            Err(Damage::Damaged { .. }) => {
+            Err(ReadError::Damaged { .. }) => {
                 sweep.pass = Pass::HasTokens;
                 return Ok(None);
             }
@@ -248,7 +248,7 @@ impl Tokens {
     }
 
     /// An epoch that takes writes has committed all that it inherited, so the tree has the latest row.
-    fn load(&mut self, store: &mut impl Store) -> Result<Sweep, Damage> {
+    fn load(&mut self, store: &mut impl Store) -> Result<Sweep, ReadError> {
         if let Some(sweep) = self.sweep {
             return Ok(sweep);
         }
@@ -263,7 +263,7 @@ impl Tokens {
         Ok(*self.sweep.insert(sweep))
     }
 
-    fn malformed(&self) -> Damage {
-        Damage::Damaged { shard: self.shard, cause: "a row of ONCE is malformed".into() }
+    fn malformed(&self) -> ReadError {
+        ReadError::Damaged { shard: self.shard, cause: "a row of ONCE is malformed".into() }
     }
 }

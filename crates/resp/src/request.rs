@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::slots::slot_of;
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Draft, MAX_REWRITTEN_BYTES, Stop};
@@ -113,7 +113,7 @@ impl Request {
     }
 
     /// As [`Self::may_add_data`], but leaving out what has run before under its token.
-    pub fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, Damage> {
+    pub fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, ReadError> {
         let mut is_needed = true;
         // For its limit on reads.
         Draft::run(keys, |keys| {
@@ -159,7 +159,7 @@ impl Operation for Request {
         self.is_scan() || self.calls().iter().any(|call| call.command.may_return_values())
     }
 
-    fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
+    fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
         match &self.work {
             Work::One(call) => Draft::run(keys, |keys| call.run(keys, self.protocol)),
             Work::Transaction(once, calls, watched) => Draft::run(keys, |keys| {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::slots::{SLOTS, first_rank, hash_tag, rank_of, slot_of, slot_of_rank};
-use ebb_protocol::store::{Damage, KeyPage};
+use ebb_protocol::store::{KeyPage, ReadError};
 use serde::{Deserialize, Serialize};
 
 use crate::parser::parse_integer;
@@ -70,7 +70,7 @@ impl Page {
         Ok(Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0 })
     }
 
-    pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
+    pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
         let mut found = keys.scan(self.cursor, self.count)?;
         found.keys.retain(|key| {
             !key.starts_with(old_receipts::PREFIX) && first_rank(slot_of(key)) < self.shard_end

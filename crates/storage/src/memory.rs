@@ -18,7 +18,7 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
-    Damage, KeyPage, PendingRead, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
+    KeyPage, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
 };
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -407,7 +407,7 @@ impl Store for MemoryStore {
         }
     }
 
-    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage> {
+    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {
         assert!(from > self.state(shard).log.base.index, "entries are read above the log's base");
         let replica = self.visible.replicas.entry(shard).or_default();
         let entries = replica.entries.iter().skip(replica.offset(from - 1));
@@ -463,18 +463,18 @@ impl Store for MemoryStore {
         self.misses.take()
     }
 
-    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {
+    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError> {
         self.misses.check()?;
         self.value_at(shard, rank_of(key), key)
     }
 
-    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         self.misses.check()?;
         let Some(rank) = receipt_rank(key) else { return Ok(None) };
         Ok(self.value_at(shard, rank, key)?.map(|value| value.bytes))
     }
 
-    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError> {
         self.misses.check()?;
         let end = self.sharding().ranks(shard).end;
         self.read(shard, |replica| {
@@ -494,7 +494,7 @@ impl Store for MemoryStore {
         0
     }
 
-    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage> {
+    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, ReadError> {
         self.misses.check()?;
         let end = self.sharding().ranks(shard).end;
         self.read(shard, |replica| replica.page(from, end, max_bytes))
@@ -522,7 +522,7 @@ impl Store for MemoryStore {
         suspect.map_or(Vec::new(), |replica| replica.holes.ranks())
     }
 
-    fn rows_in_hole(&mut self, shard: ShardId, from: &Place, _: usize) -> Result<Option<RowPage>, Damage> {
+    fn rows_in_hole(&mut self, shard: ShardId, from: &Place, _: usize) -> Result<Option<RowPage>, ReadError> {
         let end = self.visible.replicas.get(&shard).and_then(|replica| replica.holes.end_of(from));
         Ok(end.map(|end| {
             let next = Some(end).filter(|end| end.0 < self.sharding().ranks(shard).end);

@@ -2,7 +2,7 @@
 
 use ebb_protocol::ShardId;
 use ebb_protocol::log::{LogShape, Position};
-use ebb_protocol::store::{Damage, ReplicaState};
+use ebb_protocol::store::{ReadError, ReplicaState};
 
 /// The state of a shard that a store knows nothing about.
 pub static UNKNOWN: ReplicaState = ReplicaState {
@@ -38,8 +38,8 @@ pub fn install(state: &mut ReplicaState, copy: Position) -> bool {
     meets
 }
 
-pub fn no_tree(shard: ShardId) -> Damage {
-    Damage::Damaged { shard, cause: "it has only a log".into() }
+pub fn no_tree(shard: ShardId) -> ReadError {
+    ReadError::Damaged { shard, cause: "it has only a log".into() }
 }
 
 /// The position that a copy made now would cover, or why none can be made.

@@ -11,7 +11,7 @@ use ebb_protocol::ClusterId;
 use ebb_protocol::expiry::Now;
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::{Damage, KeyPage};
+use ebb_protocol::store::{KeyPage, ReadError};
 use ebb_protocol::token::Token;
 use ebb_protocol::value::Value;
 use ebb_resp::{Reply, Request, Server, Session, Step, Topology};
@@ -172,7 +172,7 @@ impl State {
 }
 
 impl Keys for Map {
-    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
         let previous = || self.previous.get(key).cloned().flatten();
         Ok(match (self.fault, self.current.get(key)) {
             (Some(Fault::StaleRead), Some(_)) | (Some(Fault::DeletedKeyReturns), None) => previous(),
@@ -195,7 +195,7 @@ impl Keys for Map {
         self.previous.insert(key, old);
     }
 
-    fn now(&mut self) -> Result<Now, Damage> {
+    fn now(&mut self) -> Result<Now, ReadError> {
         unreachable!("nothing expires")
     }
 
@@ -203,15 +203,15 @@ impl Keys for Map {
         unreachable!("nothing is watched")
     }
 
-    fn token(&mut self, _: &Token) -> Result<Option<Bytes>, Damage> {
+    fn token(&mut self, _: &Token) -> Result<Option<Bytes>, ReadError> {
         unreachable!("nothing has a token")
     }
 
-    fn keep_token(&mut self, _: &Token, _: Bytes) -> Result<(), Damage> {
+    fn keep_token(&mut self, _: &Token, _: Bytes) -> Result<(), ReadError> {
         unreachable!("nothing has a token")
     }
 
-    fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {
+    fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, ReadError> {
         unreachable!("no check scans")
     }
 }

@@ -11,7 +11,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::{
     Fenced, Keys, Operation, Outcome, Recall, Receipt, Receipts, SMALL_REPLY_BYTES, Stamp,
 };
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 use ebb_resp::Reply;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,7 +31,7 @@ pub trait Command: Operation {
         false
     }
     /// Whether one that may add data would do so now, and not just get its first reply again.
-    fn needs_room(&self, _keys: &mut dyn Keys) -> Result<bool, Damage> {
+    fn needs_room(&self, _keys: &mut dyn Keys) -> Result<bool, ReadError> {
         Ok(true)
     }
     /// As the client is to get it.
@@ -55,7 +55,7 @@ impl Command for ebb_resp::Request {
         self.has_token()
     }
 
-    fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, Damage> {
+    fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, ReadError> {
         self.needs_room(keys)
     }
 
@@ -95,7 +95,7 @@ impl<C: Command> Operation for Forwarded<C> {
         self.stamp.turn.is_some() || self.command.as_ref().is_some_and(C::may_write)
     }
 
-    fn run(&self, keys: &mut dyn Keys) -> Result<Verdict, Damage> {
+    fn run(&self, keys: &mut dyn Keys) -> Result<Verdict, ReadError> {
         Ok(self.outcome(keys)?.map_or(Verdict::Done(Bytes::new()), verdict))
     }
 
@@ -103,7 +103,7 @@ impl<C: Command> Operation for Forwarded<C> {
         matches!(verdict, Verdict::Early | Verdict::Late)
     }
 
-    fn run_once(&self, shard: &mut dyn Receipts) -> Result<Verdict, Damage> {
+    fn run_once(&self, shard: &mut dyn Receipts) -> Result<Verdict, ReadError> {
         self.settle_once(shard, |keys| self.outcome(keys))
     }
 
@@ -117,8 +117,8 @@ impl<C: Command> Forwarded<C> {
     fn settle_once(
         &self,
         shard: &mut dyn Receipts,
-        outcome: impl FnOnce(&mut dyn Keys) -> Result<Option<Receipt>, Damage>,
-    ) -> Result<Verdict, Damage> {
+        outcome: impl FnOnce(&mut dyn Keys) -> Result<Option<Receipt>, ReadError>,
+    ) -> Result<Verdict, ReadError> {
         let Stamp { after, turn, .. } = self.stamp;
         match if after == 0 && turn.is_none() { Recall::Due } else { shard.recall(&self.stamp)? } {
             Recall::Due => {}
@@ -156,7 +156,7 @@ impl<C: Command> Forwarded<C> {
         Ok(receipt.map_or(Verdict::Done(Bytes::new()), verdict))
     }
 
-    fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Receipt>, Damage> {
+    fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Receipt>, ReadError> {
         Ok(match &self.command {
             None => None,
             Some(command) if self.lacks_room && command.needs_room(keys)? => Some(Receipt::NoRoom),
@@ -194,7 +194,7 @@ mod tests {
     }
 
     impl Keys for Shard {
-        fn value(&mut self, _: &[u8]) -> Result<Option<Value>, Damage> {
+        fn value(&mut self, _: &[u8]) -> Result<Option<Value>, ReadError> {
             Ok(self.value.clone().map(Into::into))
         }
 
@@ -202,7 +202,7 @@ mod tests {
             self.is_deleted = true;
         }
 
-        fn now(&mut self) -> Result<Now, Damage> {
+        fn now(&mut self) -> Result<Now, ReadError> {
             unreachable!("nothing expires")
         }
 
@@ -210,25 +210,25 @@ mod tests {
             unreachable!("nothing is watched")
         }
 
-        fn token(&mut self, _: &Token) -> Result<Option<Bytes>, Damage> {
+        fn token(&mut self, _: &Token) -> Result<Option<Bytes>, ReadError> {
             unreachable!("nothing has a token")
         }
 
-        fn keep_token(&mut self, _: &Token, _: Bytes) -> Result<(), Damage> {
+        fn keep_token(&mut self, _: &Token, _: Bytes) -> Result<(), ReadError> {
             unreachable!("nothing has a token")
         }
 
-        fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {
+        fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, ReadError> {
             unreachable!("nothing scans")
         }
     }
 
     impl Receipts for Shard {
-        fn recall(&mut self, _: &Stamp) -> Result<Recall, Damage> {
+        fn recall(&mut self, _: &Stamp) -> Result<Recall, ReadError> {
             Ok(Recall::Due)
         }
 
-        fn keep(&mut self, _: &Stamp, _: Turn, receipt: Option<&Receipt>) -> Result<(), Damage> {
+        fn keep(&mut self, _: &Stamp, _: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError> {
             self.kept = receipt.cloned();
             Ok(())
         }
@@ -255,7 +255,7 @@ mod tests {
             true
         }
 
-        fn run(&self, keys: &mut dyn Keys) -> Result<Bytes, Damage> {
+        fn run(&self, keys: &mut dyn Keys) -> Result<Bytes, ReadError> {
             let value = keys.get(b"k")?;
             keys.set("k".into(), None);
             Ok(value.unwrap_or_default())

@@ -16,7 +16,7 @@ use ebb_protocol::operation::{Keys, Operation, Outcome, Recall, Receipts, Sessio
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::recovery::{Decision, Survey, best_copy, next_era};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::{Damage, Ranks, ReplicaState, Store};
+use ebb_protocol::store::{Ranks, ReadError, ReplicaState, Store};
 use ebb_protocol::token::Token;
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
 use ebb_replication::{Message, Node, Output, TICK, Ticket};
@@ -56,7 +56,7 @@ impl Operation for Op {
         !matches!(self, Op::Read | Op::Scan | Op::ReadBulk)
     }
 
-    fn run_once(&self, shard: &mut dyn Receipts) -> Result<u8, Damage> {
+    fn run_once(&self, shard: &mut dyn Receipts) -> Result<u8, ReadError> {
         let turn = match *self {
             Op::Numbered(number) => Turn { number, ..Turn::default() },
             Op::IncrementOnce { number, is_repeat } => Turn { number, is_repeat, ..Turn::default() },
@@ -71,7 +71,7 @@ impl Operation for Op {
         shard.keep(&stamp, turn, None).map(|()| reply)
     }
 
-    fn run(&self, keys: &mut dyn Keys) -> Result<u8, Damage> {
+    fn run(&self, keys: &mut dyn Keys) -> Result<u8, ReadError> {
         if let Op::Named(name) = *self {
             let token = Token { slot: 0, name: [name; 16] };
             if let Some(reply) = keys.token(&token)? {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ebb_protocol::expiry::Now;
 use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::operation::Keys;
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 use ebb_protocol::token::Token;
 use ebb_protocol::value::Value;
 
@@ -27,7 +27,7 @@ pub(crate) const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 
 /// Why a request ends early.
 pub(crate) enum Stop {
-    Damage(Damage),
+    Unread(ReadError),
     Limit(&'static str),
     /// This ends only the command, as its reply.
     Error(Reply),
@@ -55,7 +55,7 @@ impl<'a> Draft<'a> {
     pub fn run(
         keys: &'a mut dyn Keys,
         request: impl FnOnce(&mut Self) -> Result<Reply, Stop>,
-    ) -> Result<Reply, Damage> {
+    ) -> Result<Reply, ReadError> {
         let mut draft = Self {
             keys,
             written: KeyMap::default(),
@@ -74,7 +74,7 @@ impl<'a> Draft<'a> {
             }
             Err(Stop::Limit(error)) => Ok(Reply::error(error)),
             Err(Stop::Error(error)) => Ok(error),
-            Err(Stop::Damage(damage)) => Err(damage),
+            Err(Stop::Unread(error)) => Err(error),
         }
     }
 
@@ -82,7 +82,7 @@ impl<'a> Draft<'a> {
         if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
             return Ok(value.clone());
         }
-        let value = self.keys.value(key).map_err(Stop::Damage)?;
+        let value = self.keys.value(key).map_err(Stop::Unread)?;
         let bytes = value.as_ref().map_or(0, Value::size);
         self.count_read(bytes)?;
         if bytes <= SHORT_VALUE_BYTES || self.read_bytes <= REMEMBERED_BYTES {
@@ -108,7 +108,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn now(&mut self) -> Result<Now, Stop> {
-        self.keys.now().map_err(Stop::Damage)
+        self.keys.now().map_err(Stop::Unread)
     }
 
     pub fn watch(&mut self, key: &[u8]) -> u64 {
@@ -119,7 +119,7 @@ impl<'a> Draft<'a> {
         if let Some(kept) = self.tokens.get(token) {
             return Ok(Some(kept.clone()));
         }
-        let kept = self.keys.token(token).map_err(Stop::Damage)?;
+        let kept = self.keys.token(token).map_err(Stop::Unread)?;
         self.count_read(kept.as_ref().map_or(0, Bytes::len))?;
         Ok(kept)
     }

@@ -10,7 +10,7 @@ use ebb_protocol::expiry::Now;
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{rank_of, shard_of, slot_of};
-use ebb_protocol::store::{Damage, KeyPage};
+use ebb_protocol::store::{KeyPage, ReadError};
 use ebb_protocol::token::Token;
 use ebb_protocol::value::Value;
 use ebb_resp::{Request, Server, Session, Step, Topology};
@@ -122,7 +122,7 @@ impl Server for Member {
 
 /// Also holds each request to what it declared: its slot, and whether it writes.
 impl Keys for Shard<'_> {
-    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, Damage> {
+    fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
         assert!(slot_of(key) == self.slot);
         Ok(self.keys.get(key).filter(|value| !value.has_expired(self.now.millis)).cloned())
     }
@@ -136,7 +136,7 @@ impl Keys for Shard<'_> {
         };
     }
 
-    fn now(&mut self) -> Result<Now, Damage> {
+    fn now(&mut self) -> Result<Now, ReadError> {
         Ok(self.now)
     }
 
@@ -144,18 +144,18 @@ impl Keys for Shard<'_> {
         self.written.iter().filter(|written| *written == key).count() as u64
     }
 
-    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, Damage> {
+    fn token(&mut self, token: &Token) -> Result<Option<Bytes>, ReadError> {
         assert!(token.slot == self.slot);
         Ok(self.tokens.get(token).cloned())
     }
 
-    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), Damage> {
+    fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), ReadError> {
         assert!(self.writable && token.slot == self.slot);
         self.tokens.insert(*token, reply);
         Ok(())
     }
 
-    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError> {
         let shard = usize::from(shard_of(self.slot, SHARDS).0);
         let wanted = |key: &&Bytes| shard_of_key(key) == shard && rank_of(key) >= from_rank;
         let mut keys: Vec<_> = self.keys.keys().filter(wanted).cloned().collect();

@@ -3,7 +3,7 @@
 use bytes::{Buf, Bytes};
 use ebb_protocol::Time;
 use ebb_protocol::operation::Keys;
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 use ebb_protocol::value::Value;
 use ebb_replication::Ticket;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub fn life_of(taker: Ticket) -> Time {
     Time::from_millis(50 << (taker / 3 % 8))
 }
 
-pub fn try_lock(keys: &mut dyn Keys, key: &[u8], writer: Option<Ticket>) -> Result<Lock, Damage> {
+pub fn try_lock(keys: &mut dyn Keys, key: &[u8], writer: Option<Ticket>) -> Result<Lock, ReadError> {
     let [lock, taker] = [&b"}lock"[..], b"}taker"].map(|name| Bytes::from([b"{", key, name].concat()));
     let (holder, last_taker) = (keys.get(&lock)?, keys.get(&taker)?);
     require!(Linearizable, holder.is_none() || holder == last_taker, "an earlier value of {lock:?} is back");

@@ -10,7 +10,7 @@ pub mod pipelines;
 use bytes::{Buf, BufMut, Bytes};
 use ebb_member::core::Command;
 use ebb_protocol::operation::{Keys, Operation};
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::ReadError;
 use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, slots};
 use ebb_replication::Ticket;
@@ -48,8 +48,8 @@ impl Version {
     /// Reads a key, and checks its twin against it.
     pub fn read(
         key: &Bytes,
-        mut get: impl FnMut(&Bytes) -> Result<Option<Bytes>, Damage>,
-    ) -> Result<Version, Damage> {
+        mut get: impl FnMut(&Bytes) -> Result<Option<Bytes>, ReadError>,
+    ) -> Result<Version, ReadError> {
         let (version, twin) = (Version::decode(get(key)?), get(&twin_of(key))?);
         let (twin, expected) =
             (twin.map(|twin| Version::decode(Some(twin))), version.has_twin.then_some(version));
@@ -104,7 +104,7 @@ impl Operation for Access {
         self.kind != Kind::Read
     }
 
-    fn run(&self, keys: &mut dyn Keys) -> Result<Seen, Damage> {
+    fn run(&self, keys: &mut dyn Keys) -> Result<Seen, ReadError> {
         let found = Version::read(&self.key, |key| keys.get(key))?;
         let wrote = self.may_write() && (self.kind != Kind::WriteIfEven || found.count.is_multiple_of(2));
         if wrote {
@@ -123,7 +123,7 @@ impl Operation for Access {
 }
 
 impl Access {
-    fn count_once(&self, keys: &mut dyn Keys, number: u64) -> Result<(Token, u64), Damage> {
+    fn count_once(&self, keys: &mut dyn Keys, number: u64) -> Result<(Token, u64), ReadError> {
         let mut name = [0; 16];
         (&mut name[..]).put_slice(&[&number.to_be_bytes()[..], &self.key].concat());
         let token = Token { slot: self.slot(), name };

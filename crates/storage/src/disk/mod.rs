@@ -56,7 +56,7 @@ use std::sync::atomic::Ordering;
 use ebb_files::stamp::{Origin, Progress};
 use ebb_protocol::fragments::Fragments;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::{Damage, Store, SyncId};
+use ebb_protocol::store::{ReadError, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
 pub use self::copy::Export;
@@ -360,7 +360,7 @@ impl DiskStore {
             let next = replica.tree.applied + 1;
             entries = match self.read_entries(shard, next, CATCH_UP_SLICE_BYTES.min(max_bytes)) {
                 Ok(entries) => entries,
-                Err(error) => return error != Damage::Pending,
+                Err(error) => return error != ReadError::Pending,
             };
             assert!(!entries.is_empty(), "a log holds its committed entries");
         }

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{Damage, KeyPage, Layer, PendingRead, Place, RowPage};
+use ebb_protocol::store::{KeyPage, Layer, PendingRead, Place, ReadError, RowPage};
 use ebb_protocol::value::Value;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -68,14 +68,14 @@ impl Reads {
         &mut self,
         key: Key,
         work: impl FnOnce() -> (T, usize) + Send + 'static,
-    ) -> Result<T, Damage> {
+    ) -> Result<T, ReadError> {
         if self.blocks {
             return Ok(work().0);
         }
         if let Some(read) = self.filed.get(&key).and_then(Weak::upgrade) {
             let Some(result) = read.result() else {
                 self.pending.push(read);
-                return Err(Damage::Pending);
+                return Err(ReadError::Pending);
             };
             // Nobody needs the same entries twice, and names may leave the kernel's cache.
             if matches!(key.2, Question::Entries(..) | Question::Names) {
@@ -91,7 +91,7 @@ impl Reads {
         let read = self.readers.prepare(work);
         self.filed.insert(key, Arc::downgrade(&read));
         self.pending.push(read);
-        Err(Damage::Pending)
+        Err(ReadError::Pending)
     }
 
     fn forget(&mut self, key: &Key) {
@@ -135,8 +135,8 @@ impl DiskStore {
     pub(super) fn read<T>(
         &mut self,
         shard: ShardId,
-        read: impl FnOnce(&Tree, &mut Reads) -> Result<Result<T, BadTable>, Damage>,
-    ) -> Result<T, Damage> {
+        read: impl FnOnce(&Tree, &mut Reads) -> Result<Result<T, BadTable>, ReadError>,
+    ) -> Result<T, ReadError> {
         let replica = self.replicas.get(&shard);
         if replica.is_some_and(|replica| replica.state.log_only) {
             return Err(rules::no_tree(shard));
@@ -145,7 +145,12 @@ impl DiskStore {
             .map_err(|bad| self.found_damage(shard, bad))
     }
 
-    pub(super) fn look_up(&mut self, shard: ShardId, rank: u64, key: &[u8]) -> Result<Option<Value>, Damage> {
+    pub(super) fn look_up(
+        &mut self,
+        shard: ShardId,
+        rank: u64,
+        key: &[u8],
+    ) -> Result<Option<Value>, ReadError> {
         self.read(shard, |tree, reads| {
             if let Some(value) = tree.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
                 return Ok(Ok(value));
@@ -169,7 +174,12 @@ impl DiskStore {
         })
     }
 
-    pub(super) fn read_keys(&mut self, shard: ShardId, from: u64, limit: usize) -> Result<KeyPage, Damage> {
+    pub(super) fn read_keys(
+        &mut self,
+        shard: ShardId,
+        from: u64,
+        limit: usize,
+    ) -> Result<KeyPage, ReadError> {
         let end = self.sharding.ranks(shard).end;
         self.read(shard, |tree, reads| {
             if tree.runs.is_empty() {
@@ -194,7 +204,7 @@ impl DiskStore {
         shard: ShardId,
         from: &Place,
         max_bytes: usize,
-    ) -> Result<RowPage, Damage> {
+    ) -> Result<RowPage, ReadError> {
         let end = self.sharding.ranks(shard).end;
         self.read(shard, |tree, reads| {
             if tree.runs.is_empty() {
@@ -227,7 +237,7 @@ impl DiskStore {
         shard: ShardId,
         from: u64,
         max_bytes: usize,
-    ) -> Result<Vec<StoredEntry>, Damage> {
+    ) -> Result<Vec<StoredEntry>, ReadError> {
         let Some(backlog) = self.replicas.get(&shard).map(|replica| &replica.backlog) else {
             return Ok(Vec::new());
         };
@@ -244,7 +254,7 @@ impl DiskStore {
         shard: ShardId,
         from: &Place,
         max_bytes: usize,
-    ) -> Result<Vec<Layer>, Damage> {
+    ) -> Result<Vec<Layer>, ReadError> {
         let Some(tree) = self.snapshot(shard) else { return Ok(Vec::new()) };
         let (end, from) = (self.sharding.ranks(shard).end, from.clone());
         let key = (shard, tree.files(), Question::Layers(from.clone(), max_bytes));
@@ -256,7 +266,7 @@ impl DiskStore {
         shard: ShardId,
         from: &Place,
         max_bytes: usize,
-    ) -> Result<Option<RowPage>, Damage> {
+    ) -> Result<Option<RowPage>, ReadError> {
         let Some(tree) = self.snapshot(shard) else { return Ok(None) };
         let (end, from) = (self.sharding.ranks(shard).end, from.clone());
         let key = (shard, tree.files(), Question::RowsInHole(from.clone(), max_bytes, tree.applied));
@@ -264,7 +274,7 @@ impl DiskStore {
     }
 
     /// Brings the names of a replica's files into the kernel's cache, so that a fresh look at them needs no disk.
-    pub(super) fn cache_names(&mut self, shard: ShardId) -> Result<(), Damage> {
+    pub(super) fn cache_names(&mut self, shard: ShardId) -> Result<(), ReadError> {
         let replica = self.replicas.get(&shard);
         let oldest = replica.and_then(|it| it.oldest).map_or(self.synced_segment, |oldest| oldest.segment);
         let segments = (oldest..=self.log.segment).map(|it| self.table_cache.volume.path(Kind::Segment, it));

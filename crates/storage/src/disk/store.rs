@@ -11,7 +11,8 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
-    Damage, KeyPage, Layer, PendingRead, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
+    KeyPage, Layer, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, Salvage, Store,
+    SyncId,
 };
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -93,7 +94,7 @@ impl Store for DiskStore {
         }
     }
 
-    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage> {
+    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {
         assert!(from > self.state(shard).log.base.index, "entries are read above the log's base");
         let stored = self.read_entries(shard, from, max_bytes)?;
         Ok(stored.iter().map(StoredEntry::entry).collect())
@@ -155,16 +156,16 @@ impl Store for DiskStore {
         std::mem::replace(&mut self.reads.blocks, blocks)
     }
 
-    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, Damage> {
+    fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError> {
         self.look_up(shard, rank_of(key), key)
     }
 
-    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         let Some(rank) = receipt_rank(key) else { return Ok(None) };
         Ok(self.look_up(shard, rank, key)?.map(|value| value.bytes))
     }
 
-    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError> {
         self.read_keys(shard, from_rank, limit)
     }
 
@@ -182,7 +183,7 @@ impl Store for DiskStore {
         self.replicas.get(&shard).map_or(0, |replica| self.suspects.last_entry(replica))
     }
 
-    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage> {
+    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, ReadError> {
         self.read_rows(shard, from, max_bytes)
     }
 
@@ -194,7 +195,7 @@ impl Store for DiskStore {
         self.give_to_mend(shard, page);
     }
 
-    fn layers(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<Vec<Layer>, Damage> {
+    fn layers(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<Vec<Layer>, ReadError> {
         self.read_layers(shard, from, max_bytes)
     }
 
@@ -215,7 +216,7 @@ impl Store for DiskStore {
         shard: ShardId,
         from: &Place,
         max_bytes: usize,
-    ) -> Result<Option<RowPage>, Damage> {
+    ) -> Result<Option<RowPage>, ReadError> {
         self.read_in_hole(shard, from, max_bytes)
     }
 

@@ -13,7 +13,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
-use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::store::{ReadError, Store};
 
 use super::jobs::Lane;
 use super::replica::Replica;
@@ -127,9 +127,9 @@ impl DiskStore {
         Ok(())
     }
 
-    pub(super) fn found_damage(&mut self, shard: ShardId, bad: BadTable) -> Damage {
+    pub(super) fn found_damage(&mut self, shard: ShardId, bad: BadTable) -> ReadError {
         self.suspect(&bad);
-        Damage::Damaged { shard, cause: bad.cause }
+        ReadError::Damaged { shard, cause: bad.cause }
     }
 
     pub(super) fn suspect(&mut self, bad: &BadTable) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
-use ebb_protocol::store::{Damage, Place, RowPage, Store, end_rank};
+use ebb_protocol::store::{Place, ReadError, RowPage, Store, end_rank};
 use ebb_protocol::value::Value;
 
 use super::{Change, MemoryDisk, MemoryStore, Replica};
@@ -153,7 +153,7 @@ impl MemoryStore {
         shard: ShardId,
         rank: u64,
         key: &[u8],
-    ) -> Result<Option<Value>, Damage> {
+    ) -> Result<Option<Value>, ReadError> {
         self.read(shard, |replica| {
             let place = || (rank, Bytes::copy_from_slice(key));
             let is_in_hole = replica.holes.0.iter().any(|hole| hole.contains(&place()));
@@ -165,7 +165,7 @@ impl MemoryStore {
         &mut self,
         shard: ShardId,
         read: impl FnOnce(&Replica) -> Option<T>,
-    ) -> Result<T, Damage> {
+    ) -> Result<T, ReadError> {
         let replica = self.visible.replicas.entry(shard).or_default();
         if replica.state.log_only {
             return Err(rules::no_tree(shard));
@@ -176,7 +176,7 @@ impl MemoryStore {
             self.change(shard, Change::Suspect(true));
             self.damage_news.push(shard);
         }
-        found.ok_or_else(|| Damage::Damaged { shard, cause: "a table can't be read".into() })
+        found.ok_or_else(|| ReadError::Damaged { shard, cause: "a table can't be read".into() })
     }
 
     pub(super) fn recheck_suspects(&mut self) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ebb_protocol::Time;
-use ebb_protocol::store::{BackgroundRead, Damage, PendingRead};
+use ebb_protocol::store::{BackgroundRead, PendingRead, ReadError};
 
 use super::MemoryStore;
 
@@ -32,11 +32,11 @@ impl BackgroundRead for Disk {
 }
 
 impl Misses {
-    pub fn check(&mut self) -> Result<(), Damage> {
+    pub fn check(&mut self) -> Result<(), ReadError> {
         let is_miss = self.next == Some(0);
         self.next = self.next.and_then(|left| left.checked_sub(1));
         self.is_pending |= is_miss;
-        if is_miss { Err(Damage::Pending) } else { Ok(()) }
+        if is_miss { Err(ReadError::Pending) } else { Ok(()) }
     }
 
     pub fn take(&mut self) -> Vec<PendingRead> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ebb_protocol::Time;
-use ebb_protocol::store::{Damage, PendingRead, Store};
+use ebb_protocol::store::{PendingRead, ReadError, Store};
 use ebb_storage::{DiskStore, Options};
 
 use crate::support::{Home, Running, SHARD, TINY, at, noise, put};
@@ -14,11 +14,11 @@ fn finish_reads(running: &mut Running) -> Vec<PendingRead> {
     reads
 }
 
-fn insist<T>(running: &mut Running, call: impl Fn(&mut DiskStore) -> Result<T, Damage>) -> T {
+fn insist<T>(running: &mut Running, call: impl Fn(&mut DiskStore) -> Result<T, ReadError>) -> T {
     let mut held = Vec::new();
     loop {
         match call(&mut running.store) {
-            Err(Damage::Pending) => held.extend(finish_reads(running)),
+            Err(ReadError::Pending) => held.extend(finish_reads(running)),
             result => return result.unwrap(),
         }
     }
@@ -40,7 +40,7 @@ fn a_result_that_was_read_before_a_write_or_its_flush_does_not_hide_it() {
     let index = write(&mut running, "key", Some(old.clone()));
     running.flush(SHARD, index);
     running.store.read_in_background();
-    assert_eq!(running.store.get(SHARD, b"key"), Err(Damage::Pending));
+    assert_eq!(running.store.get(SHARD, b"key"), Err(ReadError::Pending));
     let _held = finish_reads(&mut running);
     assert_eq!(running.store.get(SHARD, b"key"), Ok(Some(old)));
 
