@@ -63,6 +63,10 @@ go unnoticed, and the fault model says so. Holding its reads until most have syn
 
 ## Figures
 
+In the simulator, 5 of 80 seeds lose a write if the disks aren't asked. None of 80 needed the rule on proposals, so the director's model stages that. With both,
+about one run in seven waits for `ebb recover`, and only beside a rolled-back disk. One of 300, seed 290, failed a check: the old map named a member that had
+since been destroyed. The disks then refute that map before any epoch opens, so the check now begins with the first proposal.
+
 Fifteen members, on a machine with a load of about 100 on 32 cores. Each is one run.
 
 | After the power returns | Before | Every shard takes writes after |

@@ -116,6 +116,15 @@ impl Checks {
         self.leaders.clear();
     }
 
+    /// A quorum has restarted unaided, perhaps from an old map, and has yet to propose an epoch from it.
+    fn is_map_untried(&self) -> bool {
+        let is_inherited = |record: &ShardRecord| {
+            record.active.as_ref().is_some_and(|it| it.epoch.number < self.lineage)
+                && record.proposed.as_ref().is_none_or(|it| it.epoch.number < self.lineage)
+        };
+        self.voters.len() == 1 && self.records.iter().all(is_inherited)
+    }
+
     /// A restarted quorum has one voter, and takes no write until it has the others.
     fn is_seating_voters(&self) -> bool {
         let mut epochs = self.records.iter().flat_map(|record| &record.active).map(|active| &active.epoch);
@@ -297,7 +306,9 @@ impl World {
             "{voters:?} span {zones} zones"
         );
         for &member in destroyed {
-            let is_needed = self.checks.is_in_use(member) && !self.checks.has_lost_commits;
+            let is_needed = self.checks.is_in_use(member)
+                && !self.checks.has_lost_commits
+                && !self.checks.is_map_untried();
             require!(DestroyedOnlyOnProof, !is_needed, "member {member} is in use after it was destroyed");
         }
         let moment = if *voters == voters_before { Moment::MapChanged } else { Moment::VotersChanged };
