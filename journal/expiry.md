@@ -75,3 +75,5 @@ Seven files of Valkey 9.1's own tests, by `regressions/measures/valkey_suite.py`
 | 63/101 | 29/31 | 53/63 | 10/46 | 6/21 | 20/40 | 8/84 | 189/386 |
 
 Two fail because `DBSIZE` was one too high, and one on the limit for a key. The rest need a command, a field of `CLIENT INFO`, or a use inside `MULTI` that Ebb lacks.
+
+A plain `SET` runs 0.25% more instructions: 892.1 million before and 894.3 million after, three times each, for 40,000 writes of `write_path` under Cachegrind in a debug build.
