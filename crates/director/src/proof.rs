@@ -35,8 +35,6 @@ const SURELY_DOWN: Duration = Duration::from_secs(10);
 pub(crate) struct Proofs {
     last_nonce: u64,
     rounds: Vec<Round>,
-    /// Those that have passed and are being committed: since when, and with what stretch.
-    committing: BTreeMap<RequestId, (Time, Duration)>,
 }
 
 struct Round {
@@ -59,7 +57,7 @@ struct Round {
 
 impl Proofs {
     pub fn new(seed: u64) -> Self {
-        Self { last_nonce: seed, rounds: Vec::new(), committing: BTreeMap::new() }
+        Self { last_nonce: seed, rounds: Vec::new() }
     }
 
     pub fn on_proved(&mut self, shard: ShardId, epoch: &Epoch, nonce: u64) {
@@ -73,16 +71,6 @@ impl Proofs {
     pub fn on_new_epoch(&mut self, shard: ShardId) {
         for round in self.rounds.iter_mut().filter(|round| round.open.contains_key(&shard)) {
             round.changed.insert(shard);
-        }
-    }
-
-    /// The steps that follow wait for the leader, as this commit has, so a slow one earns grace as a slow round does.
-    pub fn on_committed(&mut self, now: Time, request: RequestId, reply: AdminReply) -> AdminReply {
-        match (self.committing.remove(&request), reply) {
-            (Some((since, stretch)), AdminReply::Proved(proof)) => {
-                AdminReply::Proved(Proof { grace: proof.grace.max(grace(now - since, stretch)), ..proof })
-            }
-            (_, reply) => reply,
         }
     }
 
@@ -129,10 +117,9 @@ impl Proofs {
             let may_end_well = || round.open.keys().any(|shard| is_provable(view, *shard));
             let late = view.now.checked_sub(round.began + TIME_LIMIT);
             if round.open.is_empty() || late.is_some_and(|late| late >= round.stretch || !may_end_well()) {
-                let (id, stretch) = (round.request, round.stretch);
-                match Self::conclude(view, round, proposer) {
-                    Ok(()) => _ = self.committing.insert(id, (view.now, stretch)),
-                    Err(refusal) => actions.push(Action::Reply { id, reply: AdminReply::Refused(refusal) }),
+                let request = round.request;
+                if let Err(refusal) = Self::conclude(view, round, proposer) {
+                    actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
                 }
             } else {
                 Self::ask_primaries(view, &mut round, actions);

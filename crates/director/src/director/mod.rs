@@ -363,7 +363,6 @@ impl Director {
                     self.copies.look_again();
                 }
                 Sequel::Reply(id, reply) => {
-                    let reply = self.proofs.on_committed(self.facts.now, id, reply);
                     let reply = refusals.remove(&index).map_or(reply, AdminReply::Refused);
                     self.actions.push(Action::Reply { id, reply });
                 }
