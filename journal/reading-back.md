@@ -67,7 +67,7 @@ stretch in which garbage grows. Debug builds, on a busy machine:
 |---|---|
 | No merge until a tree has 16 runs, or the member 640 MiB more garbage than usual | Over 100 s. Its small disk made for small flushes, so trees reached 16 runs in 10 s |
 | 36 runs, for a tree that is read and that a proof has asked for. It all ends when any member is 85% full | 33 s, and over 100 s. The disk was that full after about 31 s |
-| **Unread trees still free their garbage, it ends only at 90% or when a copy lacks room, and a second try starts with 10% of garbage** | 34 s |
+| **Unread trees still free their garbage, it ends only at 90% or when a copy lacks room, and a second try starts with 10% of garbage** | 34, 33, 61 and 49 s |
 
 No write stalled for over 0.6 s in any of these. The price is space, and reads that look at more runs, for as long as the removal lasts. Merges that are running when it begins are called off, since a copy would have their
 output thrown away. A process also puts its merges off for its first 3 s, or each deletion of pods would start some before the order came. This mattered even more for [speed](roofline-of-a-shrink.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open, and journal/reading-back.md has what was tried.
 """Five members shrink to four on slow disks, under overwrites that keep them merging. The removal must end.
 
 Each merge gives a replica new tables, which take longer to read back than a proof lasts.

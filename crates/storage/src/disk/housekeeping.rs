@@ -24,9 +24,11 @@ use super::volume::{is_full, stop};
 pub const CATCH_UP_SLICE_BYTES: usize = 512 << 10;
 const WARNING_GAP: Duration = Duration::from_secs(2);
 const RETRY_GAP: Duration = Duration::from_secs(1);
-/// Each tick scrubs at least this much, and enough to get through everything in `SCRUB_TICKS`: a week.
+/// On average a tick scrubs at least this much, and enough to get through everything in `SCRUB_TICKS`: a week.
 const MIN_SCRUB_BYTES: u64 = 4 << 20;
 const SCRUB_TICKS: u64 = 40_000;
+/// It is read in lots of this much, since less would overrate a disk that allows bursts.
+const SCRUB_LOT_BYTES: u64 = 16 << 20;
 /// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
 const CROWDED_RUNS: (u64, u64) = (40, 56);
 /// The same for the merging that writes owe, in windows.
@@ -348,8 +350,9 @@ impl DiskStore {
         tables
             .sort_by_key(|table| table.meta.number.wrapping_sub(housekeeping.last_scrubbed).wrapping_sub(1));
         let mut chosen = Vec::new();
+        let lot = if housekeeping.scrub_debt < share { share.max(SCRUB_LOT_BYTES) } else { 0 };
         for table in tables {
-            if housekeeping.scrub_debt >= share {
+            if housekeeping.scrub_debt >= lot {
                 break;
             }
             housekeeping.scrub_debt += table.meta.bytes;
