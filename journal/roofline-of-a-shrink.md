@@ -50,6 +50,16 @@ One run each on one idle machine, under the main job's load and with every pod d
 The p99s are medians over quarter seconds. The times differ mostly by how long the disk was slow: about 10 s of the first run, and 6 s of the second. While it is quick, it carries 730 MB/s of writes and 700 to 1,100 of
 reads with any of these settings. Twice the streams gain an eighth, and cost a half more latency. So the floor stays. To hold the p99 at 1.5 times on the slow disk, the drain would have to stop, since the load alone nearly fills it.
 
+## Where it stands
+
+Two whole runs with 8 GB took 29.8 and 30.1 s, on a machine whose disk stayed quick. No old release ran on that machine, and deferred merges weren't timed alone under load. The first byte moved after 0.5 s, the deletion cost about 1.4 s, and the proof 1.4 and 2.6 s. In between, the drain ran
+at 400 to 500 MB/s and a pace of about 42%, with a write p50 of 50 ms against 27 before, and a p99 near 80 against 40. The device wrote about 700 MB/s and read 900, in 33,000 writes a second. That is two thirds of its time by bytes alone.
+
+[Reading full segments early, and proving the last leavers together](reading-back.md#the-last-seconds), showed no gain there: the proof had taken 1.6 to 2.0 s. The device still reads 1.5 to 2 GB after the drain. We suspect the last segments, each of which is read again for a
+shard whose first request comes a moment later. From 15 members to 9, the time from the last byte to the end went from 2.4 s to between 0.8 and 1.0, but the first machine's host was contended. That shrink takes 1.9 to 2.3 s, against the 1.7 of its bytes.
+
+JSON payment records moved 0.54 of the bytes of random values, in 0.69 of the time (1.48 s against 2.15, one run each). The line through the two has 0.7 s that doesn't shrink with the tables.
+
 ## Not built
 
 - **Leavers that share their shards.** If all three replicas of a shard left together, only 40% of the shards would be read back, not 78%. That is a quarter of the quick disk's time, and a third at 250 MB/s. But a shrink frees whole hosts, so placement would have to
