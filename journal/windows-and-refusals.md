@@ -57,8 +57,8 @@ A shrink of 15 members to 9 on two processors, at twice the peak and with every 
 
 ## What is missed
 
-**Where gateways are the bottleneck, or share its processors, small writes miss the four fifths.** That gave 17% and 19%, though with the generator that was too slow. A refusal is a read and a write on a socket. At an estimated 20 µs against a write's 150,
-refusing four in five leaves 38% at best. Only leaving requests unread would do better, and a client then gets no answer. It was normal within 2 s.
+**Where gateways are the bottleneck, or share its processors, small writes miss the four fifths.** With all on two processors, that gave 59%, and was normal within 2 s. Almost nothing was refused: 15,000 requests a second timed out, probably while their new connections waited to be accepted, and the
+pool had no connection for most of the rest. Refusing more wouldn't help. A refusal is a read and a write on a socket, and at an estimated 20 µs against a write's 150, refusing four in five would leave 38%.
 
 ## The cost
 
