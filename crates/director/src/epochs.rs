@@ -17,6 +17,8 @@ use crate::situation::Situation;
 
 /// A proposal that shows no progress for this long is superseded. It doubles each time in a row.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// Of an epoch change: the order and its answer, a seal, and the first entry.
+const ROUND_TRIPS: u32 = 3;
 /// How long a new shard waits for a home member before it starts elsewhere.
 const WAIT_AT_CREATION: Duration = Duration::from_secs(3);
 /// Catching up more than this inside an epoch change would stall clients.
@@ -84,7 +86,11 @@ impl Situation<'_> {
         let excused = matches!(&attempt.obstacle, Some(Obstacle::NoWitness { silent })
             if silent.iter().all(|member| !self.roster.is_up(*member)));
         let patience = (PATIENCE * (1 << self.known.timeouts.min(4))).max(self.health.patience());
-        self.record.proposed.is_some() && !excused && self.now >= attempt.since + patience
+        let replicas = self.record.proposed.iter().flat_map(|it| &it.epoch.replicas);
+        let delay = replicas.map(|it| self.health.delay(it.member)).max().unwrap_or_default();
+        self.record.proposed.is_some()
+            && !excused
+            && self.now >= attempt.since + patience + delay * ROUND_TRIPS
     }
 
     /// Records that a replica has become full, or has stopped being so, with no epoch change.
@@ -298,6 +304,7 @@ impl Situation<'_> {
                     self.is_sidelined(member),
                     presence.is_leaving(),
                     !self.home.contains(&member),
+                    self.replicas().iter().any(|it| self.health.is_bad_link(member, it.member)),
                 ),
                 (self.home.first() != Some(&member), !leads_now, proposed != Some(member), presence.leads),
             )

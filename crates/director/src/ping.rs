@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::{AdminRequest, Standing};
-use ebb_protocol::control::{Order, Pong};
+use ebb_protocol::control::{HUNG_DISK, Order, Pong};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Epoch;
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
@@ -21,7 +21,7 @@ use crate::roster::QUIET;
 use crate::situation::Situation;
 use crate::{Action, RequestId, SessionId};
 
-/// Unless it is patient, the orchestrator waits only a little longer than this for the answer.
+/// Unless the round is patient, or a member's round trip is known to take longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(1100);
 /// About as long as a shard takes to change hands. Each later pause is twice as long.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -87,9 +87,13 @@ impl PingRounds {
         self.last_round += 1;
         let extension = view.health.patience().min(LONGEST_WAIT).saturating_sub(QUIET)
             + if is_patient { stretch(view) } else { Duration::ZERO };
+        // No write waits for one that is kept out, so nor does a person.
+        let awaited =
+            view.roster.members.iter().filter(|(id, _)| is_patient || !view.health.is_kept_out(**id));
+        let delay = awaited.map(|(_, member)| member.delay).max().unwrap_or_default();
         let mut round = Round {
             request,
-            deadline: view.now + QUIET + extension,
+            deadline: view.now + (QUIET + extension).max((2 * delay).min(HUNG_DISK)),
             extension,
             is_patient,
             is_roll_call,

@@ -56,6 +56,8 @@ pub(crate) struct Presence {
     /// When it last came up or ceased to be up, or else when this leader first knew of it.
     pub since: Time,
     pub session: Option<Session>,
+    /// Its round trip, as `health` has measured it. Every wait for the member allows for that.
+    pub delay: Duration,
     pub disk: Option<DiskSpace>,
     /// Its next sync may hang for lack of space, and others can stand in for it.
     pub is_out_of_disk: bool,
@@ -105,7 +107,7 @@ impl Presence {
     }
 
     fn silent_for(&self, now: Time) -> Option<Duration> {
-        self.session.as_ref().map(|session| now.saturating_sub(session.heard_at))
+        self.session.as_ref().map(|session| now.saturating_sub(session.heard_at + self.delay / 2))
     }
 
     pub fn is_heard(&self, now: Time) -> bool {
@@ -149,6 +151,7 @@ impl Roster {
             liveness: Liveness::Down,
             since: now,
             session: None,
+            delay: Duration::ZERO,
             disk: None,
             is_out_of_disk: false,
             clock_jump: None,
@@ -162,6 +165,10 @@ impl Roster {
     fn label(&mut self, name: &str) -> usize {
         let next = self.labels.len();
         *self.labels.entry(name.to_owned()).or_insert(next)
+    }
+
+    pub fn label_of(&self, number: usize) -> &str {
+        self.labels.iter().find(|(_, it)| **it == number).map_or("", |(name, _)| name)
     }
 
     pub fn get(&self, member: MemberId) -> Option<&Presence> {

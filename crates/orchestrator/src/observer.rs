@@ -15,7 +15,7 @@ use ebb_net::{
 };
 use ebb_protocol::{
     BootId, ClusterId, MemberId,
-    admin::{Abstention, AdminReply, AdminRequest, Observation},
+    admin::{Abstention, AdminReply, AdminRequest, Blockage, Hindrance, Observation},
     launch::Directory,
 };
 
@@ -159,11 +159,18 @@ impl Observer {
         cluster: &str,
     ) -> Option<Arc<Observation>> {
         // The question outlives its caller. Giving it up would cost the connection, and a new one takes longer still.
-        let answer = tokio::spawn(self.clone().question(evidence, haste, cluster.into(), Instant::now()));
+        let mut answer = tokio::spawn(self.clone().question(evidence, haste, cluster.into(), Instant::now()));
         if haste == Haste::Patient || self.last_seen_if_overloaded(cluster).is_some() {
             answer.await.ok()?
+        } else if let Ok(answer) = timeout(usual_limit(evidence), &mut answer).await {
+            answer.ok()?
         } else {
-            timeout(usual_limit(evidence), answer).await.ok()?.ok()?
+            // A round of pings waits out the round trip to a slow member, and the leader has said if there is one.
+            let seen = self.contact(cluster).ok().and_then(|it| self.last_seen(it.id));
+            let is_slow = |it: &Blockage| matches!(it.kind, Hindrance::SlowLink | Hindrance::SlowMember);
+            let waits =
+                evidence == Evidence::Ping && seen.is_some_and(|seen| seen.blocked.iter().any(is_slow));
+            if waits { answer.await.ok()? } else { None }
         }
     }
 

@@ -261,6 +261,8 @@ pub enum Hindrance {
     Unreadable,
     /// Too few members are up to grant a [lease](crate::lease).
     Minority,
+    /// A link or a whole zone is slow to reach, and no one member is to blame.
+    SlowLink,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

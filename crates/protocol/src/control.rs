@@ -23,7 +23,9 @@ use crate::{BootId, DiskId, EpochNumber, MemberConfig, MemberId, ShardId};
 
 /// Sent by the member's main loop, so that a wedged loop looks dead.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A primary reports a replica that has answered nothing for this long.
+/// A member reports a wait that has held up writes for this long.
+pub const OVERDUE: Duration = Duration::from_millis(250);
+/// A primary reports a replica that has answered nothing for this long, plus two round trips.
 pub const STALL: Duration = Duration::from_millis(1000);
 /// A member that answers, but syncs nothing for this long, is replaced. Busy disks get the benefit of the doubt.
 pub const HUNG_DISK: Duration = Duration::from_secs(5);
@@ -48,6 +50,8 @@ pub enum Report {
     /// Where the gateway of the member's host listens, or `None` if it has fallen silent. Sent at each change, and
     /// again in each session.
     Gateway(Option<SocketAddr>),
+    /// How long it has been waiting for these replicas, or for its own disk, when some wait is [`OVERDUE`].
+    Overdue(BTreeMap<MemberId, Duration>),
 }
 
 /// What a member can say for its shards at the instant of a ping.

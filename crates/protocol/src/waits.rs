@@ -18,7 +18,7 @@ pub struct Waits {
     pub disk: Samples,
     /// How long the present sync has taken so far.
     pub syncing_for: Duration,
-    /// As a primary: from sending to a replica or learner until that has acknowledged.
+    /// As a primary: from sending to a replica or learner until that has acknowledged, or else a ping's round trip.
     pub followers: BTreeMap<MemberId, Samples>,
     pub load: Load,
 }
@@ -69,6 +69,11 @@ impl Samples {
         self.micros.checked_div(self.count).map(Duration::from_micros)
     }
 
+    /// The mean with each wait weighed by its length, so that one long wait shows among many.
+    pub fn weighted_mean(&self) -> Duration {
+        Duration::from_micros(self.square_micros / self.micros.max(1))
+    }
+
     /// What a request during `window` would have waited. A stall is one sample among many, yet holds up all that
     /// arrive during it, so it also counts by the share of the window that it took.
     pub fn typical(&self, window: Duration) -> Option<Duration> {
@@ -109,6 +114,8 @@ impl fmt::Display for Slowness {
 pub struct Sidelined {
     pub slowness: Slowness,
     pub is_emptied: bool,
+    /// It rests on one long wait, and lapses with the leader or the session.
+    pub is_provisional: bool,
     /// How often its replicas have been moved away.
     pub times_emptied: u32,
 }

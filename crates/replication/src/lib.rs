@@ -41,6 +41,7 @@ mod progress;
 mod proof;
 mod receipts;
 mod requests;
+mod round_trips;
 mod routing;
 mod salvage;
 mod sending;

@@ -21,6 +21,7 @@ use crate::expiry::Readings;
 use crate::lease::Lease;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::progress::WINDOW;
+use crate::round_trips::RoundTrips;
 use crate::routing::Routing;
 use crate::split;
 use crate::stopwatch::Stopwatch;
@@ -76,6 +77,7 @@ pub(crate) struct Local<S, Reply> {
     pub outputs: Vec<Output<Reply>>,
     pub copies_started: u64,
     pub is_sidelined: bool,
+    pub round_trips: RoundTrips,
     /// Whether `ebb pause` holds the cluster.
     pub is_paused: bool,
     pub once_window: Option<Time>,
@@ -105,6 +107,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             outputs: Vec::new(),
             copies_started: 0,
             is_sidelined: false,
+            round_trips: RoundTrips::default(),
             is_paused: false,
             once_window: None,
             value_bytes_read: 0,
@@ -332,8 +335,13 @@ impl<S: Store, Reply> Local<S, Reply> {
         self.syncing.retain(|(_, durable)| durable.term != term);
     }
 
+    pub fn syncing_for(&self, now: Time) -> Time {
+        self.stopwatch.elapsed(now).unwrap_or_default()
+    }
+
     pub fn take_waits(&mut self, now: Time) -> Waits {
-        self.waits.syncing_for = self.stopwatch.elapsed(now).unwrap_or_default();
+        self.waits.syncing_for = self.syncing_for(now);
+        self.send_ping(now);
         std::mem::take(&mut self.waits)
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::expiry::ClockMessage;
 use crate::lease::LeaseMessage;
+use crate::round_trips::Ping;
 
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
 pub const BATCH_BYTES: usize = 128 << 10;
@@ -24,8 +25,8 @@ pub struct Message {
 }
 
 impl Message {
-    pub(crate) fn about_lease(message: LeaseMessage) -> Self {
-        Self { shard: ShardId(0), depth: 0, epoch: 0, body: Body::Lease(message) }
+    pub(crate) fn about_no_shard(body: Body) -> Self {
+        Self { shard: ShardId(0), depth: 0, epoch: 0, body }
     }
 
     pub(crate) fn about_clocks(message: ClockMessage) -> Self {
@@ -55,10 +56,11 @@ impl Message {
 pub(crate) enum Body {
     Ask(Ask),
     Answer(Answer),
-    /// It concerns no shard.
+    // These concern no shard.
     Lease(LeaseMessage),
-    /// Nor does this.
     Clocks(ClockMessage),
+    Ping(Ping),
+    Echo(Ping),
 }
 
 /// From a primary, proposed or active. Each makes the receiver refuse older epochs from then on.

@@ -224,6 +224,11 @@ impl<S: Store, O: Operation> Node<S, O> {
             let answer = self.local.readings.receive(from, boot, message, self.local.now);
             return self.local.outputs.extend(answer.map(|it| Output::Send(from, Message::about_clocks(it))));
         }
+        match message.body {
+            Body::Ping(ping) => return self.local.echo(from, ping),
+            Body::Echo(ping) => return self.local.note_echo(from, ping),
+            _ => {}
+        }
         if message.epoch < self.local.routing.lineage() {
             return;
         }
@@ -235,7 +240,9 @@ impl<S: Store, O: Operation> Node<S, O> {
             Body::Answer(answer) => {
                 self.shards.touch(shard).answered(&mut self.local, (from, boot), term, answer)
             }
-            Body::Clocks(_) | Body::Lease(_) => unreachable!("it concerns no shard"),
+            Body::Clocks(_) | Body::Lease(_) | Body::Ping(_) | Body::Echo(_) => {
+                unreachable!("it concerns no shard")
+            }
         }
     }
 
@@ -271,7 +278,9 @@ impl<S: Store, O: Operation> Node<S, O> {
         let (had_lease, Local { lease, now, outputs, .. }) = (self.has_lease(), &mut self.local);
         let revoked = lease.revoked.clone();
         change(lease, *now);
-        outputs.extend(lease.outbox.drain(..).map(|(to, it)| Output::Send(to, Message::about_lease(it))));
+        outputs.extend(
+            lease.outbox.drain(..).map(|(to, it)| Output::Send(to, Message::about_no_shard(Body::Lease(it)))),
+        );
         if lease.revoked != revoked {
             Vec::from_iter(self.shards.all.keys().copied())
                 .into_iter()
@@ -474,6 +483,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         let gap = local.since(std::mem::replace(&mut self.ticked, local.now));
         let lost = gap.saturating_sub(LONGEST_TICK);
         self.shards.touch_active(|shard| !shard.is_idle(), |shard| shard.tick(local, lost));
+        local.report_overdue();
         if self.unrouted.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
             self.unrouted
                 .drain(..)

@@ -59,6 +59,8 @@ pub(crate) struct Progress {
     catch_up: CatchUp,
     probed: Time,
     heard: Time,
+    /// As of the last tick.
+    tolerated_silence: Time,
     /// Since when it has owed an acknowledgement without making progress.
     owing_since: Option<Time>,
     /// Runs until this index and round are acknowledged.
@@ -87,6 +89,7 @@ impl Progress {
             catch_up: CatchUp::default(),
             probed: now,
             heard: now,
+            tolerated_silence: timing::SILENCE,
             owing_since: None,
             stopwatch: Stopwatch::default(),
             untimed_bytes: 0,
@@ -131,7 +134,7 @@ impl Progress {
     pub fn is_stalled(&self, now: Time) -> bool {
         self.owing_since.is_some_and(|since| {
             let unasked = self.probe_gap(since) - timing::RESEND;
-            now.saturating_sub(since.max(self.heard)) > timing::SILENCE + unasked
+            now.saturating_sub(since.max(self.heard)) > self.tolerated_silence + unasked
                 || now.saturating_sub(since) > timing::HUNG_DISK
         })
     }
@@ -230,6 +233,7 @@ impl Progress {
         if let Some(took) = self.stopwatch.stop_if(local.now, is_reached) {
             let bytes = std::mem::take(&mut self.untimed_bytes) as u64;
             local.waits.followers.entry(self.member).or_default().record(took, bytes);
+            local.round_trips.note_wait(local.now, self.member, took);
         }
     }
 
@@ -342,6 +346,10 @@ impl Progress {
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         let (last, committed) = (local.log(self.term.shard).last().index, local.committed(self.term.shard));
         self.catch_up.tick(local.now, self.behind(), Indexes { last, committed, synced: self.ack.durable });
+        self.tolerated_silence = local.round_trips.tolerated_silence(self.member);
+        if let Some(since) = self.owing_since.filter(|_| !self.is_learner()) {
+            local.round_trips.note_running_wait(local.now, self.member, local.since(since));
+        }
         // A stand-in's news that it is full can get lost like any other acknowledgement.
         let awaits_fill = self.copy_source.is_some() && !self.ack.full;
         let waiting_since = self.owing_since.or(awaits_fill.then_some(self.heard));

@@ -62,6 +62,7 @@ const COUNT_RESTS_EVERY: Duration = Duration::from_secs(2);
 pub struct Director {
     facts: Facts,
     next_sweep: Time,
+    look_at_overdue: Option<Time>,
     sweeps: u16,
     rests_counted_at: Time,
     /// Of the leader, at the last sweep.
@@ -94,6 +95,7 @@ impl Director {
         let mut director = Self {
             facts: Facts::new(now, map, leader, settings),
             next_sweep: now,
+            look_at_overdue: None,
             sweeps: 0,
             rests_counted_at: now,
             is_only_slow_voter: false,
@@ -153,6 +155,7 @@ impl Director {
         for (stall, lasted) in self.facts.health.overdue_stalls(self.facts.now, &self.facts.roster) {
             self.on_overdue_stall(map, stall, lasted);
         }
+        self.review_overdue(map);
         let sweeping = self.facts.now >= self.next_sweep;
         if sweeping {
             self.sweep(map);
@@ -182,6 +185,7 @@ impl Director {
         let timers = [
             self.facts.roster.registration_deadline(),
             self.pings.deadline(),
+            self.look_at_overdue,
             self.publisher.deadline(self.facts.roster.members.len()),
         ];
         timers.into_iter().flatten().fold(self.next_sweep, Time::min)

@@ -9,13 +9,16 @@ use ebb_protocol::{MemberId, ShardId, Time, lineage};
 
 use super::Director;
 use crate::command::{Start, Step};
+use crate::health::Health;
 use crate::knowledge::Holder;
-use crate::roster::{Liveness, Session};
+use crate::roster::{Liveness, Roster, Session};
 use crate::sparing::Sparing;
 use crate::{Action, ClusterMap, SessionId, health};
 
 /// A process heard from this long after another claimed its place is the one that is alive.
 const CONTEST: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// Reports of overdue waits that come within this are judged together.
+const OVERDUE_LOOK_GAP: Duration = Duration::from_millis(15);
 
 /// A registration for a member that has a session already, under another boot. Boot ids have no order,
 /// and only one process can hold a volume: whichever of the two falls silent is the old one.
@@ -54,6 +57,10 @@ impl Director {
             Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
             Report::Gateway(address) => self.publisher.note_gateway(member, address),
             Report::Copies(reports) => self.copies.note_reports(member, reports),
+            Report::Overdue(waits) => {
+                self.facts.health.note_overdue(self.facts.now, member, waits);
+                self.look_at_overdue.get_or_insert(self.facts.now + OVERDUE_LOOK_GAP);
+            }
             Report::Pong(pong) => self.pings.on_pong(member, session, pong),
             // All other news is repeated.
             Report::Shard { shard, epoch, news }
@@ -334,12 +341,30 @@ impl Director {
         for member in self.facts.health.review(self.facts.now, &self.facts.roster) {
             self.dirty.extend(self.facts.roster.get(member).iter().flat_map(|member| &member.shards));
         }
+        for (member, presence) in &mut self.facts.roster.members {
+            presence.delay = self.facts.health.delay(*member);
+        }
+        self.remedy(map, |health, now, roster, sparing| health.remedies(now, roster, sparing));
+    }
+
+    /// Between sweeps, since writes are waiting.
+    pub(super) fn review_overdue(&mut self, map: &ClusterMap) {
+        if self.look_at_overdue.take_if(|at| self.facts.now >= *at).is_some() {
+            self.remedy(map, |health, now, roster, sparing| health.sideline_overdue(now, roster, sparing));
+        }
+    }
+
+    fn remedy(
+        &mut self,
+        map: &ClusterMap,
+        decide: impl FnOnce(&Health, Time, &Roster, &Sparing) -> Vec<health::Change>,
+    ) {
         // Until the members have registered, nobody knows who could be spared.
         if self.facts.roster.registration_deadline().is_some() {
             return;
         }
         let sparing = Sparing { planner: self.planner(map), planning: &self.planning };
-        for change in self.facts.health.remedies(self.facts.now, &self.facts.roster, &sparing) {
+        for change in decide(&self.facts.health, self.facts.now, &self.facts.roster, &sparing) {
             let member = change.member;
             if self.facts.health.apply(self.facts.now, change) {
                 self.dirty.extend(&self.facts.roster.members[&member].shards);

@@ -45,7 +45,10 @@ impl Director {
             let replaced = known.routed_to.replace(active.epoch.primary);
             if replaced != Some(active.epoch.primary) {
                 // One that rests is about to be stopped, and must have lost its clients by then.
-                let redirects = |member| self.facts.roster.is(member, |it| it.is_up() && !it.resting);
+                let redirects = |member| {
+                    self.facts.roster.is(member, |it| it.is_up() && !it.resting)
+                        && !self.facts.health.is_suspect(member)
+                };
                 self.publisher.note_route(shard, !replaced.is_some_and(redirects));
             }
             self.proofs.on_new_epoch(shard);
@@ -223,13 +226,14 @@ impl Director {
             && [primary, accused].iter().any(|end| self.facts.health.is_usual_for(*end, silence));
         let culprit = if is_slow_link {
             let (health, roster) = (&self.facts.health, &self.facts.roster);
-            let [end, other] = health.slow_end_first(roster, primary, accused);
+            let [end, other] = health.slow_end_first(primary, accused);
             let is_quick = |heir| roster.is(other, |other| !health.is_slow_to(heir, other.zone));
             if !situation.heirs_of(end).any(is_quick) {
                 return;
             }
             end
         } else {
+            let is_well = |it| is_well(it) && !self.facts.health.has_late_heartbeats(it);
             let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
             if blamed_another && is_well(accused) { primary } else { accused }
         };

@@ -4,7 +4,8 @@
 //! merely overloaded, replacing members adds work and makes more of them late. Three rules tell the two apart:
 //!
 //! - **A wait counts only if it stands out** from what other members take, and from what the member's own load and
-//!   Ebb's own throttling explain (`evidence`). The time for which its waits stand out is its *score*.
+//!   Ebb's own throttling explain (`evidence`). The time for which its waits stand out is its *score*. In a calm
+//!   cluster, one wait that is still running can be enough (`overdue`).
 //! - **Timeouts stretch with the cluster.** Silence and stalls are given a multiple of what the median member
 //!   takes, or of what several have waited for a core, so they are short in a sound cluster and long in a swamped one
 //!   (`stalls`).
@@ -19,6 +20,7 @@
 //! [`Health::review`] on a timer, and asks about one member at a time.
 
 mod evidence;
+mod overdue;
 mod remedies;
 mod stalls;
 
@@ -31,7 +33,7 @@ use ebb_protocol::{COPIES, MemberId, Time};
 
 use self::evidence::Evidence;
 use self::remedies::Cases;
-pub(crate) use self::remedies::{Surroundings, grace};
+pub(crate) use self::remedies::{Change, Surroundings, grace};
 pub(crate) use self::stalls::Stall;
 use self::stalls::Stalls;
 use crate::roster::Roster;
@@ -42,6 +44,8 @@ const WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// A member's links must be slow this many times as often as the median member's. Its partners share its trouble, so
 /// among four members the ratio is only three.
 const LINKS_STAND_OUT_BY: f64 = 2.5;
+/// A round trip that stands out from this one is no matter of distance.
+const LONGEST_DISTANCE: Duration = Duration::from_millis(100);
 /// A hiccup of 2 s stays within it.
 const SCORE_MARGIN: Duration = Duration::from_millis(2200);
 /// From here, a score can pass the margin on a wait that is over: one heartbeat to report it, and then while it stands.
@@ -87,6 +91,7 @@ pub(crate) struct Health {
     evidence: Evidence,
     stalls: Stalls,
     cases: Cases,
+    overdue: overdue::Reports,
 }
 
 impl Health {
@@ -94,34 +99,48 @@ impl Health {
         self.evidence.note(now, roster, member, waits);
     }
 
-    /// Scores the latest evidence. Returns the members whose disks have begun or ceased to hang.
+    /// Scores the latest evidence. Returns the members whose disks have begun or ceased to hang, or links to be bad.
     pub fn review(&mut self, now: Time, roster: &Roster) -> Vec<MemberId> {
+        let bad_links = |evidence: &Evidence| BTreeSet::from_iter(evidence.bad_links().map(|(ends, _)| ends));
+        let bad_before = bad_links(&self.evidence);
+        self.overdue.retain(|_, (at, _)| now < *at + HEARTBEAT_INTERVAL);
         self.evidence
             .review(now, roster, self.stalls.patience_for_load(), |member| self.cases.is_sidelined(member));
         self.cases.review(now, roster, &self.evidence);
-        self.stalls.review(now, roster, &self.evidence)
+        let mut changed = self.stalls.review(now, roster, &self.evidence);
+        changed.extend(bad_links(&self.evidence).symmetric_difference(&bad_before).flatten());
+        changed
+    }
+
+    /// The round trip that all who talk to the member have to allow for.
+    pub fn delay(&self, member: MemberId) -> Duration {
+        self.evidence.delay(member)
+    }
+
+    /// The link is slow though both its ends are sound, so a third replica had better lead.
+    pub fn is_bad_link(&self, one: MemberId, other: MemberId) -> bool {
+        self.evidence.bad_links().any(|(ends, _)| ends == [one.min(other), one.max(other)])
     }
 
     /// Whether so long a wait is nothing unusual on the member's links.
     pub fn is_usual_for(&self, member: MemberId, wait: Duration) -> bool {
-        !stands_out(wait, self.evidence.round_trip(member), WAIT_MARGIN)
+        !stands_out(wait, self.evidence.round_trip(member).max(self.delay(member)), WAIT_MARGIN)
     }
 
-    /// The end that makes this link slow, and then the other.
-    pub fn slow_end_first(&self, roster: &Roster, primary: MemberId, late: MemberId) -> [MemberId; 2] {
-        let zones = [primary, late].map(|end| roster.get(end).map(|it| it.zone));
-        let staying = roster.members.values().filter(|it| it.is_up() && !it.is_leaving());
-        // A slow primary is slow to the third zone too.
-        let third = staying.map(|it| it.zone).find(|zone| !zones.contains(&Some(*zone)));
-        match third.is_some_and(|zone| self.is_slow_to(primary, zone)) {
-            true => [primary, late],
-            false => [late, primary],
-        }
+    /// The end that makes this link slow, and then the other. A slow end's heartbeats and other links are slow too.
+    pub fn slow_end_first(&self, primary: MemberId, late: MemberId) -> [MemberId; 2] {
+        let slowness = |end| (self.has_late_heartbeats(end), self.delay(end));
+        if slowness(primary) > slowness(late) { [primary, late] } else { [late, primary] }
     }
 
-    /// As it was last timed. One that stalls as a stand-in is never timed, but is a suspect from then on.
+    /// They are held up on their way.
+    pub fn has_late_heartbeats(&self, member: MemberId) -> bool {
+        self.evidence.transit(member) > HEARTBEAT_INTERVAL
+    }
+
+    /// As it was last timed.
     pub fn is_slow_to(&self, member: MemberId, zone: usize) -> bool {
-        !stands_out(STALL, self.evidence.last_trip_to(member, zone), WAIT_MARGIN)
+        !stands_out(STALL, self.evidence.last_trip_to(member, zone).max(self.delay(member)), WAIT_MARGIN)
     }
 
     /// It is slow, so others lead its shards and send its copies.

@@ -17,18 +17,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::{Blockage, Hindrance, Standing};
-use ebb_protocol::control::STALL;
-use ebb_protocol::waits::{Sidelined, Slowness};
+use ebb_protocol::control::{OVERDUE, STALL};
+use ebb_protocol::waits::{Sidelined, SlowPart, Slowness};
 use ebb_protocol::{MemberId, Time};
 
 use super::evidence::Evidence;
 use super::{
-    HOLD_DOWN, Health, LONGEST_MOVE, MEMORY, MOVE_BYTES_PER_SECOND, PEAK_MEMORY, QUICK_FOR, RECALL,
-    SCORE_MARGIN, STANDS_OUT_BY, SUSPECT_SCORE, fits_budget,
+    BUDGET_ZONES, HOLD_DOWN, Health, LONGEST_MOVE, MEMORY, MOVE_BYTES_PER_SECOND, PEAK_MEMORY, QUICK_FOR,
+    RECALL, SCORE_MARGIN, STANDS_OUT_BY, SUSPECT_SCORE, fits_budget,
 };
 use crate::blockages::blockage;
 use crate::map::named;
-use crate::roster::Roster;
+use crate::observe::list_members;
+use crate::roster::{Presence, Roster};
 
 /// What the judge needs to know of shards and placement. It asks only while some member is slow.
 pub(crate) trait Surroundings {
@@ -81,6 +82,8 @@ struct Case {
     /// A lull says little about a member that has only stalled now and then, or that was let back in a short while ago.
     was_steady: bool,
     has_relapsed: bool,
+    /// It was sidelined for one overdue wait, and its score has yet to bear that out.
+    is_provisional: bool,
     /// From when its grace is counted.
     slow_since: Time,
     /// When it was last slow, or couldn't show that it is quick.
@@ -111,6 +114,7 @@ impl Case {
             first_wait,
             was_steady: false,
             has_relapsed,
+            is_provisional: false,
             slow_since: now,
             unproven_at: now,
             logged_at: now,
@@ -143,7 +147,7 @@ impl Case {
 
     /// On a busy network some wait of every member stands out, and that must not keep this one out.
     fn is_still_slow(&self, slowness: Slowness) -> bool {
-        self.is_erratic() || slowness.takes * STANDS_OUT_BY >= self.first_wait
+        (self.is_erratic() && !self.is_provisional) || slowness.takes * STANDS_OUT_BY >= self.first_wait
     }
 }
 
@@ -166,18 +170,21 @@ impl Cases {
     }
 
     pub fn review(&mut self, now: Time, roster: &Roster, evidence: &Evidence) {
-        self.open.retain(|member, _| roster.get(*member).is_some());
+        // A wait that ends with its member down was no slowness.
+        self.open.retain(|member, case| roster.is(*member, |it| it.is_up() || !case.is_provisional));
         self.times_emptied.retain(|member, _| roster.get(*member).is_some());
         self.returned_at.retain(|_, at| now < *at + HOLD_DOWN.0);
         for (&member, case) in &mut self.open {
             let slowness =
                 evidence.finding(member).map(|it| it.slowness).filter(|it| case.is_still_slow(*it));
-            if slowness.is_some() || !roster.is_up(member) {
+            let is_stuck =
+                !roster.is(member, |it| it.is_heard(now)) || evidence.syncing_for(member) >= OVERDUE;
+            if slowness.is_some() || !roster.is_up(member) || (case.is_provisional && is_stuck) {
                 (case.slowness, case.unproven_at) = (slowness.unwrap_or(case.slowness), now);
             }
             case.was_steady |= evidence.finding(member).is_some_and(|it| it.is_steady);
-            // Load alone never moves data.
-            if evidence.is_saturated(member) {
+            // Neither load nor a few single waits move data.
+            if evidence.is_saturated(member) || case.is_provisional {
                 case.slow_since = now;
             }
             if slowness.is_some() && case.is_sidelined() && now >= case.logged_at + PEAK_MEMORY {
@@ -205,7 +212,8 @@ impl Health {
             false => self.next_phase(now, roster, around, member, case),
         };
         let mut changes = Vec::from_iter(self.cases.open.iter().filter_map(review));
-        changes.extend(self.next_to_sideline(now, roster, around));
+        let overdue = self.sideline_overdue(now, roster, around);
+        changes.extend(if overdue.is_empty() { self.next_to_sideline(now, roster, around) } else { overdue });
         changes
     }
 
@@ -221,6 +229,10 @@ impl Health {
         let go_on = |phase| Some(Change { member, case: Some(Case { phase, ..case }) });
         let enter = |phase| Some(Change { member, case: Some(Case { phase, unproven_at: now, ..case }) });
         match case.phase {
+            _ if case.is_provisional && self.evidence.finding(member).is_some_and(|it| it.is_lasting) => {
+                let slow_since = now.saturating_sub(SCORE_MARGIN);
+                Some(Change { member, case: Some(Case { is_provisional: false, slow_since, ..case }) })
+            }
             Phase::Emptied { until } => {
                 let can_be_tried = roster.is(member, |member| member.is_up() && !member.is_leaving());
                 let case = Case { phase: Phase::OnTrial, slow_since: now, unproven_at: now, ..case };
@@ -233,7 +245,7 @@ impl Health {
                 if is_slow && now >= case.slow_since + around.grace(member) =>
             {
                 // Stand-ins keep their whole logs, so a member whose data has nowhere to go can't stay out for good.
-                enter(match around.has_room_without(&self.sidelined_with(member)) {
+                enter(match around.has_room_without(&self.sidelined_with([member])) {
                     true => Phase::Emptied { until: now + hold_down(self.cases.times_emptied(member)) },
                     false => needed(now),
                 })
@@ -243,7 +255,7 @@ impl Health {
             // One that is slower than this would stall its shards, and the proof would not end in time.
             Phase::Sidelined { next_recall }
                 if now >= next_recall
-                    && !(is_slow && case.slowness.takes >= STALL)
+                    && !(is_slow && (case.is_provisional || case.slowness.takes >= STALL))
                     && around.leavers_wait_for(member) =>
             {
                 go_on(Phase::Recalled { until: now + RECALL })
@@ -255,35 +267,64 @@ impl Health {
         }
     }
 
-    fn sidelined_with(&self, member: MemberId) -> BTreeSet<MemberId> {
-        self.cases.open.keys().copied().filter(|other| self.is_sidelined(*other)).chain([member]).collect()
+    fn sidelined_with(&self, more: impl IntoIterator<Item = MemberId>) -> BTreeSet<MemberId> {
+        self.cases.open.keys().copied().filter(|other| self.is_sidelined(*other)).chain(more).collect()
     }
 
-    /// The worst alone, as others may only have looked slow beside it.
-    fn next_to_sideline(&self, now: Time, roster: &Roster, around: &impl Surroundings) -> Option<Change> {
+    /// The part of [`Self::remedies`] that is cheap enough to ask for at each report.
+    pub fn sideline_overdue(&self, now: Time, roster: &Roster, around: &impl Surroundings) -> Vec<Change> {
+        let mut overdue = self.overdue_members(now, roster);
+        overdue.retain(|member, _| !self.cases.open.contains_key(member));
+        if overdue.is_empty() || !can_spare(&self.sidelined_with(overdue.keys().copied()), roster, around) {
+            return Vec::new();
+        }
+        let change = |(member, slowness)| {
+            let has_relapsed = self.cases.returned_at.contains_key(&member);
+            let case = Case::new(now, Phase::Sidelined { next_recall: now }, slowness, has_relapsed);
+            Change { member, case: Some(Case { was_steady: true, is_provisional: true, ..case }) }
+        };
+        overdue.into_iter().map(change).collect()
+    }
+
+    /// The worst alone, as others may only have looked slow beside it. Those of its zone share no shard with it, and go too.
+    fn next_to_sideline(&self, now: Time, roster: &Roster, around: &impl Surroundings) -> Vec<Change> {
         let is_due = |member| match self.cases.open.get(&member) {
             Some(case) => matches!(case.phase, Phase::Needed { until } if now >= until),
             None => true,
         };
-        let lasting =
-            self.evidence.findings().filter(|(member, finding)| finding.is_lasting && is_due(*member));
-        let (member, finding) = lasting.max_by_key(|(_, finding)| finding.score)?;
+        let mut lasting =
+            Vec::from_iter(self.evidence.findings().filter(|(member, it)| it.is_lasting && is_due(*member)));
+        lasting.sort_by_key(|(_, finding)| finding.score);
+        let zone = lasting.last().map(|(worst, _)| roster.members[worst].zone);
+        lasting.retain(|(member, _)| Some(roster.members[member].zone) == zone);
 
-        let without = self.sidelined_with(member);
-        let troubles = without.iter().filter(|other| roster.is_up(**other)).map(|other| [*other; 2]);
-        let was_needed = self.cases.open.contains_key(&member);
-        let can_be_spared = fits_budget(&Vec::from_iter(troubles), roster, 1)
-            && around.has_zones_without(&without)
-            && (!was_needed || around.has_room_without(&without));
-        let phase = match can_be_spared {
-            true => Phase::Sidelined { next_recall: now },
-            false => needed(now),
-        };
-        // One that stays in service loses nothing by a long wait, and its case is not closed at every lull.
-        let has_relapsed = !can_be_spared || self.cases.returned_at.contains_key(&member);
-        let case = Case::new(now, phase, finding.slowness, has_relapsed);
-        let (slow_since, was_steady) = (now.saturating_sub(SCORE_MARGIN), finding.is_steady);
-        Some(Change { member, case: Some(Case { slow_since, was_steady, ..case }) })
+        // It is no use to turn to a member of the zone that is as slow.
+        let suspects =
+            self.evidence.findings().filter(|(_, it)| it.score >= SUSPECT_SCORE).map(|(member, _)| member);
+        let slow = BTreeSet::from_iter(suspects.chain(self.cases.open.keys().copied()));
+        let in_zone =
+            roster.members.iter().filter(|(_, it)| Some(it.zone) == zone && it.is_up() && !it.is_leaving());
+        let in_zone = BTreeSet::from_iter(in_zone.map(|(member, _)| *member));
+        let is_futile = zone.is_some()
+            && in_zone.is_subset(&slow)
+            && !around.has_zones_without(&self.sidelined_with(in_zone));
+
+        let (mut spared, mut changes) = (Vec::new(), Vec::new());
+        for (member, finding) in lasting.into_iter().rev() {
+            let without = self.sidelined_with(spared.iter().copied().chain([member]));
+            let was_needed = self.cases.open.contains_key(&member);
+            let can_be_spared = !is_futile
+                && can_spare(&without, roster, around)
+                && (!was_needed || around.has_room_without(&without));
+            spared.extend(can_be_spared.then_some(member));
+            let phase = if can_be_spared { Phase::Sidelined { next_recall: now } } else { needed(now) };
+            // One that stays in service loses nothing by a long wait, and its case is not closed at every lull.
+            let has_relapsed = !can_be_spared || self.cases.returned_at.contains_key(&member);
+            let case = Case::new(now, phase, finding.slowness, has_relapsed);
+            let (slow_since, was_steady) = (now.saturating_sub(SCORE_MARGIN), finding.is_steady);
+            changes.push(Change { member, case: Some(Case { slow_since, was_steady, ..case }) });
+        }
+        changes
     }
 
     /// Returns whether the member's phase is a new one.
@@ -294,11 +335,12 @@ impl Health {
             self.cases.returned_at.insert(member, now);
             return self.cases.open.remove(&member).is_some();
         };
-        let before = self.cases.open.insert(member, case).map(|before| before.phase);
-        if before.is_some_and(|before| std::mem::discriminant(&before) == std::mem::discriminant(&case.phase))
-        {
+        let kind = |case: Case| (std::mem::discriminant(&case.phase), case.is_provisional);
+        let before = self.cases.open.insert(member, case);
+        if before.map(kind) == Some(kind(case)) {
             return false;
         }
+        let before = before.map(|before| before.phase);
         let slowness = case.slowness;
         match case.phase {
             Phase::Sidelined { .. } if matches!(before, Some(Phase::Recalled { .. })) => {
@@ -328,6 +370,7 @@ impl Health {
         Some(Sidelined {
             slowness: case.slowness,
             is_emptied,
+            is_provisional: case.is_provisional,
             times_emptied: self.cases.times_emptied(member),
         })
     }
@@ -343,12 +386,15 @@ impl Health {
         match (self.cases.open.get_mut(&member), told) {
             // A restart may have cured it.
             (Some(Case { phase: Phase::Emptied { until }, .. }), _) if restarted => *until = now,
-            (None, Some(Sidelined { slowness, is_emptied, times_emptied })) => {
+            (None, Some(Sidelined { slowness, is_emptied, times_emptied, is_provisional: false })) => {
                 let phase = match is_emptied {
                     true => Phase::Emptied { until: now + hold_down(times_emptied.saturating_sub(1)) },
                     false => Phase::Sidelined { next_recall: now },
                 };
                 self.cases.open.insert(member, Case::new(now, phase, slowness, false));
+                if slowness.part == SlowPart::Answers {
+                    self.evidence.note_distance(member, slowness.others_take);
+                }
                 self.cases.times_emptied.insert(member, times_emptied);
             }
             _ => {}
@@ -360,7 +406,9 @@ impl Health {
             let text = format!("{} has been slow, so its shards may soon fall to two copies", named(member));
             Blockage { members: [member].into(), ..blockage(Hindrance::InDoubt, text) }
         };
-        self.verdicts(roster).chain(self.in_doubt().filter(|member| roster.is_up(*member)).map(doubt))
+        self.verdicts(roster)
+            .chain(self.slow_links(roster))
+            .chain(self.in_doubt().filter(|member| roster.is_up(*member)).map(doubt))
     }
 
     /// Those that may be left out of the epochs with no further fault: when a recall ends, or on waits that are over
@@ -374,20 +422,61 @@ impl Health {
         recalled.map(|(member, _)| *member).chain(suspects.map(|(member, _)| member))
     }
 
+    /// A zone whose members all have the same verdict gets one line.
     fn verdicts(&self, roster: &Roster) -> impl Iterator<Item = Blockage> {
-        self.cases.open.iter().filter_map(|(&member, case)| {
-            roster.get(member).filter(|it| it.is_up() && it.standing != Standing::Retired)?;
-            let (kind, state) = match case.phase {
-                Phase::Sidelined { .. } => (Hindrance::Sidelined, "is sidelined, and no write waits for it"),
-                Phase::Recalled { .. } => (Hindrance::Sidelined, "is sidelined, and recalled for a proof"),
-                Phase::Emptied { .. } => (Hindrance::Sidelined, "is sidelined, and others take its replicas"),
-                Phase::OnTrial => (Hindrance::Sidelined, "is sidelined, and on trial"),
-                Phase::Needed { .. } => (Hindrance::SlowMember, "slows writes down, and can't be spared"),
+        let counts = |it: &&Presence| it.is_up() && it.standing != Standing::Retired;
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (&member, case) in &self.cases.open {
+            let state = match case.phase {
+                Phase::Sidelined { .. } => "is sidelined, and no write waits for it",
+                Phase::Recalled { .. } => "is sidelined, and recalled for a proof",
+                Phase::Emptied { .. } => "is sidelined, and others take its replicas",
+                Phase::OnTrial => "is sidelined, and on trial",
+                Phase::Needed { .. } => "slows writes down, and can't be spared",
             };
-            let text = format!("{} {state}: {}", named(member), case.slowness);
-            Some(Blockage { members: [member].into(), ..blockage(kind, text) })
+            if let Some(presence) = roster.get(member).filter(counts) {
+                groups.entry((presence.zone, state)).or_default().push((member, *case));
+            }
+        }
+        groups.into_iter().flat_map(move |((zone, state), cases)| {
+            let verdict = |who: String, members, case: Case| {
+                let kind = if case.is_sidelined() { Hindrance::Sidelined } else { Hindrance::SlowMember };
+                Blockage { members, ..blockage(kind, format!("{who} {state}: {}", case.slowness)) }
+            };
+            let in_zone = roster.members.values().filter(counts).filter(|it| it.zone == zone).count();
+            if cases.len() < in_zone.max(2) {
+                return cases.into_iter().map(|(it, case)| verdict(named(it), [it].into(), case)).collect();
+            }
+            let members = Vec::from_iter(cases.iter().map(|(member, _)| *member));
+            let who = format!("zone {} ({})", roster.label_of(zone), list_members(&members));
+            vec![verdict(who, BTreeSet::from_iter(members), cases[0].1)]
         })
     }
+
+    fn slow_links(&self, roster: &Roster) -> impl Iterator<Item = Blockage> {
+        let is_waited_for = |(zone, _): &(usize, Slowness)| {
+            let mut members = roster.members.iter();
+            members.any(|(id, it)| {
+                it.zone == *zone && it.is_up() && !it.is_leaving() && !self.cases.open.contains_key(id)
+            })
+        };
+        let zones = self.evidence.slow_zones().filter(is_waited_for).map(|(zone, slowness)| {
+            format!("zone {} is slow to reach, and writes wait for it: {slowness}", roster.label_of(zone))
+        });
+        let links = self.evidence.bad_links().map(|([one, other], Slowness { takes, .. })| {
+            let ends = format!("{} and {}", named(one), named(other));
+            format!(
+                "the link between {ends} takes {} ms, so others lead the shards that they share",
+                takes.as_millis()
+            )
+        });
+        Vec::from_iter(zones.chain(links)).into_iter().map(|text| blockage(Hindrance::SlowLink, text))
+    }
+}
+
+fn can_spare(members: &BTreeSet<MemberId>, roster: &Roster, around: &impl Surroundings) -> bool {
+    let troubles = members.iter().filter(|member| roster.is_up(**member)).map(|member| [*member; 2]);
+    fits_budget(&Vec::from_iter(troubles), roster, BUDGET_ZONES) && around.has_zones_without(members)
 }
 
 fn needed(now: Time) -> Phase {

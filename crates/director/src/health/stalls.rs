@@ -105,9 +105,9 @@ impl Health {
         self.stalls.patience
     }
 
-    /// The longest that the member has lately taken over its syncs, or been late to send a heartbeat.
+    /// The longest that the member has lately taken over its syncs or a round trip, or been late to send a heartbeat.
     pub fn recent_wait(&self, member: MemberId) -> Duration {
-        self.evidence.peak(member)
+        self.evidence.peak(member).max(self.delay(member))
     }
 
     /// How long any member may be held up for lack of a core. Zero unless several have just been.

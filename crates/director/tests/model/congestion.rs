@@ -192,12 +192,13 @@ fn answers_that_are_often_late_on_a_slow_link_cost_no_shard_its_third_zone() {
 
 #[test]
 fn a_slow_link_that_falls_silent_is_given_up_on_and_sooner_with_a_zone_to_spare() {
-    for (zones, within) in [(&[2, 2, 1][..], seconds(3)), (&[2, 2, 2, 2], millis(200))] {
-        let (mut cluster, slow) = with_a_slow_zone(zones);
-        let changes = cluster.epoch_changes();
-        complain(&mut cluster, within, |_, late| late == slow);
-        assert!(cluster.epoch_changes() > changes, "{zones:?}");
-    }
+    let (mut cluster, slow) = with_a_slow_zone(&[2, 2, 1]);
+    let changes = cluster.epoch_changes();
+    complain(&mut cluster, seconds(3), |_, late| late == slow);
+    assert!(cluster.epoch_changes() > changes);
+
+    let (cluster, slow) = with_a_slow_zone(&[2, 2, 2, 2]);
+    assert!(cluster.epochs().all(|epoch| epoch.replica(slow).is_none()));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_protocol::admin::{AdminReply, Change, Hindrance, MemberSpec};
+use ebb_protocol::control::{OVERDUE, Report};
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::support::{Cluster, GIB, MIB, Timing, millis, seconds};
@@ -74,7 +75,7 @@ fn stalls_on_one_link_or_another_are_pinned_on_the_members_that_they_share() {
 }
 
 #[test]
-fn nobody_is_blamed_for_stalls_all_over_the_network_or_all_over_a_zone() {
+fn nobody_is_blamed_for_stalls_all_over_the_network() {
     // Among 90, some members have so few partners that half of them often stall at once.
     for (in_a_zone, shards, chance) in
         [(3, 64, 0.0003), (3, 64, 0.001), (3, 64, 0.003), (3, 64, 0.01), (9, 64, 0.01), (18, 360, 0.01)]
@@ -84,9 +85,6 @@ fn nobody_is_blamed_for_stalls_all_over_the_network_or_all_over_a_zone() {
         timing(&mut cluster).stalls = cluster.ids().into_iter().map(|member| (member, chance)).collect();
         watch(&mut cluster, seconds(180), |cluster| cluster.epoch_changes() == 0);
     }
-    let mut cluster = loaded(&[6, 6, 6, 6, 3], MIB);
-    timing(&mut cluster).stalls = cluster.in_zone('e').into_iter().map(|member| (member, 0.03)).collect();
-    watch(&mut cluster, seconds(120), |cluster| cluster.epoch_changes() == 0);
 }
 
 #[test]
@@ -273,14 +271,125 @@ fn a_crowded_disk_a_distant_zone_a_hot_shard_and_a_hiccup_change_no_epoch() {
 }
 
 #[test]
-fn nobody_is_blamed_for_a_whole_zone_with_an_uneven_link_or_slow_disks() {
-    for has_slow_disks in [false, true] {
+fn a_zone_that_turns_slow_or_lossy_is_sidelined_and_named_under_any_leader_until_it_is_quick() {
+    for (fault, within) in [("disks", 3), ("links", 3), ("loss", 30)] {
         let mut cluster = loaded(&[6, 6, 6, 6, 3], MIB);
-        let zone = cluster.in_zone('e').into_iter().map(|member| (member, millis(150)));
-        let Timing { disks, links, jitter, .. } = timing(&mut cluster);
+        cluster.run_for(seconds(1));
+        let zone = cluster.in_zone('e');
+        let Timing { disks, links, stalls, jitter, .. } = timing(&mut cluster);
         *jitter = true;
+        match fault {
+            "loss" => stalls.extend(zone.iter().map(|member| (*member, 0.03))),
+            _ => if fault == "disks" { disks } else { links }
+                .extend(zone.iter().map(|member| (*member, millis(150)))),
+        }
+        let is_out = |cluster: &Cluster| zone.iter().all(|member| !serves(cluster, *member));
+        assert!(cluster.run_until(is_out) <= seconds(within), "{fault}");
+        cluster.change_leader();
+        watch(&mut cluster, seconds(4), is_out);
+        assert_eq!(Vec::from_iter(named_as(&mut cluster, Hindrance::Sidelined)), zone);
+        if fault != "loss" {
+            cluster.assert_blocked_by("zone e (");
+        }
+        *timing(&mut cluster) = Timing::default();
+        cluster.run_until(|cluster| zone.iter().all(|member| serves(cluster, *member)));
+    }
+}
+
+#[test]
+fn a_slow_zone_that_is_needed_or_was_never_quicker_stays_and_is_named() {
+    for (zones, has_slow_disks) in [(&[3; 3][..], true), (&[3; 3], false), (&[3; 5], false)] {
+        let mut cluster = loaded(zones, MIB);
+        let zone = cluster.in_zone('c').into_iter().map(|member| (member, millis(150)));
+        let Timing { disks, links, .. } = timing(&mut cluster);
         if has_slow_disks { disks } else { links }.extend(zone);
         watch(&mut cluster, seconds(10), |cluster| cluster.epoch_changes() == 0);
+        cluster.assert_blocked_by("zone c ");
+        assert_eq!(cluster.observe().blocked.len(), 1);
+    }
+}
+
+#[test]
+fn the_third_replica_leads_the_shards_that_one_slow_link_would_hold_up() {
+    let mut cluster = loaded(&[1; 5], MIB);
+    cluster.run_for(seconds(1));
+    let ends = [MemberId(2), MemberId(4)];
+    let is_used = |cluster: &Cluster| {
+        cluster
+            .epochs()
+            .any(|it| ends.contains(&it.primary) && ends.iter().all(|end| it.replica(*end).is_some()))
+    };
+    assert!(is_used(&cluster));
+    timing(&mut cluster).pairs.insert(ends, millis(150));
+    assert!(cluster.run_until(|cluster| !is_used(cluster)) <= seconds(3));
+    cluster.assert_blocked_by("the link between");
+    watch(&mut cluster, seconds(25), |cluster| !is_used(cluster) && cluster.is_whole());
+    timing(&mut cluster).pairs.clear();
+    cluster.run_until(is_used);
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+/// Freezes the member while a primary says that it waits for it. Returns how long it stayed in the epochs.
+fn pause_under_writes(cluster: &mut Cluster, time: Duration) -> Duration {
+    let (primary, mut served_for) = (cluster.in_zone('e')[0], Duration::ZERO);
+    cluster.member(SLOW).frozen = true;
+    for waited in (50..=time.as_millis() as u64).step_by(50).map(millis) {
+        served_for += millis(50) * serves(cluster, SLOW).into();
+        cluster.run_for(millis(50));
+        if waited >= OVERDUE && serves(cluster, SLOW) {
+            cluster.report(primary, Report::Overdue([(SLOW, waited)].into()));
+        }
+    }
+    cluster.member(SLOW).frozen = false;
+    served_for
+}
+
+#[test]
+fn in_a_calm_cluster_a_pause_holds_writes_for_half_a_second_and_a_third_one_not_at_all() {
+    let mut cluster = loaded(&[3; 5], MIB);
+    cluster.run_for(seconds(5));
+    let held = [(); 3].map(|()| {
+        let held = pause_under_writes(&mut cluster, millis(700));
+        cluster.run_for(seconds(4));
+        held
+    });
+    assert!(held[..2].iter().all(|it| (OVERDUE..=millis(500)).contains(it)) && held[2].is_zero(), "{held:?}");
+    cluster.run_until(|cluster| serves(cluster, SLOW));
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn a_short_pause_is_waited_out_where_cores_or_disks_have_lately_kept_members_waiting() {
+    let stories: [fn(&mut Cluster); 3] = [
+        |cluster| timing(cluster).starved = cluster.ids().into_iter().map(|it| (it, millis(100))).collect(),
+        |cluster| timing(cluster).starved = [(SLOW, millis(100))].into(),
+        |cluster| slow_disks(cluster, cluster.ids()),
+    ];
+    for story in stories {
+        let mut cluster = loaded(&[3; 5], MIB);
+        cluster.run_for(seconds(5));
+        story(&mut cluster);
+        cluster.run_for(seconds(1));
+        timing(&mut cluster).disks.clear();
+        cluster.run_for(seconds(4));
+        pause_under_writes(&mut cluster, millis(700));
+        assert_eq!(cluster.epoch_changes(), 0);
+    }
+}
+
+#[test]
+fn in_a_calm_cluster_a_hung_disk_is_left_at_once_unless_other_zones_hang_too() {
+    for (in_each_zone, is_left) in [(&[1][..], true), (&[3], true), (&[1, 1, 1], false)] {
+        let mut cluster = loaded(&[3; 5], MIB);
+        cluster.run_for(seconds(5));
+        let (hung, now) = (cluster.pick(in_each_zone), cluster.now);
+        timing(&mut cluster).hung = hung.iter().map(|member| (*member, now)).collect();
+        cluster.run_for(OVERDUE);
+        let waits = hung.iter().map(|member| (*member, OVERDUE));
+        hung.iter().for_each(|member| cluster.report(*member, Report::Overdue(waits.clone().collect())));
+        cluster.run_for(millis(200));
+        assert_eq!(hung.iter().all(|member| !serves(&cluster, *member)), is_left);
+        assert_eq!(cluster.epoch_changes() > 0, is_left);
     }
 }
 

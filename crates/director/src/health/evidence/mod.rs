@@ -1,16 +1,17 @@
 //! Turns the waits that members report into one score for each: how long, lately, its waits have stood out.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod links;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, STALL};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, HUNG_DISK, STALL};
 use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use super::{
-    BUDGET_ONE_IN, LINKS_STAND_OUT_BY, LONG_WAIT, MEMORY, PEAK_MEMORY, SATURATING_BYTES_PER_SECOND,
-    SCORE_MARGIN, SOUND_BYTES_PER_SECOND, STANDS_OUT_BY, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median,
-    stands_out,
+    BUDGET_ONE_IN, LONG_WAIT, MEMORY, PEAK_MEMORY, SATURATING_BYTES_PER_SECOND, SCORE_MARGIN,
+    SOUND_BYTES_PER_SECOND, STANDS_OUT_BY, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median, stands_out,
 };
 use crate::roster::Roster;
 
@@ -26,6 +27,13 @@ pub(super) struct Evidence {
     reviewed_at: Time,
     /// Those whose waits stood out at the last review, and whose scores are well above the others'.
     slow: BTreeMap<MemberId, Finding>,
+    /// Each with since when.
+    slow_zones: BTreeMap<usize, (Time, Slowness)>,
+    told_distances: BTreeMap<MemberId, Duration>,
+    /// How long, lately, each link has been slow.
+    link_scores: BTreeMap<[MemberId; 2], Duration>,
+    /// Each with until when it counts. One that is avoided is no longer timed.
+    bad_links: BTreeMap<[MemberId; 2], (Time, Slowness)>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +57,15 @@ struct Record {
     peak: Duration,
     /// The latest that a heartbeat has lately arrived, which may be the leader's own fault.
     peak_at_leader: Duration,
+    /// The longest that a heartbeat has lately been held up on its way.
+    transit: Duration,
+    /// What the network takes on the quickest of its links that have just been timed.
+    quickest_link: Duration,
+    /// Since when it has reported its load.
+    measured_since: Option<Time>,
+    /// About the longest that it has waited for its disk, and for a core, within [`MEMORY`].
+    disk_jitter: Duration,
+    core_jitter: Duration,
     /// The wait that its own load explains.
     load: Duration,
     /// All that it reads and writes.
@@ -142,6 +159,13 @@ impl Evidence {
         let mean = waits.disk.mean().max(running).unwrap_or_default();
         record.peak = faded(record.peak, gap, PEAK_MEMORY).max(mean).max(lateness(waits.load.period));
         record.peak_at_leader = faded(record.peak_at_leader, gap, PEAK_MEMORY).max(lateness(gap));
+        if !waits.load.period.is_zero() {
+            record.measured_since.get_or_insert(now);
+            record.transit =
+                faded(record.transit, gap, PEAK_MEMORY).max(gap.saturating_sub(waits.load.period));
+        }
+        record.disk_jitter = faded(record.disk_jitter, gap, MEMORY).max(waits.disk.weighted_mean());
+        record.core_jitter = faded(record.core_jitter, gap, MEMORY).max(waits.load.starved.min(MEMORY) / 2);
         if let Some(wait) = waits.disk.typical(WAIT_STANDS_FOR).max(running) {
             record.disk.get_or_insert_default().push(now, wait, mean);
         }
@@ -188,6 +212,38 @@ impl Evidence {
         let as_primary = self.members.get(&member).into_iter().flat_map(|record| record.links.values());
         let as_follower = self.members.values().filter_map(|record| record.links.get(&member));
         as_primary.chain(as_follower).map(|link| link.mean).max().unwrap_or_default()
+    }
+
+    pub fn transit(&self, member: MemberId) -> Duration {
+        self.members.get(&member).map_or(Duration::ZERO, |record| record.transit)
+    }
+
+    /// The round trip that all who talk to the member have to allow for.
+    pub fn delay(&self, member: MemberId) -> Duration {
+        self.members
+            .get(&member)
+            .map_or(Duration::ZERO, |it| it.quickest_link.max(2 * it.transit).min(HUNG_DISK))
+    }
+
+    /// The syncs that were running at their members' last heartbeats, and had been for long.
+    pub fn long_syncs(&self) -> impl Iterator<Item = (MemberId, Duration)> {
+        self.members
+            .iter()
+            .map(|(member, it)| (*member, it.syncing_for))
+            .filter(|(_, wait)| *wait >= LONG_WAIT)
+    }
+
+    /// What more members than the budget allows have lately waited for a disk or a core.
+    pub fn usual_jitter(&self) -> Duration {
+        let mut all = Vec::from_iter(self.members.values().map(|it| it.disk_jitter.max(it.core_jitter)));
+        all.sort_unstable();
+        all.iter().copied().nth_back(all.len() / BUDGET_ONE_IN).unwrap_or_default()
+    }
+
+    /// What the member's own load or machine explains. `None` while it is too new to tell.
+    pub fn own_excuse(&self, now: Time, member: MemberId) -> Option<Duration> {
+        let record = self.members.get(&member).filter(|it| !it.traffic.saturates())?;
+        (now >= record.measured_since? + PEAK_MEMORY).then(|| record.load.max(record.core_jitter))
     }
 
     /// Zero if it has never been timed.
@@ -256,10 +312,16 @@ impl Evidence {
             record.link_trouble = record.link_trouble.mul_f64(left);
         }
         let elapsed = elapsed.min(WAIT_STANDS_FOR);
-        let mut slow = self.slow_networks(now, elapsed, roster, &is_sidelined);
+        self.measure_network(now, roster);
+        let mut slow_links = self.slow_links(now, roster);
+        let mut slow = self.slow_networks(elapsed, &slow_links, &is_sidelined);
         slow.extend(self.slow_disks(now));
         // In a cluster that is slow all over, whoever is worst off would be no sooner gone than another took its turn.
-        slow.retain(|_, slowness| slowness.takes > patience.saturating_sub(STALL));
+        let counts = |slowness: &Slowness| slowness.takes > patience.saturating_sub(STALL);
+        slow.retain(|_, slowness| counts(slowness));
+        slow_links
+            .retain(|ends, found| found.values().all(counts) && !ends.iter().copied().any(&is_sidelined));
+        self.find_bad_links(now, elapsed, &slow_links);
         for (member, record) in &mut self.members {
             let Some(slowness) = slow.get(member) else {
                 record.spell = Duration::ZERO;
@@ -289,88 +351,7 @@ impl Evidence {
         self.members.iter().filter_map(slow).collect()
     }
 
-    /// A slow link is laid at the end that has clearly more of them, so one bad link is neither end's fault. A
-    /// sidelined member may have only one, and gets no benefit of the doubt. A saturated end is never blamed.
-    fn slow_networks(
-        &mut self,
-        now: Time,
-        elapsed: Duration,
-        roster: &Roster,
-        is_sidelined: impl Fn(MemberId) -> bool,
-    ) -> BTreeMap<MemberId, Slowness> {
-        let slow_links = self.slow_links(now, roster);
-        for end in slow_links.keys().flatten() {
-            self.members.entry(*end).or_default().link_trouble += elapsed;
-        }
-        let troubled = if slow_links.is_empty() { BTreeSet::new() } else { self.unusually_troubled() };
-        let mut slow = BTreeMap::new();
-        for (mut ends, of_each_end) in slow_links {
-            let trouble = |end: &MemberId| self.members[end].link_trouble;
-            ends.sort_by_key(trouble);
-            let suspect = match 2 * trouble(&ends[1]) > 3 * trouble(&ends[0]) {
-                true => Some(ends[1]),
-                false if ends.iter().any(|end| self.is_saturated(*end)) => None,
-                false => ends.into_iter().rev().find(|end| is_sidelined(*end)),
-            };
-            let suspect =
-                suspect.filter(|suspect| troubled.contains(suspect) && !self.is_saturated(*suspect));
-            slow.extend(suspect.and_then(|suspect| Some((suspect, *of_each_end.get(&suspect)?))));
-        }
-        slow
-    }
-
-    /// Those whose links are each slow more often than the median member's. On a network that is bad all over, the
-    /// member with the most links would otherwise be blamed for every one of them.
-    fn unusually_troubled(&self) -> BTreeSet<MemberId> {
-        let mut links = BTreeMap::<MemberId, u32>::new();
-        for (primary, record) in &self.members {
-            for end in record.links.keys().flat_map(|follower| [primary, follower]) {
-                *links.entry(*end).or_default() += 1;
-            }
-        }
-        let each = |(member, links): (MemberId, u32)| {
-            Some((member, self.members.get(&member)?.link_trouble / links))
-        };
-        let troubles = Vec::from_iter(links.into_iter().filter_map(each));
-        let usual = median(troubles.iter().map(|(_, trouble)| *trouble).collect()).unwrap_or_default();
-        troubles
-            .into_iter()
-            .filter(|(_, trouble)| *trouble > usual.mul_f64(LINKS_STAND_OUT_BY))
-            .map(|(member, _)| member)
-            .collect()
-    }
-
-    /// Links whose waits neither a disk nor load explains, each with the ends for which distance doesn't either.
-    fn slow_links(
-        &self,
-        now: Time,
-        roster: &Roster,
-    ) -> BTreeMap<[MemberId; 2], BTreeMap<MemberId, Slowness>> {
-        let (mut routes, mut slow) = (None, BTreeMap::<_, BTreeMap<_, _>>::new());
-        for (&primary, record) in &self.members {
-            for (&follower, link) in &record.links {
-                let takes = link.standing(now, 2);
-                let Some(other) = self.members.get(&follower).filter(|_| takes > WAIT_MARGIN) else {
-                    continue;
-                };
-                let explained = other.disk_wait(now, 2).max(other.load).max(record.load);
-                for (end, partner) in [(primary, follower), (follower, primary)] {
-                    let routes = routes.get_or_insert_with(|| Routes::new(&self.members, roster));
-                    let own_best = || self.quickest.get(&(end, roster.members[&partner].zone)).copied();
-                    let Some(others_take) = routes.usual_wait(end, partner).or_else(own_best) else {
-                        continue;
-                    };
-                    if stands_out(takes, others_take.max(explained), WAIT_MARGIN) {
-                        let ends = slow.entry([end.min(partner), end.max(partner)]).or_default();
-                        ends.insert(end, Slowness { part: SlowPart::Answers, takes, others_take });
-                    }
-                }
-            }
-        }
-        slow
-    }
-
-    /// Trouble that more members share than the budget allows, or that most of a zone shares, is nobody's fault.
+    /// Trouble that more members of other zones share than the budget allows is nobody's fault.
     fn compare_scores(
         &self,
         slow: BTreeMap<MemberId, Slowness>,
@@ -380,22 +361,21 @@ impl Evidence {
         if slow.is_empty() {
             return BTreeMap::new();
         }
-        let (mut all, mut zones) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (&member, record) in self.members.iter().filter(|(member, _)| !is_sidelined(**member)) {
-            all.push(record.score);
-            zones.entry(roster.members[&member].zone).or_default().push(record.score);
-        }
-        all.sort_unstable();
-        zones.values_mut().for_each(|scores| scores.sort_unstable());
+        let mut usual_outside = BTreeMap::new();
         let finding = |(member, slowness): (MemberId, Slowness)| {
-            // Its own score is left out as if it were the highest. If it isn't, that only raises the bar.
-            let of_others = |scores: &[Duration], rank: fn(usize) -> usize| {
-                let others = scores.len().saturating_sub((!is_sidelined(member)).into());
-                if others == 0 { Duration::ZERO } else { scores[rank(others)] }
-            };
-            let zone = zones.get(&roster.members[&member].zone).map_or(&[][..], Vec::as_slice);
-            let usual = of_others(&all, |others| others - others.div_ceil(BUDGET_ONE_IN))
-                .max(of_others(zone, |others| (others - 1) / 2));
+            let usual = *usual_outside.entry(roster.members[&member].zone).or_insert_with_key(|zone| {
+                let others = self
+                    .members
+                    .iter()
+                    .filter(|(it, _)| roster.members[it].zone != *zone && !is_sidelined(**it));
+                let mut scores = Vec::from_iter(others.map(|(_, it)| it.score));
+                scores.sort_unstable();
+                scores
+                    .iter()
+                    .copied()
+                    .nth_back(scores.len().saturating_sub(1) / BUDGET_ONE_IN)
+                    .unwrap_or_default()
+            });
             let Record { score, spell, .. } = self.members[&member];
             let is_steady = 4 * spell >= 3 * SCORE_MARGIN;
             let is_lasting = stands_out(score.max(spell), usual, SCORE_MARGIN);
@@ -403,40 +383,5 @@ impl Evidence {
                 .then_some((member, Finding { slowness, score, is_lasting, is_steady }))
         };
         slow.into_iter().filter_map(finding).collect()
-    }
-}
-
-/// The links between two zones, quickest first: the wait, and the two ends.
-type Route = Vec<(Duration, [MemberId; 2])>;
-
-struct Routes<'a> {
-    links: BTreeMap<(usize, usize), Route>,
-    roster: &'a Roster,
-}
-
-impl<'a> Routes<'a> {
-    fn new(members: &BTreeMap<MemberId, Record>, roster: &'a Roster) -> Self {
-        let mut links = BTreeMap::<_, Vec<_>>::new();
-        for (&primary, record) in members {
-            for (&follower, link) in &record.links {
-                let [near, far] = [primary, follower].map(|end| roster.members[&end].zone);
-                for route in [(near, far), (far, near)] {
-                    links.entry(route).or_default().push((link.mean, [primary, follower]));
-                }
-            }
-        }
-        links.values_mut().for_each(|route| route.sort_unstable());
-        Self { links, roster }
-    }
-
-    /// What the rest of the member's zone takes to the partner's zone, or failing that to any. The member's own links
-    /// are never the measure, or its delay would pass for distance. `None` if nothing else in its zone has been timed.
-    fn usual_wait(&self, member: MemberId, partner: MemberId) -> Option<Duration> {
-        let [near, far] = [member, partner].map(|end| self.roster.members[&end].zone);
-        let quickest =
-            |route: &Route| route.iter().find(|(_, ends)| !ends.contains(&member)).map(|(wait, _)| *wait);
-        let to_any =
-            || self.links.range((near, 0)..(near + 1, 0)).filter_map(|(_, route)| quickest(route)).min();
-        self.links.get(&(near, far)).and_then(quickest).or_else(to_any)
     }
 }

@@ -22,6 +22,8 @@ pub struct Timing {
     pub hung: BTreeMap<MemberId, Time>,
     /// Added to every round trip with the member.
     pub links: BTreeMap<MemberId, Duration>,
+    /// Added to the round trips between two members, the lower id first.
+    pub pairs: BTreeMap<[MemberId; 2], Duration>,
     /// Whether one round trip in each heartbeat is spared that.
     pub jitter: bool,
     /// Added to round trips with a member while it receives a copy, as where copies fill its network.
@@ -93,7 +95,8 @@ pub(super) fn waits(world: &mut World<Plain>, me: MemberId) -> Waits {
         let replicas = active.epoch.replicas.iter().map(|replica| replica.member);
         for other in replicas.chain(record.copies.iter().map(|copy| copy.to)) {
             if other != me && world.members[&other].runs() && world.members[&other].holds(record.id) {
-                let took = sync(other) + link(other) + link(me);
+                let pair = timing.pairs.get(&[me.min(other), me.max(other)]).copied().unwrap_or_default();
+                let took = sync(other) + link(other) + link(me) + pair;
                 let waited = waits.followers.entry(other).or_default();
                 waited.add(samples(took, bytes));
                 if timing.jitter {
