@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One host's packets to one member are lost three times in ten, and every other link is sound. After 30 s, a plain
 client of that host's gateway must be about as quick as before.
 

@@ -1,6 +1,6 @@
 //! Reaches a cluster's members, off the event loops' threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, MutexGuard, PoisonError};
@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::detours::{self, DETOUR_LASTS, LateAnswers};
 use super::loops::{LoopId, Loops};
 use super::post::Post;
 use super::probe::Sightings;
@@ -73,6 +74,8 @@ pub struct Contacts {
     count_turn: Mutex<()>,
     /// Since when each of these members has refused dials, and not been tried through others.
     refusing: Mutex<BTreeMap<MemberId, Instant>>,
+    late_answers: std::sync::Mutex<LateAnswers>,
+    detours: watch::Sender<BTreeSet<MemberId>>,
 }
 
 /// What a service has been asked about its clients. Each count rises with a request.
@@ -147,6 +150,8 @@ impl Contacts {
             runtime: Handle::current(),
             count_turn: Mutex::new(()),
             refusing: Mutex::default(),
+            late_answers: Default::default(),
+            detours: watch::Sender::default(),
         }
     }
 
@@ -229,11 +234,39 @@ impl Contacts {
         });
     }
 
+    /// It may start a detour, which lasts for as long as trials show it to be the quicker way.
+    pub fn note_late_answer(self: &Arc<Self>, member: MemberId, mapped: Option<SocketAddr>) {
+        let is_due =
+            self.late_answers.lock().unwrap_or_else(PoisonError::into_inner).note(Instant::now(), member);
+        if !is_due || self.detours.borrow().contains(&member) {
+            return;
+        }
+        let contacts = self.clone();
+        self.runtime.spawn(async move {
+            let dial = |address| contacts.endpoint.dial_link(member, address, Channel::Gateway);
+            let direct = || contacts.dial(member, mapped, dial).map(|link| link.is_some());
+            let relayed = || contacts.dial_through_others(member).map(|link| link.is_some());
+            while contacts.members.has_changed().is_ok() && detours::is_quicker(relayed, direct).await {
+                if contacts.detours.send_if_modified(|detours| detours.insert(member)) {
+                    tracing::warn!(%member, "the link to a member is slow, so its requests go through another");
+                    contacts.loops.in_use().for_each(|id| contacts.loops.tell(id, Event::Detour(member)));
+                }
+                sleep(DETOUR_LASTS).await;
+            }
+            contacts.detours.send_if_modified(|detours| detours.remove(&member));
+        });
+    }
+
     async fn either_way(
         &self,
         member: MemberId,
         direct: impl Future<Output = Option<(OwnedFd, SocketAddr)>>,
     ) -> Option<(OwnedFd, SocketAddr)> {
+        if self.detours.borrow().contains(&member)
+            && let Ok(Some(relayed)) = timeout(RELAY_AFTER, self.dial_through_others(member)).await
+        {
+            return Some(relayed);
+        }
         let relay_at = Instant::now() + RELAY_AFTER;
         let mut link = tokio::select! {
             biased;
@@ -273,6 +306,7 @@ impl Contacts {
     pub fn reopen_link(self: &Arc<Self>, asker: LoopId, member: MemberId, address: SocketAddr) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
+            let _ = contacts.detours.subscribe().wait_for(|detours| !detours.contains(&member)).await;
             let link = async {
                 let permit = contacts.dials.links.clone().acquire_owned().await.ok()?;
                 let (_, socket) =

@@ -30,6 +30,8 @@ pub struct Link {
     pub charge: Charge,
     pub is_readable: bool,
     pub has_hung_up: bool,
+    /// When the first request since the last answer was sent.
+    asked_at: Option<Time>,
     socket: OwnedFd,
     /// It is watched for room only then, since a Unix socket reports room each time that the member reads.
     is_full: bool,
@@ -55,6 +57,7 @@ impl Link {
             charge: Charge::default(),
             is_readable: false,
             has_hung_up: false,
+            asked_at: None,
             is_full: false,
             input: BytesMut::new(),
             output: Vec::new(),
@@ -73,7 +76,13 @@ impl Link {
         let was_empty = self.output.is_empty();
         frame::encode(forward, &mut self.output).expect("a request is smaller than a frame");
         self.last_used = now;
+        self.asked_at = self.asked_at.or(forward.operation.map(|_| now));
         was_empty
+    }
+
+    /// Due when an answer has come. Returns for how long one was awaited.
+    pub fn end_wait(&mut self, now: Time) -> Time {
+        now.saturating_sub(self.asked_at.take().unwrap_or(now))
     }
 
     pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {

@@ -9,6 +9,7 @@ mod admission;
 mod budget;
 mod client;
 mod contacts;
+mod detours;
 mod event_loop;
 mod feed;
 mod hand_over;
@@ -129,6 +130,8 @@ enum Event {
     Barriers(Vec<Barrier>),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
+    /// The member is to be dialled anew, through another.
+    Detour(MemberId),
     /// Every member that was asked has counted its keys, or is out of reach.
     Counted,
     /// It is to publish its figures.

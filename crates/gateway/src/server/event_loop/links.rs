@@ -14,6 +14,7 @@ use crate::connection::replies::REPLY_DROPPED;
 use crate::forward::{ClientId, Reply, Shell, Tag};
 use crate::server::ServiceId;
 use crate::server::contacts::{Connection, Contacts};
+use crate::server::detours;
 use crate::server::link::Link;
 use crate::server::loops::LoopId;
 use crate::server::service::{self, Service};
@@ -52,6 +53,9 @@ impl EventLoop {
             return false;
         };
         let service = self.services.get_mut(&link.service).expect("a service outlives its links");
+        if link.end_wait(self.sockets.now) >= detours::LATE && !service.map.is_local(link.member) {
+            service.contacts.note_late_answer(link.member, service.map.address(link.member));
+        }
         let (member, forwarder) = (link.member, service.feed(self.sockets.now));
         forwarder.set_unread_limit(self.sockets.budget.unread_limit());
         forwarder.set_reply_room(self.sockets.budget.room_before_overrun());

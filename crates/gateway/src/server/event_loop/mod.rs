@@ -253,6 +253,9 @@ impl EventLoop {
             Event::Succession(step) => self.take_step(id, step),
             Event::Dialled(member, None) => service.feed(now).link_closed(member),
             Event::Dialled(member, Some(connection)) => self.add_link(id, member, connection),
+            Event::Detour(member) => {
+                service.links.get(&member).copied().into_iter().for_each(|key| self.close_link(key))
+            }
             Event::Redialled(member, connection) => {
                 service.redialling.remove(&member);
                 if let (Some(connection), Some(&key)) = (connection, service.links.get(&member))
