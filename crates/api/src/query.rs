@@ -84,6 +84,8 @@ pub enum Query {
         chunk: Result<LogChunk, String>,
     },
     UiLink,
+    /// Of the controllers' machines, each of which serves every endpoint.
+    EndpointIps,
     /// From the operator.
     Metrics(OperatorMetrics),
     /// From a gateway, which gets the inquiries that await it.

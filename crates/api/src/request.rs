@@ -66,6 +66,12 @@ pub enum Request {
     AdvanceUpgrade(Vec<crate::ControllerRow>),
     /// From each controller, agent and gateway, once there has been an upgrade.
     Daemon(Box<crate::DaemonReport>),
+    /// From the orchestrator itself, when a cluster's state has changed.
+    NoteState {
+        cluster: String,
+        warning: bool,
+        message: String,
+    },
     /// From the orchestrator itself, before it shows that figure.
     NoteMoved {
         cluster: String,

@@ -22,7 +22,14 @@ pub fn run(home: &Home, action: Install, format: Format) -> Result<()> {
                 let (hosts, zones) = (count(report.hosts, "host"), count(report.zones, "zone"));
                 let started =
                     if report.started.is_empty() { "nothing".into() } else { some_of(&report.started) };
-                format!("started {started}\nready at {}, with {hosts} in {zones}\n", report.url)
+                let done = if options.recover_controllers {
+                    "recovered the controllers".into()
+                } else {
+                    format!("started {started}")
+                };
+                let here =
+                    if report.hosts == 0 { String::new() } else { format!(", with {hosts} in {zones}") };
+                format!("{done}\nready at {}{here}\n", report.url)
             })
         }
         Install::Down => {

@@ -1,6 +1,7 @@
 //! Commands that change nothing.
 
 use std::io::IsTerminal;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -92,10 +93,19 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
             .try_for_each(|row| format.print(&row.manifest(), |_| String::new())),
         Read::Get { kind: Kind::Clusters } => format.print(&client.clusters().await?[..], lists::clusters),
         Read::Endpoint { name, all: false } => print_url(&client.endpoint(&name).await?, format),
-        Read::Endpoint { name, all: true } => print_all_urls(client.endpoint(&name).await?, format),
+        Read::Endpoint { name, all: true } => {
+            print_all_urls(client.endpoint(&name).await?, &client.endpoint_ips().await?, format)
+        }
         Read::Ui { no_open } => {
             let link = client.ui_link().await?;
-            if !no_open && std::io::stdout().is_terminal() {
+            // Plain HTTP is answered only from the orchestrator's own machine.
+            let address = link.split('/').nth(2).and_then(|it| it.parse::<SocketAddr>().ok());
+            if let Some(far) = address.filter(|it| UdpSocket::bind((it.ip(), 0)).is_err()) {
+                let (ip, port) = (far.ip(), far.port());
+                output::note(&format!(
+                    "warning: this link works only on {ip}; from here, run `ssh -L {port}:{far} {ip}`, and put localhost in the link"
+                ));
+            } else if !no_open && std::io::stdout().is_terminal() {
                 open_in_browser(&link);
             }
             print_url(&link, format)
@@ -107,11 +117,12 @@ fn print_url(url: &str, format: Format) -> Result<()> {
     format.print(&json!({ "url": url }), |_| format!("{url}\n"))
 }
 
-fn print_all_urls(url: String, format: Format) -> Result<()> {
+fn print_all_urls(url: String, controllers: &[IpAddr], format: Format) -> Result<()> {
     let endpoint = ebb_check::Endpoint::parse(&url)?;
-    let of_gateway = |address| format!("redis://:{}@{address}", endpoint.password);
-    let urls =
-        Vec::from_iter([url.clone()].into_iter().chain(endpoint.gateways()?.into_iter().map(of_gateway)));
+    let first: SocketAddr = url.rsplit('@').next().unwrap_or_default().parse()?;
+    let twins = controllers.iter().map(|ip| SocketAddr::new(*ip, first.port())).filter(|it| *it != first);
+    let addresses = [first].into_iter().chain(twins).chain(endpoint.gateways()?);
+    let urls = Vec::from_iter(addresses.map(|address| format!("redis://:{}@{address}", endpoint.password)));
     format.print(&json!({ "url": url, "urls": urls }), |_| urls.join("\n") + "\n")
 }
 

@@ -44,11 +44,16 @@ impl Installation {
 
     pub(super) fn ensure_local(&self) -> Result<()> {
         if let Ok(url) = std::fs::read_to_string(self.home.remote_file()) {
+            let controllers = self.home.controller_list().read();
             let message = format!(
-                "{} is connected to {}; run `ebb up` on that machine, or choose another home with --home or \
-                 EBB_HOME",
+                "{} is connected to {}; run `ebb up` on the machine that is to be started, or choose another home \
+                 with --home or EBB_HOME",
                 self.home.root().display(),
-                url.trim()
+                if controllers.is_empty() {
+                    url.trim().into()
+                } else {
+                    ebb_api::ControllerList::format(&controllers)
+                }
             );
             bail!(Error::refused(message));
         }

@@ -14,6 +14,8 @@ use tokio::time::{sleep, timeout};
 use super::up::{Awaited, PATIENCE, POLL, take};
 use super::{Installation, UpOptions, UpReport};
 
+const ELECTION: Duration = Duration::from_secs(2);
+
 pub(super) fn parse_count(text: &str) -> Result<usize, String> {
     let count = text.trim().parse().ok().filter(|count| [1, 3, 5].contains(count));
     count.ok_or_else(|| "write 1, 3 or 5; an even number survives no more failures than one fewer".into())
@@ -51,6 +53,7 @@ impl Installation {
         options: &UpOptions,
         running: &mut Vec<Found>,
         report: &mut UpReport,
+        turn: &std::fs::File,
     ) -> Result<(Client, Vec<Awaited>)> {
         let homes = self.controller_homes(setup);
         let (present, new): (Vec<_>, Vec<_>) =
@@ -69,12 +72,22 @@ impl Installation {
                 said => notes = said.unwrap_or_default(),
             }
         }
-        let client = self.await_leader(&started).await?;
+        let client = match timeout(ELECTION, self.await_leader(&started)).await {
+            Ok(client) => client?,
+            // There may be no leader until somebody recovers the controllers here, and that needs the turn.
+            Err(_) => {
+                turn.unlock()?;
+                let client = self.await_leader(&started).await?;
+                turn.lock()?;
+                *running = self.processes()?;
+                client
+            }
+        };
         for home in new {
             let ip = setup.listen.map_or(setup.ip, |listen| listen.ip());
             enlist(home, &client, &Credentials::read(&self.home.token_file())?, (ip, 0).into(), setup)
                 .await?;
-            started.push(start(home)?);
+            started.push(self.start_controller(home, setup, running, report)?);
         }
         report.warnings.extend(notes);
         Ok((client, started))

@@ -159,7 +159,7 @@ impl Installation {
         };
         files::create_private_dir(&gateway::endpoint_folder(&self.home))?;
         self.home.create().map_err(limits::explain)?;
-        let _turn = self.take_turn()?;
+        let turn = self.take_turn()?;
         let mut running = self.processes()?;
         let is_hidden =
             |it: &Found| it.role == Role::Orchestrator && it.process.is_mounted_over(self.home.root());
@@ -189,7 +189,7 @@ impl Installation {
         }
         Memory::of_this_user().sweep();
         let mut report =
-            ebb_host::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
+            ebb_host::block_on(self.start_missing(&setup, options, running, &turn)).map_err(|error| {
                 limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
             })?;
         if is_cold || options.from_copy {
@@ -276,6 +276,7 @@ impl Installation {
         setup: &Setup,
         options: &UpOptions,
         mut running: Vec<Found>,
+        turn: &std::fs::File,
     ) -> Result<UpReport> {
         let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
         let start_endpoint = || {
@@ -290,7 +291,8 @@ impl Installation {
         if !self.home.controller_list().read().is_empty() && self.home.token_file().exists() {
             start_endpoint()?;
         }
-        let (client, controllers) = self.start_controllers(setup, options, &mut running, &mut report).await?;
+        let (client, controllers) =
+            self.start_controllers(setup, options, &mut running, &mut report, turn).await?;
         report.url = client.url()?;
         let mut watch = client.watch(Filter::All);
         watch.refresh().await?;

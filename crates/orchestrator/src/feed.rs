@@ -26,7 +26,7 @@ pub struct Feed {
 pub struct View {
     pub objects: Objects,
     pub events: VecDeque<Event>,
-    pub graves: BTreeSet<ClusterId>,
+    pub graves: std::collections::BTreeMap<ClusterId, ebb_api::Grave>,
     /// Of all ledgers, each one's in order.
     pages: Vec<Arc<Page>>,
     boot: u64,
@@ -50,12 +50,12 @@ pub struct Logged {
 impl Feed {
     /// `history` is the stored events, pages and graves, in key order.
     pub fn new(objects: Objects, history: Vec<Entry>, boot: u64, clock: WallClock) -> Self {
-        let (mut events, mut pages, mut graves) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let (mut events, mut pages, mut graves) = (Vec::new(), Vec::new(), std::collections::BTreeMap::new());
         for entry in history {
             match entry {
                 Entry::Event(event) => events.push(event),
                 Entry::Page(page) => pages.push(page.into()),
-                Entry::Grave(grave) => drop(graves.insert(grave.id)),
+                Entry::Grave(grave) => drop(graves.insert(grave.id, grave)),
                 _ => {}
             }
         }
@@ -122,6 +122,15 @@ impl Feed {
 }
 
 impl View {
+    /// Destroyed or not. Members' numbers go on from one namesake to the next.
+    pub fn last_cluster_named(&self, name: &str) -> Result<ClusterId> {
+        let grave =
+            self.graves.values().filter(|grave| grave.name == name).max_by_key(|grave| grave.next_member);
+        crate::lookup::cluster(&self.objects, name)
+            .map(|it| it.id)
+            .or_else(|error| grave.map(|it| it.id).ok_or(error))
+    }
+
     fn take(&mut self, entry: Entry) {
         match entry {
             Entry::Change(change) => {
@@ -158,7 +167,7 @@ impl View {
                 self.objects.drop_records_before(page.cluster, page.end, &page.destroyed);
                 self.pages.push(page.into());
             }
-            Entry::Grave(grave) => drop(self.graves.insert(grave.id)),
+            Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave)),
             Entry::Archived(..) | Entry::ReplacesLostStore(_) => {}
         }
     }

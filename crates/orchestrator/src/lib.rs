@@ -22,6 +22,7 @@ mod rollouts;
 mod saving;
 mod server;
 mod service;
+mod state_events;
 mod store;
 mod store_file;
 mod traffic;

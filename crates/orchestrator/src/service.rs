@@ -280,6 +280,12 @@ impl Service {
         self.status_from(observed.as_deref(), Evidence::Ping, None, name).await
     }
 
+    /// It asks the leader alone.
+    pub async fn unconfirmed_status(&self, name: &str) -> Result<Status> {
+        let observed = self.observer.observe(name).await;
+        self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name).await
+    }
+
     /// For a person. It waits out a slow round of pings only if the leader shows that it is there.
     pub async fn prompt_status(&self, name: &str) -> Result<Status> {
         let deadline = Instant::now() + QUESTION_PATIENCE;
@@ -377,8 +383,7 @@ impl Service {
             found.then_some(())
         });
         let _ = timeout(patience.min(LONG_POLL), progress).await;
-        let observed = self.observer.observe(name).await;
-        let status = self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name).await?;
+        let status = self.unconfirmed_status(name).await?;
         if status.converged { self.confirmed_status(Haste::Patient, name).await } else { Ok(status) }
     }
 

@@ -103,7 +103,10 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
             Ok(Job { request, observed, answer }) => {
                 let is_promise = !matches!(
                     request,
-                    Request::Report(_) | Request::TakeTicket { .. } | Request::User { dry_run: true, .. }
+                    Request::Report(_)
+                        | Request::NoteState { .. }
+                        | Request::TakeTicket { .. }
+                        | Request::User { dry_run: true, .. }
                 );
                 let (result, entries) = match core.handle(request, &observed, clock.now()) {
                     Ok((reply, entries)) => (Ok((reply, core.objects().version)), entries),

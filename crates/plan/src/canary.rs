@@ -96,6 +96,16 @@ pub fn warning(world: &World) -> Option<String> {
     Some(Wait::about(world, members, text)?.text)
 }
 
+/// Until a config is suspected, nothing can tell its kills from anybody else's.
+pub fn early_warning(world: &World) -> Option<String> {
+    earlier_config(world)?;
+    let members = ids(world.members().filter(|it| kills(world, it).is_some_and(|it| it.count < SUSPICIOUS)));
+    let text = |names| {
+        format!("a signal has ended {names}; after {SUSPICIOUS} in a row, the earlier config is tried")
+    };
+    Some(Wait::about(world, members, text)?.text)
+}
+
 fn suspicion(world: &World) -> Suspicion {
     let config = world.cluster.spec.config;
     let noted = world.state.suspicion.clone().filter(|it| it.config == config);

@@ -187,6 +187,7 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
             millis / 1000
         )
     }));
+    warnings.extend(crate::canary::early_warning(world));
     let unattended = world.members().filter(|member| member.is_up() && !member.host_is_ready());
     let unattended: BTreeSet<&str> = unattended.map(|member| member.volume.host.as_str()).collect();
     if !unattended.is_empty() {

@@ -54,16 +54,15 @@ impl Client {
         if let Ok(url) = std::fs::read_to_string(home.remote_file()) {
             return Client::for_url_with(url.trim(), &home.token_file(), Some(home.controller_list()));
         }
+        let root = home.root().display();
+        if home.hosts_dir().exists() && !home.orchestrator_dir().exists() {
+            let message = format!("{root} has only hosts; run `ebb connect` to give commands from here");
+            return Err(Error::new(ErrorKind::Unreachable, message));
+        }
         if !home.token_file().try_exists().unwrap_or(true) {
-            let root = home.root().display();
-            let message = match home.hosts_dir().exists() && !home.orchestrator_dir().exists() {
-                true => format!("{root} has only hosts; run `ebb connect` to give commands from here"),
-                false => {
-                    format!(
-                        "nothing is set up in {root}; run `ebb up`, or `ebb connect` to use one on another machine"
-                    )
-                }
-            };
+            let message = format!(
+                "nothing is set up in {root}; run `ebb up`, or `ebb connect` to use one on another machine"
+            );
             return Err(Error::new(ErrorKind::Unreachable, message));
         }
         let credentials = Credentials::read(&home.token_file())?;
@@ -367,6 +366,10 @@ impl Client {
     }
 
     /// Ignored, without an error, once a newer operator holds the lease.
+    pub async fn endpoint_ips(&self) -> Result<Vec<std::net::IpAddr>> {
+        self.query(Query::EndpointIps).await
+    }
+
     pub async fn report_metrics(&self, metrics: OperatorMetrics) -> Result<()> {
         self.query(Query::Metrics(metrics)).await
     }

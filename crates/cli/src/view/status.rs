@@ -143,7 +143,7 @@ fn three_answers(status: &Status) -> Facts {
         facts.add("Proving", text);
     }
     for blocker in &status.blockers {
-        facts.add_all("BLOCKED", blocked(blocker));
+        facts.add_all("BLOCKED", blocked(blocker, status));
     }
     let is_new = |wait: &&String| status.blockers.iter().all(|blocker| blocker.cause != **wait);
     facts.add_all("Waiting on", status.waiting_on.iter().filter(is_new).cloned());
@@ -183,13 +183,19 @@ fn data(status: &Status) -> Vec<String> {
     lines
 }
 
-fn blocked(blocker: &Blocker) -> Vec<String> {
+fn blocked(blocker: &Blocker, status: &Status) -> Vec<String> {
     let mut lines = vec![blocker.cause.clone()];
     let names = |member: &String| blocker.cause.split([' ', ',', ':', '(', ')']).any(|word| word == member);
     let unnamed = blocker.members.first().is_some_and(|member| !names(member));
     lines.extend(unnamed.then(|| format!("members: {}", some_of(&blocker.members))));
     lines.extend((!blocker.shards.is_empty()).then(|| format!("shards: {}", some_of(&blocker.shards))));
-    lines.extend(blocker.help.iter().map(|help| format!("try: {help}")));
+    let away = status.members.iter().filter(|it| !it.up && blocker.members.contains(&it.name));
+    let hosts = Vec::from_iter(std::collections::BTreeSet::from_iter(away.map(|it| it.host.clone())));
+    lines.extend(blocker.help.iter().map(|help| match help.as_str() {
+        "ebb up" if hosts.is_empty() => format!("try: {help}  # on each machine whose host is not ready"),
+        "ebb up" => format!("try: {help}  # on the machine of {}", some_of(&hosts)),
+        _ => format!("try: {help}"),
+    }));
     lines
 }
 

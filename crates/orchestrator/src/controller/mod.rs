@@ -42,7 +42,7 @@ pub struct Standing {
     /// Only a leader's are current.
     pub rows: Vec<ControllerRow>,
     /// Of the controllers that a leader hasn't given up on.
-    endpoint_ips: BTreeSet<IpAddr>,
+    pub endpoint_ips: BTreeSet<IpAddr>,
     /// It is alone, and leads again once there is room for its store.
     is_disk_full: bool,
 }

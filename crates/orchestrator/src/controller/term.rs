@@ -49,6 +49,7 @@ impl Term {
         let duties = async move {
             tokio::select! {
                 never = service.move_stalled_operators(operator_timeout) => never,
+                never = service.record_state_changes() => never,
                 never = service.drive_rollouts() => never,
                 never = service.drive_upgrades(|| controllers.borrow().rows.clone()) => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,

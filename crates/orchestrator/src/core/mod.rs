@@ -57,6 +57,9 @@ pub use specs::LAST_APPLIED;
 use transaction::Transaction;
 pub(crate) use upgrade::check_host_version;
 
+/// The reason of an event.
+pub const STATE_CHANGED: &str = "StateChanged";
+
 /// Fresh observations of the clusters that a command or a deletion concerns, by name. One that is down is absent.
 pub type Observations = BTreeMap<String, Observation>;
 
@@ -273,6 +276,10 @@ impl Transaction<'_> {
                 self.set_endpoint(&cluster, address, replaces).map(|()| None)?
             }
             Request::Operate(batch) => self.operate(batch).map(|()| None)?,
+            Request::NoteState { cluster, warning, message } => {
+                self.event(Some(&cluster), warning, STATE_CHANGED, message);
+                None
+            }
             Request::NoteMoved { cluster, moved } => self.note_moved(cluster, moved).map(|()| None)?,
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
             Request::AdvanceUpgrade(controllers) => Some(Reply::Upgrade(self.advance_upgrade(&controllers)?)),

@@ -12,7 +12,7 @@ use ebb_api::{ClusterRow, Error, QUERY_PATH, Query, REQUEST_PATH, Request, Resul
 use serde::Serialize;
 
 use super::{App, http_status};
-use crate::lookup::{self, in_member_order};
+use crate::lookup::in_member_order;
 
 /// Enough for a gateway's list of 60,000 clients.
 const MOST_QUERY_BYTES: usize = 16 << 20;
@@ -66,9 +66,12 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         )?),
         Query::WantsProgram(hash) => json(service.wants_program(&app.controller.home, hash).await),
         Query::Select(clusters) => json(crate::select(&view().objects, &clusters)?),
-        Query::Destroyed(clusters) => json(&clusters & &view().graves),
+        Query::Destroyed(mut clusters) => {
+            clusters.retain(|id| view().graves.contains_key(id));
+            json(clusters)
+        }
         Query::Ledger { cluster } => {
-            let id = lookup::cluster(&view().objects, &cluster)?.id;
+            let id = view().last_cluster_named(&cluster)?;
             json(service.feed.ledger(id)?)
         }
         Query::Changes { filter, after, wait } => json(service.changes(&filter, after, wait).await?),
@@ -108,6 +111,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Clients { cluster } => json(service.clients(&cluster).await?),
         Query::KillClient { cluster, id } => json(service.kill_client(&cluster, &id).await?),
         Query::Slowlog { cluster } => json(service.slowlog(&cluster).await?),
+        Query::EndpointIps => json(app.controller.standing().endpoint_ips),
         Query::UiLink => json(&*app.ui_link),
     })
 }
