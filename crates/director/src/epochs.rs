@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use ebb_protocol::control::Obstacle;
+use ebb_protocol::control::{OVERDUE, Obstacle};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Epoch, Forced, Proposal, Replica};
 use ebb_protocol::{COPIES, MemberId};
@@ -305,6 +305,8 @@ impl Situation<'_> {
                     presence.is_leaving(),
                     !self.home.contains(&member),
                     self.replicas().iter().any(|it| self.health.is_bad_link(member, it.member)),
+                    // Taking the lead stalls writes for several of its round trips.
+                    !leads_now && self.health.delay(member) >= OVERDUE,
                 ),
                 (self.home.first() != Some(&member), !leads_now, proposed != Some(member), presence.leads),
             )

@@ -135,7 +135,7 @@ impl Health {
 
     /// They are held up on their way.
     pub fn has_late_heartbeats(&self, member: MemberId) -> bool {
-        self.evidence.transit(member) > HEARTBEAT_INTERVAL
+        self.evidence.has_late_heartbeats(member)
     }
 
     /// As it was last timed.

@@ -310,6 +310,24 @@ fn a_slow_zone_that_is_needed_or_was_never_quicker_stays_and_is_named() {
 }
 
 #[test]
+fn two_members_on_slow_links_are_both_found_among_three_zones() {
+    for (in_a_zone, shards) in [(2, 16), (3, 16), (3, 64)] {
+        let mut cluster = Cluster::new(&[in_a_zone; 3], shards, MIB);
+        let slow = cluster.pick(&[0, 1, 1]);
+        cluster.timing = Some(Timing::default());
+        cluster.run_for(seconds(1));
+        timing(&mut cluster).links = slow.iter().map(|member| (*member, millis(900))).collect();
+        watch(&mut cluster, seconds(3), |_| true);
+        assert_eq!(
+            named_as(&mut cluster, Hindrance::Sidelined),
+            slow,
+            "{in_a_zone} in a zone, {shards} shards"
+        );
+        cluster.run_until(|cluster| slow.iter().all(|member| !serves(cluster, *member)));
+    }
+}
+
+#[test]
 fn the_third_replica_leads_the_shards_that_one_slow_link_would_hold_up() {
     let mut cluster = loaded(&[1; 5], MIB);
     cluster.run_for(seconds(1));

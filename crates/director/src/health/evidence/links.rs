@@ -8,8 +8,8 @@ use ebb_protocol::{MemberId, Time};
 
 use super::{Evidence, Record};
 use crate::health::{
-    HOLD_DOWN, LINKS_STAND_OUT_BY, LONGEST_DISTANCE, MEMORY, PEAK_MEMORY, SCORE_MARGIN, WAIT_MARGIN, faded,
-    median, stands_out,
+    HOLD_DOWN, LINKS_STAND_OUT_BY, LONG_WAIT, LONGEST_DISTANCE, MEMORY, PEAK_MEMORY, SCORE_MARGIN,
+    WAIT_MARGIN, faded, median, stands_out,
 };
 use crate::roster::Roster;
 
@@ -27,21 +27,22 @@ impl Evidence {
                 // An entry may have to wait out the sync before its own.
                 let wait = link.mean.saturating_sub(2 * disk + other.load + record.load);
                 for end in [primary, follower] {
-                    quickest.entry(end).and_modify(|it| *it = wait.min(*it)).or_insert(wait);
+                    let (least, links) = quickest.entry(end).or_insert((wait, 0));
+                    (*least, *links) = (wait.min(*least), *links + 1);
                 }
                 let [near, far] = [primary, follower].map(|end| roster.members[&end].zone);
                 routes.entry([near.min(far), near.max(far)]).or_default().push(wait);
             }
         }
         for (member, record) in &mut self.members {
-            record.quickest_link = quickest.get(member).copied().unwrap_or_default();
+            (record.quickest_link, record.timed_links) = quickest.get(member).copied().unwrap_or_default();
         }
         let routes =
             Vec::from_iter(routes.into_iter().filter_map(|(zones, waits)| Some((zones, median(waits)?))));
         let mut zones = BTreeMap::<_, Vec<_>>::new();
         quickest
             .into_iter()
-            .for_each(|(it, wait)| zones.entry(roster.members[&it].zone).or_default().push(wait));
+            .for_each(|(it, (wait, _))| zones.entry(roster.members[&it].zone).or_default().push(wait));
         let slow = |(zone, waits)| {
             let elsewhere = routes.iter().filter(|(zones, _)| !zones.contains(&zone));
             let (takes, others_take) = (median(waits)?, median(elsewhere.map(|(_, wait)| *wait).collect())?);
@@ -119,10 +120,19 @@ impl Evidence {
                 false => ends.into_iter().rev().find(|end| is_sidelined(*end)),
             };
             let suspect =
-                suspect.filter(|suspect| troubled.contains(suspect) && !self.is_saturated(*suspect));
+                self.end_with_no_quick_link(ends).or(suspect.filter(|suspect| troubled.contains(suspect)));
+            let suspect = suspect.filter(|suspect| !self.is_saturated(*suspect));
             slow.extend(suspect.and_then(|suspect| Some((suspect, *of_each_end.get(&suspect)?))));
         }
         slow
+    }
+
+    /// It needs no comparison with the cluster, in which several slow members make every member's trouble large.
+    fn end_with_no_quick_link(&self, mut ends: [MemberId; 2]) -> Option<MemberId> {
+        ends.sort_by_key(|end| self.members[end].quickest_link);
+        let [quick, slow] = ends.map(|end| &self.members[&end]);
+        (slow.timed_links > 1 && stands_out(slow.quickest_link, quick.quickest_link, LONG_WAIT))
+            .then_some(ends[1])
     }
 
     /// Those whose links are each slow more often than the median member's. On a network that is bad all over, the

@@ -61,6 +61,7 @@ struct Record {
     transit: Duration,
     /// What the network takes on the quickest of its links that have just been timed.
     quickest_link: Duration,
+    timed_links: usize,
     /// Since when it has reported its load.
     measured_since: Option<Time>,
     /// About the longest that it has waited for its disk, and for a core, within [`MEMORY`].
@@ -214,8 +215,11 @@ impl Evidence {
         as_primary.chain(as_follower).map(|link| link.mean).max().unwrap_or_default()
     }
 
-    pub fn transit(&self, member: MemberId) -> Duration {
-        self.members.get(&member).map_or(Duration::ZERO, |record| record.transit)
+    /// If most members' are, the fault is the leader's.
+    pub fn has_late_heartbeats(&self, member: MemberId) -> bool {
+        let is_late = |record: &&Record| record.transit > HEARTBEAT_INTERVAL;
+        self.members.get(&member).filter(is_late).is_some()
+            && 2 * self.members.values().filter(is_late).count() < self.members.len()
     }
 
     /// The round trip that all who talk to the member have to allow for.
@@ -373,7 +377,7 @@ impl Evidence {
                 scores
                     .iter()
                     .copied()
-                    .nth_back(scores.len().saturating_sub(1) / BUDGET_ONE_IN)
+                    .nth_back((scores.len().saturating_sub(1) / BUDGET_ONE_IN).max(1))
                     .unwrap_or_default()
             });
             let Record { score, spell, .. } = self.members[&member];
