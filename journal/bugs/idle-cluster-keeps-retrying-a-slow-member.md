@@ -1,6 +1,6 @@
 # An idle cluster keeps trying a member on a slow link
 
-**Found by** an independent test of the fixes for slow links, by a model. The last release has it too. **It is open.**
+**Found by** an independent test of the fixes for slow links, by a model. The last release has it too.
 
 **How it showed.** With no clients, a member with a round trip of 480 ms wasn't sidelined. A config change hadn't ended after 145 s, and `status` gave no cause.
 
@@ -12,7 +12,7 @@
 Only acknowledged entries and rounds are timed, and with no clients there are too few for its score to pass the margin. So it is never sidelined and
 emptied. Its shards keep two full copies, which holds the config change.
 
-**Why it stands.** Three fixes were weighed on paper, and none was built.
+**Fix.** Three were weighed. The last [was built](../grey-failures.md), for links that have just been slow.
 
 | Fix | Fault |
 | --- | --- |
@@ -22,4 +22,4 @@ emptied. Its shards keep two full copies, which holds the config change.
 
 After `ebb replace` of the slow member, the change ended in 6 s.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.

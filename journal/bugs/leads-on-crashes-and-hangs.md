@@ -19,7 +19,7 @@ These came from readings and single sightings by models. Each was checked agains
 
 - **One slow link** (`one_slow_link`). A gateway could go round it as it does [a cut one](gateway-cut-from-one-member.md), but it can't tell a slow link from a slow
   member, and under overload every relay would add work. The rule for a cut doesn't cover it: a lossy link connects and answers, so only a comparison of its times with a
-  relay's would show anything.
+  relay's would show anything. That comparison [is now made](../grey-failures.md#one-slow-link).
 - **A gateway's port that is blocked for clients alone** (`gateway_port_blocked_for_clients`). No process of Ebb's stands where the clients do, so none can see it. A rejected
   packet never reaches the gateway, which looks the same as one that no client wants. Probes from other hosts would find a port that is shut to everybody, but not one
   that is shut to clients.

@@ -21,9 +21,8 @@ hold reads up that long behind a cut link.
 
 **Cost.** In 3 zones, for up to 20 s after a member's link was slow, a cut at that member is waited out for up to 5 s instead of 1 s.
 
-**What is left.** A link that turns slow at a stroke can cost some shards their writes for a few seconds, until its first answers are timed. `status` now and then counts
-a shard that is waiting for an answer as taking no writes. With round trips of about 2 s or more (`--link 700ms`), changes of epoch run out of time, so some shards take
-no writes and a shrink doesn't end (`very_slow_link_stops_writes`, expected to fail).
+**What is left.** A link that turns slow at a stroke can cost some shards their writes for a few seconds, until its first answers are timed. Longer round trips
+[were dealt with later](../grey-failures.md), and do stretch the proof's time.
 
 **Tests.** The script of this name, `slow_link_costs_shards_a_zone`, `answers_that_are_often_late_on_a_slow_link_cost_no_shard_its_third_zone` and
 `a_replica_vouches_while_the_nonce_is_being_committed_and_the_proof_waits_for_both`.

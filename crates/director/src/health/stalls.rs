@@ -107,7 +107,7 @@ impl Health {
 
     /// The longest that the member has lately taken over its syncs or a round trip, or been late to send a heartbeat.
     pub fn recent_wait(&self, member: MemberId) -> Duration {
-        self.evidence.peak(member).max(self.delay(member))
+        self.evidence.peak(member).max(self.evidence.least_round_trip(member))
     }
 
     /// How long any member may be held up for lack of a core. Zero unless several have just been.

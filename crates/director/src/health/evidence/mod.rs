@@ -222,6 +222,14 @@ impl Evidence {
             && 2 * self.members.values().filter(is_late).count() < self.members.len()
     }
 
+    /// Zero unless several of its links have just been timed.
+    pub fn least_round_trip(&self, member: MemberId) -> Duration {
+        self.members
+            .get(&member)
+            .filter(|it| it.timed_links > 1)
+            .map_or(Duration::ZERO, |it| it.quickest_link)
+    }
+
     /// The round trip that all who talk to the member have to allow for.
     pub fn delay(&self, member: MemberId) -> Duration {
         self.members
