@@ -119,8 +119,23 @@ impl Situation<'_> {
         }
         let must_replace = self.is_void(active);
         self.best_epoch()
-            .filter(|next| must_replace || !same_processes(next, active))
+            .filter(|next| must_replace || !(same_processes(next, active) || self.only_adds_a_stall(next)))
             .map(|next| self.propose(next))
+    }
+
+    /// While a replica behind a slow link has to stay, only a new copy makes writes quicker. Any other change of epoch just
+    /// stops them for several round trips.
+    fn only_adds_a_stall(&self, next: &Epoch) -> bool {
+        let stays = |it: &Presence| !it.is_leaving() && !it.resting;
+        let is_slow =
+            |it: &Replica| self.health.is_behind_a_slow_link(it.member) && self.replica(it.member).is_some();
+        next.replicas.iter().any(is_slow)
+            && self.is_writable()
+            && self
+                .replicas()
+                .iter()
+                .all(|it| !self.has_stalled(it.member) && self.roster.is(it.member, stays))
+            && next.replicas.iter().all(|it| !it.full || self.replica(it.member).is_some())
     }
 
     fn is_void(&self, epoch: &Epoch) -> bool {

@@ -135,7 +135,7 @@ impl Progress {
         self.owing_since.is_some_and(|since| {
             let unasked = self.probe_gap(since) - timing::RESEND;
             now.saturating_sub(since.max(self.heard)) > self.tolerated_silence + unasked
-                || now.saturating_sub(since) > timing::HUNG_DISK
+                || now.saturating_sub(since) > timing::HUNG_DISK + (self.tolerated_silence - timing::SILENCE)
         })
     }
 

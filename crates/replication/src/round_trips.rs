@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ebb_protocol::control::{OVERDUE, Report};
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, MemberId, Time};
+use ebb_protocol::{BootId, COPIES, MemberId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::local::{Local, Output};
@@ -67,6 +67,17 @@ impl RoundTrips {
         })
     }
 
+    /// A member whose few partners are all slow would otherwise look just as slow as they.
+    fn seek_a_quick_peer(&mut self, now: Time, me: MemberId, others: impl Iterator<Item = MemberId>) {
+        if (1..=COPIES).contains(&self.watched.len())
+            && self.watched.values().all(|it| it.round_trip >= OVERDUE)
+        {
+            let next =
+                others.filter(|it| !self.watched.contains_key(it)).min_by_key(|it| it.0.wrapping_sub(me.0));
+            next.into_iter().for_each(|peer| self.note_wait(now, peer, LONG_WAIT));
+        }
+    }
+
     /// One for each heartbeat, so that pings add little to a cluster that is slow all over.
     fn next_to_ping(&mut self, now: Time, can_answer: impl Fn(MemberId) -> bool) -> Option<MemberId> {
         self.watched.retain(|peer, it| now < it.until && can_answer(*peer));
@@ -89,6 +100,8 @@ impl RoundTrips {
 impl<S: Store, R> Local<S, R> {
     pub fn send_ping(&mut self, now: Time) {
         let can_answer = |peer| peer != self.me && self.routing.peer(peer).is_some_and(|it| it.up);
+        let others = self.routing.peers().map(|it| it.id).filter(|it| can_answer(*it));
+        self.round_trips.seek_a_quick_peer(now, self.me, others);
         if let Some(peer) = self.round_trips.next_to_ping(now, can_answer) {
             let ping = Body::Ping(Ping { boot: self.boot, at: now });
             self.outputs.push(Output::Send(peer, Message::about_no_shard(ping)));
@@ -130,8 +143,13 @@ mod tests {
         trips.note_echo(millis(4000), peer, millis(900));
         assert_eq!(trips.next_to_ping(millis(8000), |_| true), Some(peer));
         assert_eq!(trips.tolerated_silence(peer), millis(2800));
-        trips.note_echo(millis(8001), peer, millis(1));
-        assert_eq!(trips.next_to_ping(millis(9000), |_| true), None);
+        for _ in 0..2 {
+            trips.seek_a_quick_peer(millis(8000), MemberId(1), (2..9).map(MemberId));
+        }
+        let next = [8250, 8500, 8750].map(|at| trips.next_to_ping(millis(at), |_| true).unwrap().0);
+        assert_eq!(next, [3, 2, 3]);
+        trips.note_echo(millis(8501), peer, millis(1));
+        assert_eq!(trips.next_to_ping(millis(13_000), |_| true), None);
         assert_eq!(trips.tolerated_silence(peer), timing::SILENCE);
     }
 }

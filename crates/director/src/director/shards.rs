@@ -205,7 +205,7 @@ impl Director {
         }
     }
 
-    /// Believes the primary, unless its own links are the slow ones, or it has now blamed two members that seem well.
+    /// Believes the primary, unless the accused seems well, and the primary has the slower links or more that are late.
     pub(super) fn on_overdue_stall(&mut self, map: &ClusterMap, stall: Stall, lasted: Duration) {
         let (now, Stall { shard, epoch, primary, late: accused }) = (self.facts.now, stall);
         let (active, proposed) = self.facts.known(shard).epochs;
@@ -216,6 +216,8 @@ impl Director {
         let situation = self.facts.view(map).situation(shard);
         let is_well =
             |it| self.facts.roster.is(it, |it| it.is_heard(now)) && !self.facts.health.waits_for_its_disk(it);
+
+        let late_partners = |it| self.facts.health.late_partners(it).into_iter().filter(|it| is_well(*it));
 
         // With no quicker member to stand in, giving up on a slow link turns slow writes into none.
         let silence = situation.known.attempt.stalled_for();
@@ -233,9 +235,10 @@ impl Director {
             }
             end
         } else {
-            let is_well = |it| is_well(it) && !self.facts.health.has_late_heartbeats(it);
             let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
-            if blamed_another && is_well(accused) { primary } else { accused }
+            let is_worse =
+                || (late_partners(primary).count(), blamed_another) > (late_partners(accused).count(), false);
+            if is_well(accused) && is_worse() { primary } else { accused }
         };
 
         // A member that is only late must not cost the shard its second full copy.
@@ -244,6 +247,13 @@ impl Director {
         let others =
             others.filter(|&it| it != culprit && (!situation.has_stalled(it) || is_cleared(it))).count();
         let is_needed = situation.sources().any(|it| it == culprit) && others < COPIES - 1;
+        // If writes would cross a slow link anyway, an epoch change over that link only adds to the wait.
+        let health = &self.facts.health;
+        let stays = |it: &MemberId| is_needed || (*it != culprit && health.is_behind_a_slow_link(*it));
+        let delay = situation.sources().filter(stays).map(|it| health.delay(it)).max().unwrap_or_default();
+        if accused != primary && is_well(accused) && silence < 3 * delay {
+            return;
+        }
         if is_needed && lasted < HUNG_DISK && self.facts.roster.is(culprit, |it| it.is_heard(now)) {
             return;
         }

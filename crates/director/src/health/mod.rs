@@ -27,7 +27,7 @@ mod stalls;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, STALL};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, OVERDUE, STALL};
 use ebb_protocol::waits::Waits;
 use ebb_protocol::{COPIES, MemberId, Time};
 
@@ -103,7 +103,7 @@ impl Health {
     pub fn review(&mut self, now: Time, roster: &Roster) -> Vec<MemberId> {
         let bad_links = |evidence: &Evidence| BTreeSet::from_iter(evidence.bad_links().map(|(ends, _)| ends));
         let bad_before = bad_links(&self.evidence);
-        self.overdue.retain(|_, (at, _)| now < *at + HEARTBEAT_INTERVAL);
+        self.overdue.retain(|_, (at, _)| now < *at + STALL);
         self.evidence
             .review(now, roster, self.stalls.patience_for_load(), |member| self.cases.is_sidelined(member));
         self.cases.review(now, roster, &self.evidence);
@@ -115,6 +115,10 @@ impl Health {
     /// The round trip that all who talk to the member have to allow for.
     pub fn delay(&self, member: MemberId) -> Duration {
         self.evidence.delay(member)
+    }
+
+    pub fn is_behind_a_slow_link(&self, member: MemberId) -> bool {
+        self.delay(member) >= OVERDUE && (self.is_sidelined(member) || self.evidence.has_scored(member))
     }
 
     /// The link is slow though both its ends are sound, so a third replica had better lead.
@@ -129,13 +133,8 @@ impl Health {
 
     /// The end that makes this link slow, and then the other. A slow end's heartbeats and other links are slow too.
     pub fn slow_end_first(&self, primary: MemberId, late: MemberId) -> [MemberId; 2] {
-        let slowness = |end| (self.has_late_heartbeats(end), self.delay(end));
+        let slowness = |end| (self.evidence.has_late_heartbeats(end), self.delay(end));
         if slowness(primary) > slowness(late) { [primary, late] } else { [late, primary] }
-    }
-
-    /// They are held up on their way.
-    pub fn has_late_heartbeats(&self, member: MemberId) -> bool {
-        self.evidence.has_late_heartbeats(member)
     }
 
     /// As it was last timed.

@@ -21,6 +21,13 @@ impl Health {
         self.overdue.insert(reporter, (now, waits));
     }
 
+    /// Those that the member has just kept waiting, or been kept waiting by.
+    pub fn late_partners(&self, member: MemberId) -> BTreeSet<MemberId> {
+        let overdue = self.overdue.iter().flat_map(|(by, (_, waits))| waits.keys().map(|late| [*by, *late]));
+        let links = overdue.chain(self.stalls.reported()).filter(|ends| ends.contains(&member));
+        links.flatten().filter(|end| *end != member).collect()
+    }
+
     /// Silence must be seen by a primary and by the leader, so that one lost packet is not enough. A disk's owner speaks
     /// for it. A write waits for three zones, so a trouble that all share shows in several, and then nobody is named.
     pub(super) fn overdue_members(&self, now: Time, roster: &Roster) -> BTreeMap<MemberId, Slowness> {

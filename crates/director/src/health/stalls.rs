@@ -71,6 +71,10 @@ impl Stalls {
         changed
     }
 
+    pub fn reported(&self) -> impl Iterator<Item = [MemberId; 2]> {
+        self.reports.keys().copied()
+    }
+
     pub fn patience_for_load(&self) -> Duration {
         self.patience_for_load
     }

@@ -196,6 +196,10 @@ impl Evidence {
         self.slow.iter().map(|(member, finding)| (*member, *finding))
     }
 
+    pub fn has_scored(&self, member: MemberId) -> bool {
+        self.members.get(&member).is_some_and(|record| record.score > WAIT_MARGIN)
+    }
+
     pub fn syncing_for(&self, member: MemberId) -> Duration {
         self.members.get(&member).map_or(Duration::ZERO, |record| record.syncing_for)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_model::World;
-use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, OVERDUE};
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Load, Samples, Waits};
 use ebb_protocol::{MemberId, ShardId, Time};
@@ -103,6 +103,13 @@ pub(super) fn waits(world: &mut World<Plain>, me: MemberId) -> Waits {
                     waited.record(sync(other), 0);
                 }
             }
+        }
+    }
+    // As a member does whose partners are all slow, it pings another.
+    if !waits.followers.is_empty() && waits.followers.keys().all(|other| link(*other) + link(me) >= OVERDUE) {
+        let others = world.members.keys().filter(|it| **it != me && !waits.followers.contains_key(it));
+        if let Some(&other) = others.min_by_key(|it| it.0.wrapping_sub(me.0)) {
+            waits.followers.entry(other).or_default().record(link(other) + link(me), 0);
         }
     }
     if timing.hiccups > 0.0 && world.random.random_bool(timing.hiccups) {
