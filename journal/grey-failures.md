@@ -1,0 +1,65 @@
+# Grey failures
+
+**Problem.** The [judge of health](health.md) found one slow member, and little else.
+
+- With one zone's disks at 100 ms, 64% of writes stayed slow and `status` said nothing, because a member was compared with its own zone.
+- Every timeout ignored the round trip. Behind a link of 2 s a replica was always "stalled", so slow writes became none.
+- Only acknowledgements were timed. An idle cluster had none, and nor had an epoch that was given up before its first.
+- One slow link was nobody's fault, so nothing went round it.
+- A silent member held writes for 1.1 s, and a hung disk for 1.8 s.
+
+Figures are from `regressions/measures/grey_failures.py`: 15 members, 3,000 requests a second, a debug build and volumes in memory. They are single runs
+on 32 cores that other work kept at a load of 40 to 200.
+
+## What each change gained
+
+| Change | Fault | Before | After |
+| --- | --- | --- | --- |
+| Compare a member with other zones | A zone's disks take 100 ms | p99 over 90 ms for good | For 2.75 s |
+| Compare a slow zone's links with their own best | A zone's links take 50 ms | The same | For 2.0 s |
+| None | One member's links take 50 ms | For 2.0 s | For 2.0 s |
+| Ping a peer that was slow | An idle cluster's config change | Never ended | Ends |
+| Allow for the round trip | The only member of a third zone is 2 s away | Some shards took no writes | All do, and a shrink ends in about 30 s |
+| A detour for a gateway, a third replica to lead | 30% loss on one link | Under a quarter of a client's speed | 72 and 85% |
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to time an idle link | Ping all links always; or only one that has just been slow | The second, and one ping a heartbeat at most. The first would more than double an idle member's wake-ups |
+| How to fail over sooner | Shorten the limits for silence and hung disks; or sideline on one wait | Sidelining. A verdict of "down" or "hung" can leave a shard with two zones, and changes every gateway's map. Sidelining happens only where another member can stand in, and is free to undo |
+| When one wait is enough | Always; or when it is 20 times what a fifth of the members have lately waited for a disk or a core | The second. So a busy machine keeps the old times |
+| Who must see a silence | The leader; or a primary too | Both. One lost packet delays a heartbeat by 200 ms, which would be enough |
+| Is a zone slow or distant? | Sideline any zone that stands out; or only one that was once quicker | The second, and name it either way. A zone that a person chose is not to be emptied for its distance |
+
+A new leader has no "once quicker", so after a restart of every pod a zone up to 0.4 s away passes for distant. Keeping each zone's best time in the map would mend that.
+
+## One slow link
+
+Between members, the shard's third replica takes the lead, which moves no data. A gateway can't tell a slow link from a slow member by answers alone, so late
+answers only start a trial: eight dials each way. The kernel's count of retransmissions was the alternative. It sees one direction, and doesn't say that a
+relay would be better. A trial runs only if most late answers are one member's, and once in 10 s, so overload causes none.
+
+## What went wrong
+
+- **A network that stalls all over got "bad links".** Among members with few partners, one link was often most of both ends' trouble. It must now also stand out from the median member's.
+- **Two of a needed zone's three members were sidelined,** which sent all writes to the third, as slow as they. A zone goes whole or not at all.
+- **Two slow members hid each other** for 8 s. Each raised the bar for the other. A member none of whose links is quick is now blamed with no such comparison. A sound member whose only partners are
+  those two looks the same, so it pings a third party.
+- **A slow primary got its sound followers replaced.** The end that more members wait for is now blamed.
+- **Each change of epoch over a slow link stalls writes for about three round trips,** and with two slow replicas they came one after another: leave one out, move the lead, take in a copy. Only the last gains anything,
+  so the others are no longer made once the links are measured. Holding back on reports of stalls alone was tried. It delayed 18 shards in the model's scattered faults by 4 s, and was dropped.
+- **A wrong guess** was that late heartbeats would show the slow end at once. `ebb chaos slow --link` doesn't delay them, so no real process has tested that rule.
+
+## What is left
+
+With two members behind links of 900 ms in three zones, the longest stall was 30 to 42 s. In six runs it is now 13.5, 14.2, 14.6, 19.8, 21.4 and 22.6 s, and every shard takes writes afterwards.
+The script allows 20. In the first 4 s no round trip has ended, and a sound primary with two slow followers looks just like a slow one with two sound followers. In both bad runs it was deposed.
+Pinging a third party at the first overdue wait would tell them apart, but would open connections all over a cluster that is merely overloaded.
+
+With the only member of a third zone 2 s away, a writer's longest gap in a shrink was 8 to 24 s, for a read and a write together.
+
+## Costs
+
+A sound cluster sends nothing new, and a write pays one comparison at its primary and one at its gateway. The leader makes one more pass over the timed links, eight times a second, which was not timed.
+A proof's time now stretches for a needed member whose every link is slow, as for a slow disk. That had been rejected, but without it no shrink ends there.
