@@ -69,5 +69,5 @@ By `perf`, under pipelines on five members, the windows' functions take 0.3% of 
 A quiet cluster's request waited for whole batches of a busy one, twice. Shorter batches would have cost the busy one its large packets, and a thread for each cluster would have split the limit on connections. So a cluster's round is now cut into slices of 60 µs, only while the thread is shared,
 and its packets still leave at the round's end. The pacer's pause is off meanwhile, which [gained pipelines 10%](gateway.md#what-the-hop-costs). What the slices cost wasn't measured.
 
-In `noisy_cluster_slows_a_quiet_one.py`, at a load average of 95, the quiet median went from 1.1 ms to 4.0 before, to 2.9 now, and to 1.2 with the noise at another gateway. At 190 it went from 2.0 to 10.1, and twice from 7.4 to under 11.
-**So "at most double" is not shown.** A thread that never sleeps is preempted on such a machine, which no slice mends. It needs a quiet one.
+In `noisy_cluster_slows_a_quiet_one.py`, at a load average of 95, the quiet median went from 1.1 ms to 4.0 before, to 2.9 now, and to 1.2 with the noise at another gateway. At 120 it went from 1.0 to 2.6, 1.3 to 2.2 and 1.2 to 2.1. At 190 it went from 2.0 to 10.1, and twice from 7.4 to under 11.
+**So "at most double" held in four runs of seven.** A thread that never sleeps is preempted on such a machine, which no slice mends. It needs a quiet one.
