@@ -83,12 +83,16 @@ The time left is the longer of that and the copies' time, plus the logs. Adding 
 |---|---|---|---|
 | Of each table's reader | 1.31 | 1.04 | 1.43 |
 | Of all readers together, the log's too | 1.55 | 0.90 | 0.95 |
+| And the log's scrub follows the tables', where it ran beside it | 0.63 | 0.92 | 0.97 |
+| **And the scrub reads 16 MiB at a time, not 4** | 0.80 | 0.80 | 0.94 |
+
+These are single runs, and the last just misses the 20%. A cap lets a reader that pauses save up for bursts, so we think that both the scrub and paced reading overrate such a disk.
 
 ## The last seconds
 
 With 90 members on one disk, 1.6 to 2.0 s passed from the last `drained` to the last `destroyed`, in which the device read about 2 GB of logs. Full segments are now read in the drain's last 4 s.
 The operator also waits for each proof, so a leaver that drained half a second early held up the others' records, and had the logs' ends read twice. In a small shrink three such waves took 1.2 of its 2.0 s. No proof now begins
-while the rest of the drain will take under 3 s.
+while the rest of the drain will take under 3 s. Neither [showed a gain](roofline-of-a-shrink.md#where-it-stands) with 90 members.
 
 ## Past the cache
 

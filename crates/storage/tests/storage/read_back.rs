@@ -9,7 +9,7 @@ use ebb_protocol::read_back::{Exclusion, ReadBackOrder};
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
-use crate::support::{EXCLUSION, Home, Running, SHARD, TINY, copy, spoil_table};
+use crate::support::{EXCLUSION, Home, Running, SHARD, TINY, at, copy, put, spoil_table};
 
 const OTHER: ShardId = ShardId(1);
 
@@ -126,4 +126,18 @@ fn deferred_merges_leave_passes_standing_until_a_tree_is_crowded() {
         !tables[14].exists()
     };
     assert!((0..6000).any(is_merged));
+}
+
+#[test]
+fn a_log_is_read_again_once_a_leaver_may_have_stood_in() {
+    let home = Home::new();
+    let mut running = open(&home);
+    running.write(SHARD, 1..=10);
+    assert!(running.vouches(SHARD));
+    for (position, needs_no_reading) in [(at(1, 11), true), (at(3, 12), false)] {
+        running.store.append(SHARD, &[put(position, "key", None)]);
+        running.sync();
+        assert_eq!(running.store.is_on_disk(SHARD, EXCLUSION), needs_no_reading);
+    }
+    assert!(running.vouches(SHARD));
 }
