@@ -76,7 +76,8 @@ Fifteen members, on a machine with a load of about 100 on 32 cores. Each is one 
 | Three controllers, one of them dead | A person | 13 s until they lead |
 
 Of those, 15 s is the time until a member is lost, which grows to 5 minutes with its data, and 10 s is the wait for the third log. A shrink from 15 to 9 under
-checked load ended 51 s after the cut, with `replaceAfter` at 30 s (`shrink_through_a_fatal_power_cut.py`). Writes, restarts and drains do no more work than before.
+checked load ended 51 s after the cut, with `replaceAfter` at 30 s (`shrink_through_a_fatal_power_cut.py`). From 90 to 54, with 180 MiB and two writers, every shard took writes after 28 s, and
+it ended after 54 s. Writes, restarts and drains do no more work than before.
 After a new lineage, every proof covers all shards, as after `ebb recover`.
 
 A lineage also begins an era, so at first every copy from before it was set aside when it was dropped. With the machine back after 27 s, two members of nine kept such

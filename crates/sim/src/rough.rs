@@ -13,8 +13,8 @@ const REPAIR_LIMIT: Duration = Duration::from_secs(60);
 
 /// One shard takes 100 KB values about 60 times a second, on disks that take up to 60 ms to sync and a network that
 /// loses, repeats or delays one message in twenty. A replica loses its disk, and the shard must regain its third copy
-/// before the conditions improve. If the disk had one of three coordinators' logs and the power fails too, Ebb must wait
-/// for `ebb recover`, and the time counts from then.
+/// before the conditions improve. If the disk had one of three coordinators' logs and the power fails too, the quorum must
+/// first restart in a new lineage, and the time counts from then.
 pub fn rough(seed: u64) -> Result<Summary, Broken> {
     let (members, coordinators) = if seed.is_multiple_of(2) { (7, 5) } else { (8, 3) };
     let mut scenario = Scenario::shrink(seed, None);
@@ -39,7 +39,7 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
     let (faults, length) = (vec![Fault::BreakSession], millis(1000));
     scenario.plot = Plot::Storm { faults, length, mean_gap: length, during_creation: false };
 
-    let (mut loss, mut needs_person, mut is_repaired) = (None, false, false);
+    let (mut loss, mut needs_restart, mut is_repaired) = (None, false, false);
     let before_step = move |world: &mut World| {
         let Some(record) = world.checks.records.first().filter(|_| !is_repaired) else { return };
         let (is_settled, Some(active)) = (record.is_settled(), &record.active) else { return };
@@ -51,10 +51,12 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
                 world.strike(Fault::Disk(DiskFault::Empty), primary);
                 loss = world.process(primary).is_none().then_some((now, epoch));
                 let has_lost_power = world.members.values().all(|member| member.marks.quorum.is_empty());
-                needs_person = is_one_of_three && has_lost_power;
+                needs_restart = is_one_of_three && has_lost_power;
             }
             None => {}
-            Some((_, old_epoch)) if needs_person && !world.checks.are_waived => {
+            Some((_, old_epoch))
+                if needs_restart && world.members.keys().all(|id| world.lineage_of(*id) == 0) =>
+            {
                 require!(Saved, epoch == old_epoch, "two unconfirmed logs of three have elected a leader");
                 loss = Some((now, old_epoch));
             }
