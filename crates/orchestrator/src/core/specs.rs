@@ -141,8 +141,11 @@ impl Transaction<'_> {
     ) -> Result<Preview> {
         // Only a spec that says so lifts it.
         origin.spec.deletion_protection |= cluster.spec.deletion_protection;
-        let (snapshot, observed) = self.view(cluster, asker);
+        let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
+        // A cancelled file's values would otherwise pass for ones that a scale has replaced.
+        snapshot.cluster.requests.scaled_away =
+            ebb_plan::scaled_away_after(&snapshot.cluster, &admission, true);
         Ok(self.accept(snapshot.cluster, admission, "cancel".into(), asker))
     }
 
