@@ -21,6 +21,16 @@ on 32 cores that other work kept at a load of 40 to 200.
 | Ping a peer that was slow | An idle cluster's config change | Never ended | Ends |
 | Allow for the round trip | The only member of a third zone is 2 s away | Some shards took no writes | All do, and a shrink ends in about 30 s |
 | A detour for a gateway, a third replica to lead | 30% loss on one link | Under a quarter of a client's speed | 72 and 85% |
+| Sideline on one overdue wait | A hung disk | Longest stall 1.77 s | 0.31 s when calm, 0.77 to 1.31 s when busy |
+| The same | Pauses of 0.7 s every 3 s | Out after the third | After the second when calm, the third or fourth when busy |
+| The same | A frozen member | 1.10 s | 1.14 s, so nothing |
+
+"Calm" is a run at real-time priority on three cores, in which no process waited for one. None was made on an idle machine.
+
+**The aim of 0.5 s for a frozen member is missed.** In the model its shards have new epochs within 0.5 s. The likely cause, from reading only, is that its host's gateway takes the map from it, and turns
+to another member only when a poll is half a second overdue.
+
+No member was marked down, stalled or sidelined when 256 pipelines saturated 30 members on two shared cores for 45 s, with a median write of 178 ms.
 
 ## Options
 
