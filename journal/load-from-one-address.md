@@ -68,3 +68,23 @@ The new build used 1.21 times the processor time. So the 41 s of the first table
 - Only one run with 8 GB ended, and its cores waited 623 s for their host (12 to 65 s in the runs with 1,500 MB, which are a fifth as long). It shrank in 53.6 s, with p50 111 ms and p99 201 ms before,
   a worst p99 of 3.2 s, and 2.4 s until writable. After the deletion, the windows' p50 stayed between 0.2 and 2.0 s. **The full size still needs a comparison on a quiet machine.**
 - Three more runs with 8 GB gave no figures. Two passed their time limits of 130 and 160 s, and one found the disk full of the first one's data.
+
+## The cause of the doubled latency
+
+Two causes were tested apart. A member's refusal of an early or late copy waited for a commit, and on a deep connection every later reply waited with it. The runs below have that mended, with other cuts in a write's cost,
+and a trial change to the fences between loops that gained under 1 ms and was dropped. They then vary the generator's connections and the gateway's loops, with `experiments/gateway/connections-and-loops-c9d2d803.patch`.
+This is `experiments/gateway/maps.py` with 90 members on a disk and `--rate 150000`, on 32 quiet cores, three times alternately.
+
+| | p50, ms | p99, ms | µs a write in gateways |
+| --- | --- | --- | --- |
+| 735e710f, with connections from 3 threads to 90 nodes | 13.5, 12.7, 12.8 | 37, 22, 26 | 38, 36, 35 |
+| One gateway, up to 6 connections (the default) | 15.6, 15.5, 16.0 | 53, 48, 62 | 11, 10, 11 |
+| 45 connections, each with a range of slots | 17.3, 16.9, 15.2 | 46, 40, 31 | 12, 12, 11 |
+| 273 of those | 16.5, 15.5, 14.9 | 31, 33, 31 | 17, 17, 16 |
+| 270, used in turn (`--connections 270`) | 17.9, 15.9, 15.9 | 40, 38, 35 | 20, 20, 20 |
+| 273, and up to 12 loops | 14.7, 14.9, 14.3 | 29, 30, 28 | 16, 16, 15 |
+
+So the guess above was wrong for the median, which connections don't change, and right for the tail. No server can mend that part, since a connection's replies leave in order.
+The generator was left as it is: more connections would improve its figures and not the product, and both versions now run the same one.
+
+With 15 members and `--clients 256 --pipeline 16`, 735e710f wrote 621, 628 and 623 thousand a second. One gateway wrote 565, 613 and 612 with four loops, and 568, 573 and 600 with up to twelve. So the loops stay at four.

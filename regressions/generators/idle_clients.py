@@ -5,6 +5,7 @@ Each makes a call every 10 s. --control leaves the machine on.
 """
 
 from harness import *
+from links import ports_from
 from stock_clients import PROGRAMS
 
 lines = collections.defaultdict(list)
@@ -29,7 +30,9 @@ with Lab() as lab:
     lab.ebb("wait", "--hosts", host, "--timeout", "20s")
     if "--control" not in sys.argv:
         port = json.loads((lab.home / "hosts" / host / "gateway/served.json").read_text())["clusters"]["db"]["port"]
-        rules = f"type filter hook input priority 0; tcp dport {port} drop; tcp sport {port} drop;"
+        rules = (
+            f"type filter hook input priority 0; tcp dport {ports_from(port)} drop; tcp sport {ports_from(port)} drop;"
+        )
         subprocess.run(["nft", "-f", "-"], input=f"table inet cut {{ chain in {{ {rules} }}; }}", text=True, check=True)
         lab.ebb("chaos", "down", host)
     lab.expect(all(len(calls) == 1 for calls in lines.values()), "all were idle throughout")

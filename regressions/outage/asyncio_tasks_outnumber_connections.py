@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A default asyncio redis-py client can have 300 requests under way on a cluster of 15, as it could with 735e710f.
 
 It allows 100 connections to a node, and is shown only one. With --control it has max_connections=1000.

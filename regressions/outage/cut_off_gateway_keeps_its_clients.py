@@ -28,7 +28,7 @@ with Lab() as lab:
     assert any(is_sent_far(f"10.9.0.{n}") for n in range(3, 100))
     client = redis.RedisCluster.from_url(lab.url)
     assert writes()
-    far.filter(f"tcp sport {far.gateway.port} accept; tcp dport 7000 accept; ip saddr {FAR} drop")
+    far.filter(f"tcp sport {far.gateway_ports} accept; tcp dport 7000 accept; ip saddr {FAR} drop")
     began = time.monotonic()
     lab.expect(lab.until(writes, 45), "the client writes again")
     lab.figure = f"after {time.monotonic() - began:.0f} s the client uses {client.get_primaries()[0].name}"

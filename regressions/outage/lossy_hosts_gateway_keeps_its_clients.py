@@ -14,7 +14,7 @@ with Lab() as lab:
     client, done, unsure = redis.RedisCluster.from_url(lab.url), 0, 0
     is_far = lambda: client.get_primaries()[0].host == FAR
     far.filter(
-        f"tcp sport {far.gateway.port} accept; tcp dport 7000 accept; ip saddr {FAR} numgen random mod 5 == 0 drop"
+        f"tcp sport {far.gateway_ports} accept; tcp dport 7000 accept; ip saddr {FAR} numgen random mod 5 == 0 drop"
     )
     began = time.monotonic()
     while is_far() and time.monotonic() < began + 30:

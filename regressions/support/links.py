@@ -10,6 +10,11 @@ def run(command, **more):
     return subprocess.run(command, shell=True, check=True, text=True, **more)
 
 
+def ports_from(main):
+    """All of a gateway's, as nft writes a range."""
+    return f"{main}-{main + 30}" if main % 32 == 0 else str(main)
+
+
 class FarHost:
     """Starts a cluster of five, with host e-1 in a network namespace of its own. Needs root and nft."""
 
@@ -32,6 +37,7 @@ class FarHost:
         lab.load(1)
 
         self.gateway = urllib.parse.urlparse(next(u for u in lab.json("endpoint", "db", "--all")["urls"] if FAR in u))
+        self.gateway_ports = ports_from(self.gateway.port)
         self.link = Link((FAR, self.gateway.port), self.gateway.password, 30)
         self.keys = [f"count:{n}" for n in range(200)]
         self.done, self.unsure = collections.Counter(), collections.Counter()

@@ -11,14 +11,14 @@
 //! passes that to [`HandOver::advance`]. Nothing here goes by a library's name.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
 
 use crate::connection::{Connection, Order, Outstanding, Socket, Stage};
 use crate::moves::{INTRODUCE_EVERY, Letter, Message, Tie};
-use crate::ranking::Choice;
+use crate::ranking::{Choice, Source};
 
 /// For other gateways' maps to follow this one's, and for those that are leaving with it to drop out of it.
 const TO_SPREAD_NEWS: Duration = Duration::from_millis(250);
@@ -39,7 +39,7 @@ pub enum Purpose {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
-    orders: BTreeMap<IpAddr, Order>,
+    orders: BTreeMap<Source, Order>,
     /// For an address that has no order yet. Only a seal has one.
     others: Option<Order>,
 }
@@ -54,7 +54,7 @@ impl Plan {
         self.others.map(|_| GIVE_UP_AFTER)
     }
 
-    pub fn order_for(&self, client: IpAddr) -> Option<Order> {
+    pub fn order_for(&self, client: Source) -> Option<Order> {
         self.orders.get(&client).copied().or(self.others)
     }
 }
@@ -65,7 +65,7 @@ pub struct Census {
     pub is_in_maps: bool,
     /// The cluster serves, and has no other gateway to do it through.
     pub is_needed: bool,
-    pub clients: BTreeMap<IpAddr, Tally>,
+    pub clients: BTreeMap<Source, Tally>,
 }
 
 /// Of the connections from one address.
@@ -80,7 +80,7 @@ impl Census {
     pub fn count<S: Socket>(
         &mut self,
         plan: &Plan,
-        client: IpAddr,
+        client: Source,
         connection: &mut Connection<S>,
         next_map: impl FnOnce() -> Choice,
         now: Time,
@@ -129,7 +129,7 @@ pub struct HandOver {
     /// Until it has begun, the earliest that it may.
     begins: Time,
     has_begun: bool,
-    clients: BTreeMap<IpAddr, Progress>,
+    clients: BTreeMap<Source, Progress>,
     is_complete: bool,
 }
 
@@ -231,7 +231,7 @@ impl HandOver {
         }
     }
 
-    fn record(&mut self, client: IpAddr, stage: Stage, tally: Tally, now: Time) -> Vec<Introduction> {
+    fn record(&mut self, client: Source, stage: Stage, tally: Tally, now: Time) -> Vec<Introduction> {
         let (Tally { mut next_map, outstanding }, from) = (tally, self.from);
         next_map.gateway.take_if(|gateway| *gateway == from);
         next_map.last = next_map.last.filter(|last| *last != from).or(next_map.gateway);

@@ -7,6 +7,7 @@
 //! the sockets, and follows the slot map at one member. [`wire`] is what a gateway and
 //! a member say to each other. Any gateway can serve any slot, so a stale map costs a hop and never a wrong answer.
 
+pub mod block;
 pub mod connection;
 pub mod forward;
 pub mod hand_over;

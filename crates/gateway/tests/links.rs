@@ -98,7 +98,7 @@ impl Client {
         let mut gateway =
             Gateway::start(Role::Endpoint, Limits::of_process(), &std::env::temp_dir()).unwrap();
         let entrance =
-            Entrance { listener: Some(listener.into_std().unwrap()), ..Entrance::adopting(address) };
+            Entrance { listeners: vec![listener.into_std().unwrap()], ..Entrance::adopting(address) };
         let _service = gateway.serve(access, entrance, members);
         let mut client =
             Self { stream: BufReader::new(TcpStream::connect(address).await.unwrap()), _service };

@@ -6,6 +6,7 @@
 mod channel;
 mod succession;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
+use ebb_gateway::block::{begins_a_block, ports_from};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
 use ebb_protocol::traffic::Inquiry;
 use serde::{Deserialize, Serialize};
@@ -86,6 +88,8 @@ struct Remembered {
 struct Served {
     /// `None` until it first has one.
     port: Option<u16>,
+    #[serde(default)]
+    has_sought_a_block: bool,
     access: Access,
     members: Members,
     is_deleted: bool,
@@ -217,7 +221,7 @@ pub(crate) fn ports_kept_for_others(home: &Home, owner: &Path) -> BTreeSet<u16> 
     for folder in folders(home) {
         for (cluster, served) in remembered(&folder) {
             if port_owners(&folder).join(cluster) != owner {
-                ports.extend(served.port);
+                ports.extend(served.port.into_iter().flat_map(ports_from));
             }
         }
     }
@@ -365,6 +369,7 @@ impl Front {
         let own = self.clusters.get(name).and_then(|known| known.port);
         Some(Served {
             port: if self.has_peers { published.or(own) } else { own.or(published) },
+            has_sought_a_block: self.clusters.get(name).is_some_and(|known| known.has_sought_a_block),
             access: Access {
                 cluster: cluster.id,
                 password: secret.password.clone(),
@@ -399,13 +404,13 @@ impl Front {
         self.open_on(cluster, self.listen(cluster)?)
     }
 
-    fn open_on(&mut self, cluster: &str, listener: TcpListener) -> Result<()> {
-        listener.set_nonblocking(true)?;
-        let address = listener.local_addr()?;
+    fn open_on(&mut self, cluster: &str, listeners: Vec<TcpListener>) -> Result<()> {
+        listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
+        let address = listeners[0].local_addr()?;
         let served = self.clusters.get_mut(cluster).expect("it is served");
         info!("serving {cluster} at {}", address);
-        served.port = Some(address.port());
-        let entrance = Entrance { address, listener: Some(listener), is_sealed: self.sealer.has_a_seal() };
+        (served.port, served.has_sought_a_block) = (Some(address.port()), true);
+        let entrance = Entrance { address, listeners, is_sealed: self.sealer.has_a_seal() };
         let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
         self.meters.send_modify(|meters| {
             meters.retain(|name, _| self.services.contains_key(name));
@@ -417,27 +422,45 @@ impl Front {
     }
 
     /// Clients learn a host's port from the map, so it can change if it must. The endpoint's is in their settings.
-    fn listen(&self, cluster: &str) -> Result<TcpListener> {
+    fn listen(&self, cluster: &str) -> Result<Vec<TcpListener>> {
         ebb_api::validate_name("cluster", cluster)?;
         let (ports, owner) = (&self.ports, self.port_owner(cluster));
         files::create_private_dir(&owner)?;
         let known = self.clusters[cluster].port;
+        let may_keep =
+            |&port: &u16| ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, &owner);
         if let Some(port) = known.filter(|_| self.host.is_none()) {
             let Some(listener) = ports.bind(port, &owner)? else {
                 bail!("another program listens on port {port}, the endpoint of {cluster}; stop it");
             };
-            return Ok(listener);
+            // A client uses its side ports only once it has lost both of its gateways.
+            let sides = ports_from(port)
+                .skip(1)
+                .filter(may_keep)
+                .flat_map(|port| ports.bind(port, &owner).transpose());
+            return [Ok(listener)].into_iter().chain(sides).collect();
         }
-        let may_keep =
-            |&port: &u16| ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, &owner);
-        if let Some(kept) =
-            known.filter(may_keep).map(|port| ports.bind_again(port, &owner)).transpose()?.flatten()
+        let needed = LazyCell::new(|| self.ports_remembered());
+        let is_unclaimed = |port| Some(port) != known && !needed.contains(&port);
+        let keep = || {
+            known.filter(|&main| ports_from(main).all(|port| may_keep(&port))).map_or(Ok(None), |main| {
+                ports_from(main).map(|port| ports.bind_again(port, &owner)).collect()
+            })
+        };
+        let is_settled = self.clusters[cluster].has_sought_a_block;
+        if is_settled && let Some(kept) = keep()? {
+            return Ok(kept);
+        } else if let Some(block) = ports.bind_block(&owner, is_unclaimed)? {
+            return Ok(block);
+        } else if !is_settled
+            && !known.is_some_and(begins_a_block)
+            && let Some(kept) = keep()?
         {
             return Ok(kept);
         }
-        let needed = self.ports_remembered();
-        let listener = ports.bind_where(&owner, |port| Some(port) != known && !needed.contains(&port))?;
-        listener.map_or_else(|| ports.bind_any(&self.home, &owner, known), Ok)
+        let listener = ports.bind_where(&owner, |port| is_unclaimed(port) && !begins_a_block(port))?;
+        let is_avoided = |port| Some(port) == known || begins_a_block(port);
+        Ok(vec![listener.map_or_else(|| ports.bind_any(&self.home, &owner, is_avoided), Ok)?])
     }
 
     /// Those of this home's gateways, endpoints and members. After a reboot none is reserved until its owner has started.
@@ -448,7 +471,7 @@ impl Front {
         for Served { port, members, .. } in others.chain(self.clusters.values().cloned()) {
             let addresses = members.addresses.values().chain(&members.endpoint);
             ports.extend(addresses.filter(|it| it.ip() == self.ports.ip).map(SocketAddr::port));
-            ports.extend(port);
+            ports.extend(port.into_iter().flat_map(ports_from));
         }
         ports
     }
@@ -483,12 +506,13 @@ mod tests {
             let memory = Memory::at(scratch.path().join("shm"));
             let mut ports = Ports { ip: [127, 0, 0, 1].into(), range: Default::default(), memory };
             let owner = port_owners(&folder).join("db");
-            let port = ports.bind_any(&home, &owner, None).unwrap().local_addr().unwrap().port();
+            let port = ports.bind_any(&home, &owner, |_| false).unwrap().local_addr().unwrap().port();
             ports.memory.release(port, &owner);
             ports.range = format!("{port}-{port}").parse().unwrap();
 
             let served = Served {
                 port: Some(port),
+                has_sought_a_block: true,
                 access: Access { cluster: ClusterId(1), password: String::new(), peer_key: String::new() },
                 members: Members::default(),
                 is_deleted: false,
@@ -498,7 +522,9 @@ mod tests {
             files::write_json(&remembered_file(&folder), &remembered).unwrap();
 
             for other in [host.volumes().join("db-1"), port_owners(&folder).join("other")] {
-                assert!(ports.bind_any(&home, &other, None).unwrap_err().to_string().contains("--ports"));
+                assert!(
+                    ports.bind_any(&home, &other, |_| false).unwrap_err().to_string().contains("--ports")
+                );
             }
             assert!(ports_kept_for_others(&home, &owner).is_empty());
         }

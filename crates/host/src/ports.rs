@@ -9,6 +9,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use ebb_api::Home;
+use ebb_gateway::block::{BLOCK_PORTS, ports_from};
 use serde::{Deserialize, Serialize};
 
 use crate::memory::Memory;
@@ -16,6 +17,9 @@ use crate::{files, gateway, limits};
 
 /// After a mass restart every peer and client connects at once.
 const BACKLOG: i32 = 4096;
+/// Members need ports more than gateways need blocks. So a narrow range has none, and a crowded one yields none in so few tries.
+const LEAST_PORTS_FOR_BLOCKS: usize = 1000;
+const TRIES_FOR_A_BLOCK: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PortRange {
@@ -84,13 +88,40 @@ impl Ports {
         files::soon(|| self.bind(port, owner))
     }
 
-    /// Binds a port that is reserved for no other folder, and is not `avoid`. A reboot clears the reservations, so
+    /// Binds a port that is reserved for no other folder, and isn't avoided. A reboot clears the reservations, so
     /// those that the home's gateways remember count too.
-    pub fn bind_any(&self, home: &Home, owner: &Path, avoid: Option<u16>) -> Result<TcpListener> {
+    pub fn bind_any(
+        &self,
+        home: &Home,
+        owner: &Path,
+        is_avoided: impl Fn(u16) -> bool,
+    ) -> Result<TcpListener> {
         let kept = gateway::ports_kept_for_others(home, owner);
-        let listener = self.bind_where(owner, |port| Some(port) != avoid && !kept.contains(&port))?;
+        let listener = self.bind_where(owner, |port| !is_avoided(port) && !kept.contains(&port))?;
         listener
             .with_context(|| format!("every port in {} is taken; widen the range with --ports", self.range))
+    }
+
+    pub fn bind_block(
+        &self,
+        owner: &Path,
+        is_wanted: impl Fn(u16) -> bool,
+    ) -> Result<Option<Vec<TcpListener>>> {
+        let (PortRange { first, last }, ephemeral) = (self.range, ephemeral_ports());
+        let is_eligible = |port| {
+            let is_safe = self.range.contains(port) && !ephemeral.contains(&port);
+            is_safe && is_wanted(port) && !self.memory.is_reserved_for_another(port, owner)
+        };
+        let tries = if self.range.count() < LEAST_PORTS_FOR_BLOCKS { 0 } else { TRIES_FOR_A_BLOCK };
+        let blocks =
+            (0..tries).map(|_| ports_from(rand::random_range(first..=last) / BLOCK_PORTS * BLOCK_PORTS));
+        for block in blocks.filter(|block| block.clone().all(&is_eligible)) {
+            match block.clone().map(|port| self.bind(port, owner)).collect::<Result<Option<_>>>()? {
+                None => block.for_each(|port| self.memory.release(port, owner)),
+                listeners => return Ok(listeners),
+            }
+        }
+        Ok(None)
     }
 
     /// `None` if every such port is taken, or reserved for another folder.
@@ -133,10 +164,10 @@ mod tests {
         let memory = Memory::at(scratch.path().join("shm"));
         let mut ports = Ports { ip: [127, 0, 0, 1].into(), range: PortRange::default(), memory };
         let home = Home::new(scratch.path()).unwrap();
-        let port = ports.bind_any(&home, &first, None).unwrap().local_addr().unwrap().port();
+        let port = ports.bind_any(&home, &first, |_| false).unwrap().local_addr().unwrap().port();
 
         ports.range = PortRange { first: port, last: port };
-        assert!(ports.bind_any(&home, &second, None).unwrap_err().to_string().contains("--ports"));
+        assert!(ports.bind_any(&home, &second, |_| false).unwrap_err().to_string().contains("--ports"));
 
         fs::remove_dir(&first).unwrap();
         assert!(!ports.memory.is_reserved_for_another(port, &second));

@@ -25,6 +25,7 @@ mod transaction;
 mod watch;
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use ebb_protocol::sharding::Sharding;
 
@@ -37,12 +38,16 @@ pub use readiness::Readiness;
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
 pub use session::{Session, Step};
-pub use topology::Topology;
+pub use topology::{SlotRange, Topology};
 
 /// What a session needs to know about the server that it runs in.
 pub trait Server {
     fn password(&self) -> &str;
     fn topology(&self) -> Topology;
+    /// `None` for all.
+    fn scanned_slots(&self) -> Option<RangeInclusive<u16>> {
+        None
+    }
     /// Empty until the server has a map.
     fn sharding(&self) -> Sharding;
     /// All from which a client can start.

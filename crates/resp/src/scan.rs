@@ -35,15 +35,15 @@ impl Page {
     pub fn plan(arguments: &[Bytes], server: &dyn Server) -> Result<Self, Reply> {
         let (page, sharding) = (Self::parse(arguments)?, discovery::sharding(server)?);
         let pinned = page.pattern.as_deref().and_then(slot_of_pattern);
-        if pinned.is_some_and(|slot| slot < page.slot) {
+        let slots = server.scanned_slots().unwrap_or(0..=SLOTS as u16 - 1);
+        let slot = pinned.unwrap_or(page.slot.max(*slots.start()));
+        if slot < page.slot || !slots.contains(&slot) {
             return Err(finished());
         }
-        let slot = pinned.unwrap_or(page.slot);
         let shard = sharding.shards_from(slot).next().ok_or_else(finished)?.1;
-        let next_slot = pinned.unwrap_or(*shard.end()) + 1;
+        let next_slot = pinned.unwrap_or(*shard.end().min(slots.end())) + 1;
         let (cursor, shard_end) = (page.cursor.max(first_rank(slot)), first_rank(next_slot));
-        let cursor_after_shard =
-            if pinned.is_none() && usize::from(next_slot) < SLOTS { shard_end } else { 0 };
+        let cursor_after_shard = if pinned.is_none() && slots.contains(&next_slot) { shard_end } else { 0 };
         Ok(Self { slot, cursor, shard_end, cursor_after_shard, ..page })
     }
 

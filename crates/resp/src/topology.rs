@@ -2,13 +2,12 @@
 
 use std::fmt::Write;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use ebb_protocol::ClusterId;
 use ebb_protocol::slots::SLOTS;
 
 use crate::reply::Reply;
-
-const ALL_SLOTS: [Reply; 2] = [Reply::Integer(0), Reply::Integer(SLOTS as i64 - 1)];
 
 /// The map that one node shows to one client.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,14 +15,34 @@ pub struct Topology {
     pub cluster: ClusterId,
     pub version: u64,
     pub myself: SocketAddr,
+    pub ranges: Vec<SlotRange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlotRange {
+    pub slots: RangeInclusive<u16>,
     pub primary: SocketAddr,
     /// Where the client can load another map. None of them is `primary`.
     pub standbys: Vec<SocketAddr>,
 }
 
-impl Topology {
+impl SlotRange {
+    pub fn all(primary: SocketAddr, standbys: Vec<SocketAddr>) -> Self {
+        Self { slots: 0..=SLOTS as u16 - 1, primary, standbys }
+    }
+
+    fn ends(&self) -> [Reply; 2] {
+        [self.slots.start(), self.slots.end()].map(|slot| Reply::Integer((*slot).into()))
+    }
+
     fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         [self.primary].into_iter().chain(self.standbys.iter().copied())
+    }
+}
+
+impl Topology {
+    fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.ranges.iter().flat_map(SlotRange::addresses)
     }
 
     fn name(&self, node: SocketAddr) -> String {
@@ -47,12 +66,18 @@ impl Topology {
             let (ip, port) = (Reply::bulk(node.ip().to_string()), Reply::Integer(node.port().into()));
             Reply::Array(vec![ip, port, Reply::bulk(self.name(node))])
         };
-        let range = ALL_SLOTS.into_iter().chain(self.addresses().map(describe));
-        Reply::Array(vec![Reply::Array(range.collect())])
+        let range = |it: &SlotRange| {
+            Reply::Array(it.ends().into_iter().chain(it.addresses().map(describe)).collect())
+        };
+        Reply::Array(self.ranges.iter().map(range).collect())
     }
 
     /// `CLUSTER SHARDS`. What Redis calls a shard is everything that one primary leads.
     pub(crate) fn shards(&self) -> Reply {
+        Reply::Array(self.ranges.iter().map(|range| self.shard(range)).collect())
+    }
+
+    fn shard(&self, range: &SlotRange) -> Reply {
         let describe = |node: SocketAddr| {
             let ip = Reply::bulk(node.ip().to_string());
             Reply::Map(vec![
@@ -60,32 +85,35 @@ impl Topology {
                 ("port", Reply::Integer(node.port().into())),
                 ("ip", ip.clone()),
                 ("endpoint", ip),
-                ("role", Reply::bulk(if node == self.primary { "master" } else { "replica" })),
+                ("role", Reply::bulk(if node == range.primary { "master" } else { "replica" })),
                 ("replication-offset", Reply::Integer(0)),
                 ("health", Reply::bulk("online")),
             ])
         };
-        let nodes = Reply::Array(self.addresses().map(describe).collect());
-        Reply::Array(vec![Reply::Map(vec![("slots", Reply::Array(ALL_SLOTS.into())), ("nodes", nodes)])])
+        let nodes = Reply::Array(range.addresses().map(describe).collect());
+        Reply::Map(vec![("slots", Reply::Array(range.ends().into())), ("nodes", nodes)])
     }
 
     /// `CLUSTER NODES`. Some clients need the answering node's own line, even if it isn't in their map. `in_halves`
     /// gives the primary two names, because `redis-benchmark --cluster` wants two nodes.
     pub(crate) fn nodes(&self, in_halves: bool) -> Reply {
-        let (mut text, primary) = (String::new(), self.name(self.primary));
+        let mut text = String::new();
         let mut line = |name: &str, node: SocketAddr, role: &str, slots: &str| {
             let (ip, port, version) = (node.ip(), node.port(), self.version);
             let myself = if name == self.own_name() { "myself," } else { "" };
             let _ = writeln!(text, "{name} {ip}:{port}@{port} {myself}{role} 0 0 {version} connected{slots}");
         };
-        let parts = 1 + usize::from(in_halves);
-        for part in 0..parts {
-            let slots = format!(" {}-{}", part * SLOTS / parts, (part + 1) * SLOTS / parts - 1);
-            line(&self.nth_name(self.primary, part as u64), self.primary, "master -", &slots);
-        }
-        let unlisted = self.addresses().all(|node| node != self.myself).then_some(self.myself);
-        for node in self.standbys.iter().copied().chain(unlisted) {
-            line(&self.name(node), node, &format!("slave {primary}"), "");
+        let mut unlisted = self.addresses().all(|node| node != self.myself).then_some(self.myself);
+        for SlotRange { slots, primary, standbys } in &self.ranges {
+            let parts = 1 + usize::from(in_halves);
+            let first = |part| usize::from(*slots.start()) + part * slots.len() / parts;
+            for part in 0..parts {
+                let slots = format!(" {}-{}", first(part), first(part + 1) - 1);
+                line(&self.nth_name(*primary, part as u64), *primary, "master -", &slots);
+            }
+            for node in standbys.iter().copied().chain(unlisted.take()) {
+                line(&self.name(node), node, &format!("slave {}", self.name(*primary)), "");
+            }
         }
         Reply::Text(text)
     }

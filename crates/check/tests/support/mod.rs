@@ -225,7 +225,12 @@ impl Server for FakeCluster {
         let mut state = self.state.lock().unwrap();
         state.maps_served += 1;
         let (primary, standbys) = (state.members[0], vec![state.members[1]]);
-        Topology { cluster: ClusterId(1), version: 1, myself: self.endpoint, primary, standbys }
+        Topology {
+            cluster: ClusterId(1),
+            version: 1,
+            myself: self.endpoint,
+            ranges: vec![ebb_resp::SlotRange::all(primary, standbys)],
+        }
     }
 
     fn sharding(&self) -> Sharding {

@@ -1,6 +1,5 @@
 //! One connection's part in [keeping the order](crate::moves) of a client that changes its gateway.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -11,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Backend, Connection};
 use crate::forward::Tag;
 use crate::moves::{Barrier, Caller, InUse, Match, PilotRun, Tie};
+use crate::ranking::Source;
 
 /// A connection that has started nothing for this long may have been left for another, and taken up again.
 const MAY_HAVE_LEFT: Duration = Duration::from_millis(500);
@@ -60,8 +60,8 @@ impl<S> Connection<S> {
         self.bytes_read - self.input.len() as u64
     }
 
-    pub(super) fn caller(&self, address: IpAddr) -> Caller {
-        Caller { address, library: xxh3_64(self.session.library().unwrap_or_default()) }
+    pub(super) fn caller(&self, source: Source) -> Caller {
+        Caller { source, library: xxh3_64(self.session.library().unwrap_or_default()) }
     }
 
     /// Of the request that was just parsed.
@@ -81,7 +81,7 @@ impl<S> Connection<S> {
         let (caller, parsed_bytes) = (self.caller(backend.source()), self.parsed_bytes());
         let is_pooled = self.current_library().is_pooled;
         let (standing, is_over) = backend.moves(|moves, now| {
-            let mut sources = moves.sources(caller.address, !self.has_run_requests(), now);
+            let mut sources = moves.sources(caller.source, !self.has_run_requests(), now);
             // A pool's connection is free again only once it has all its replies.
             sources.retain(|_, tie| Guard::SuccessorWaits.holds() && (!is_pooled || *tie == Tie::Notifying));
             if !wait.is_past_pilots {
@@ -123,8 +123,8 @@ impl<S> Connection<S> {
     }
 
     /// Returns whether the barrier concerns it. It then keeps that until the requests that have arrived have ended.
-    pub fn put_behind(&mut self, barrier: &Barrier, address: IpAddr) -> bool {
-        let is_concerned = self.is_a_cluster_library() && self.caller(address) == barrier.caller;
+    pub fn put_behind(&mut self, barrier: &Barrier, source: Source) -> bool {
+        let is_concerned = self.is_a_cluster_library() && self.caller(source) == barrier.caller;
         if is_concerned {
             self.arrival.barriers.push((barrier.clone(), None));
             // Only a read shows that nothing more has arrived.

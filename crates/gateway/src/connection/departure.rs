@@ -133,6 +133,8 @@ pub(super) struct Departure {
 impl<S: Socket> Connection<S> {
     /// `None` says that it isn't being handed over, or no longer.
     pub fn obey(&mut self, order: Option<Order>, now: Time) {
+        let like = |gateway| self.side_port.map_or(gateway, |side| side.at(gateway));
+        let order = order.map(|it| Order { from: like(it.from), to: it.to.map(like), ..it });
         match (order, &mut self.departure) {
             (None, None) => {}
             (None, Some(departure)) => drop(departure.lifted_at.get_or_insert(now)),
@@ -276,7 +278,10 @@ impl<S> Connection<S> {
     pub(super) fn may_send_a_pilot(&self, departure: &Departure) -> bool {
         let Departure { order, was_served, is_redirected, notified_at, .. } = *departure;
         let is_in_time = was_served && !is_redirected && order.stage < Stage::CutOff && order.to.is_some();
-        let needs_one = self.is_a_cluster_library() && !self.library.is_pooled && notified_at.is_none();
+        let needs_one = self.is_a_cluster_library()
+            && !self.library.is_pooled
+            && notified_at.is_none()
+            && self.side_port.is_none();
         is_in_time && needs_one && Guard::OnlyPilotsAreRedirected.holds()
     }
 

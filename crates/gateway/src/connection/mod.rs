@@ -44,6 +44,7 @@ use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
 use self::sends::Sends;
 pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
+use crate::block::SidePort;
 use crate::forward::{PATIENCE, Patience, Tag};
 
 /// What a client may hold, and read at once, whatever the others do.
@@ -66,6 +67,7 @@ pub struct Charge {
 pub struct Connection<S> {
     pub socket: S,
     pub opened: Time,
+    pub side_port: Option<SidePort>,
     pub replies: Replies,
     pub is_admitted: bool,
     pub is_readable: bool,
@@ -125,6 +127,7 @@ impl<S> Connection<S> {
         Self {
             socket,
             opened: now,
+            side_port: None,
             gathering: None,
             greeting: Greeting::default(),
             last_read: now,

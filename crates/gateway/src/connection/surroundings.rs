@@ -1,7 +1,6 @@
 //! What a connection asks of the process around it.
 
 use std::io::{self, Read, Write};
-use std::net::IpAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -11,6 +10,7 @@ use ebb_resp::{Inspection, Request, Server, Session};
 use super::greeting::KeptReplies;
 use crate::forward::{Patience, Submission, Tag};
 use crate::moves::Moves;
+use crate::ranking::Source;
 
 /// A stream of bytes that never blocks.
 pub trait Socket: Read + Write {
@@ -30,8 +30,7 @@ pub trait Backend {
     fn front(&self, viewer: Self::Viewer) -> impl Server;
     /// Whether a client had better be sent to another gateway for the slot.
     fn is_elsewhere(&self, slot: u16) -> bool;
-    /// The client's address.
-    fn source(&self) -> IpAddr;
+    fn source(&self) -> Source;
     /// They have a clock of their own, since event loops share them.
     fn moves<T>(&mut self, act: impl FnOnce(&mut Moves, Time) -> T) -> T;
     fn kept_replies(&self) -> &KeptReplies;

@@ -1,13 +1,15 @@
 //! What gateways tell each other about clients that move between them. A letter may be lost, so each is repeated.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+
+use crate::ranking::Source;
 
 /// The connections that may be one client's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Caller {
-    pub address: IpAddr,
+    pub source: Source,
     /// A hash of its name.
     pub library: u64,
 }
@@ -28,7 +30,7 @@ pub enum Tie {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     Introduction {
-        client: IpAddr,
+        client: Source,
         tie: Tie,
     },
     /// Asks for [`Message::Passed`] once the caller's requests that have arrived by now have ended.

@@ -10,7 +10,7 @@ mod pilots;
 mod predecessors;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +23,8 @@ use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun};
 pub(crate) use self::predecessors::INTRODUCE_EVERY;
 use self::predecessors::Predecessors;
-use crate::ranking::Ranking;
+use crate::block::GROUPS;
+use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
 const STEP: Duration = Duration::from_millis(1);
@@ -42,12 +43,13 @@ pub struct Moves {
     pub(crate) barriers: Barriers,
     pub(crate) pilots: Pilots,
     /// Each with when it is next to be introduced.
-    in_use: BTreeMap<IpAddr, (InUse, Time)>,
+    in_use: BTreeMap<Source, (InUse, Time)>,
     introduce_at: Option<Time>,
     /// A hand-over makes its own introductions.
     is_handing_over: bool,
     /// Another process has some of this gateway's connections, so no barrier is passed. Its asker repeats it.
     pub(crate) is_divided: bool,
+    next_group: u8,
 }
 
 /// What is to be done now. The barriers are for this gateway's connections.
@@ -70,6 +72,7 @@ impl Moves {
             introduce_at: None,
             is_handing_over: false,
             is_divided: false,
+            next_group: 0,
         }
     }
 
@@ -77,7 +80,7 @@ impl Moves {
         let old = std::mem::replace(&mut self.ranking, ranking);
         // One that has just started takes it that it was away.
         let old = if old.candidates.is_empty() { self.ranking.clone().without(self.myself) } else { old };
-        let has_changed = old.candidates != self.ranking.candidates;
+        let has_changed = old != self.ranking;
         self.predecessors.note_change(has_changed.then_some(old), alive, now);
         if has_changed {
             self.introduce_all(now);
@@ -94,7 +97,7 @@ impl Moves {
         self.introduce_at = (!self.in_use.is_empty()).then_some(now);
     }
 
-    pub(crate) fn note_use(&mut self, client: IpAddr, now: Time) -> InUse {
+    pub(crate) fn note_use(&mut self, client: Source, now: Time) -> InUse {
         let new = || {
             self.introduce_at = Some(now);
             (InUse::default(), now)
@@ -102,17 +105,26 @@ impl Moves {
         self.in_use.entry(client).or_insert_with(new).0.clone()
     }
 
-    pub fn predecessors(&self, client: IpAddr, now: Time) -> BTreeMap<SocketAddr, Tie> {
+    pub fn predecessors(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {
         self.predecessors.of(client, now)
     }
 
-    pub fn is_being_handed_over(&self, client: IpAddr, now: Time) -> bool {
+    pub fn is_being_handed_over(&self, client: Source, now: Time) -> bool {
         self.predecessors(client, now).values().any(|tie| matches!(tie, Tie::Notifying | Tie::Redirecting))
+    }
+
+    /// The [group](crate::block) for a client that has none. One that always asks its seed may be loading the map that a
+    /// hand-over has told it to, and must then go where it is awaited.
+    pub fn deal(&mut self, client: Source, now: Time) -> u8 {
+        let moving = (0..GROUPS).find(|&group| self.is_being_handed_over(Source { group, ..client }, now));
+        let group = moving.unwrap_or(self.next_group % GROUPS);
+        self.next_group = group + 1;
+        group
     }
 
     /// The gateways that may have earlier requests of the client. If a connection `is_new` and belongs elsewhere, it may
     /// have a later map than this gateway.
-    pub(crate) fn sources(&self, client: IpAddr, is_new: bool, now: Time) -> BTreeMap<SocketAddr, Tie> {
+    pub(crate) fn sources(&self, client: Source, is_new: bool, now: Time) -> BTreeMap<SocketAddr, Tie> {
         if !self.is_a_hosts {
             return BTreeMap::new();
         }
@@ -158,7 +170,7 @@ impl Moves {
         let mut letters = Vec::new();
         let send = &mut |to, message| letters.push(Letter { from, to, message });
         self.pilots.step(send, now);
-        let belongs_here = |caller: Caller| ranking.choose(caller.address).gateway == Some(from);
+        let belongs_here = |caller: Caller| ranking.choose(caller.source).gateway == Some(from);
         self.barriers.step(
             belongs_here,
             |caller| self.is_divided || self.pilots.is_any_open(caller),

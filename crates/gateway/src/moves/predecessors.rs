@@ -1,13 +1,13 @@
 //! The other gateways from which a client may have come.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
 
 use super::letter::Tie;
-use crate::ranking::Ranking;
+use crate::ranking::{Ranking, Source};
 
 pub const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
 /// An introduction is repeated while it holds, so one that is older is from a gateway that is done or dead.
@@ -17,7 +17,7 @@ const TO_SETTLE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Predecessors {
-    introduced: BTreeMap<IpAddr, BTreeMap<SocketAddr, (Tie, Time)>>,
+    introduced: BTreeMap<Source, BTreeMap<SocketAddr, (Tie, Time)>>,
     swept_at: Time,
     /// Each with when it was replaced.
     earlier: VecDeque<(Ranking, Time)>,
@@ -25,7 +25,7 @@ pub struct Predecessors {
 }
 
 impl Predecessors {
-    pub fn note_introduction(&mut self, client: IpAddr, from: SocketAddr, tie: Tie, now: Time) {
+    pub fn note_introduction(&mut self, client: Source, from: SocketAddr, tie: Tie, now: Time) {
         if now >= self.swept_at + LASTS {
             self.introduced.retain(|_, known| {
                 known.retain(|_, (_, at)| now < *at + LASTS);
@@ -49,7 +49,7 @@ impl Predecessors {
     }
 
     /// Those that have introduced it, and those that had it a moment ago and may not have heard of the change.
-    pub fn of(&self, client: IpAddr, now: Time) -> BTreeMap<SocketAddr, Tie> {
+    pub fn of(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {
         let recent = self.earlier.iter().filter(|(_, at)| now < *at + TO_SETTLE);
         let ranked = recent.filter_map(|(ranking, _)| ranking.choose(client).gateway);
         let ranked = ranked.filter(|it| self.alive.contains(it)).map(|it| (it, Tie::Serving));

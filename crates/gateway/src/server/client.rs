@@ -13,13 +13,15 @@ use super::loops::Placement;
 use super::service::Service;
 use super::slot_map::Viewer;
 use super::spill::Spill;
+use crate::block::SidePort;
 use crate::connection::{Backend, Charge, Connection, KeptReplies};
 use crate::forward::{ClientId, Patience, Submission, Tag};
 use crate::moves::Moves;
+use crate::ranking::Source;
 
 pub struct Client {
     pub connection: Connection<TcpStream>,
-    pub source: IpAddr,
+    pub source: Source,
     pub service: ServiceId,
     pub placement: Placement,
     pub charge: Charge,
@@ -35,14 +37,16 @@ pub struct Client {
 impl Client {
     pub fn new(
         socket: TcpStream,
-        source: IpAddr,
+        (address, side_port): (IpAddr, Option<SidePort>),
         service: ServiceId,
         placement: Placement,
         now: Time,
     ) -> Self {
+        let mut connection = Connection::new(socket, placement.number, now);
+        connection.side_port = side_port;
         Self {
-            connection: Connection::new(socket, placement.number, now),
-            source,
+            connection,
+            source: Source { address, group: side_port.map_or(0, |side| side.group) },
             service,
             placement,
             charge: Charge::default(),
@@ -62,7 +66,7 @@ impl Client {
         most_steps: usize,
         now: Time,
     ) {
-        let mut backend = Served { service, id, source: self.source };
+        let mut backend = Served { service, id, source: self.source, side_port: self.connection.side_port };
         self.connection.start_requests(&mut backend, burst, most_steps, now);
     }
 }
@@ -70,14 +74,15 @@ impl Client {
 struct Served<'a> {
     service: &'a mut Service,
     id: ClientId,
-    source: IpAddr,
+    source: Source,
+    side_port: Option<SidePort>,
 }
 
 impl Backend for Served<'_> {
     type Viewer = Viewer;
 
     fn viewer(&self, session: &Session) -> Viewer {
-        Viewer::of(session, self.source)
+        Viewer::of(session, self.source, self.side_port)
     }
 
     fn front(&self, viewer: Viewer) -> impl Server {
@@ -88,7 +93,7 @@ impl Backend for Served<'_> {
         self.service.map.is_elsewhere(slot)
     }
 
-    fn source(&self) -> IpAddr {
+    fn source(&self) -> Source {
         self.source
     }
 
@@ -105,7 +110,7 @@ impl Backend for Served<'_> {
     }
 
     fn count_keys(&mut self, tag: Tag) {
-        self.service.count_keys(self.id, tag);
+        self.service.count_keys(self.id, tag, self.side_port);
     }
 
     fn inspect(&mut self, tag: Tag, inspection: Inspection) {

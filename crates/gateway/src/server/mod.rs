@@ -83,8 +83,8 @@ pub struct Members {
 /// Where one cluster's clients come in.
 pub struct Entrance {
     pub address: SocketAddr,
-    /// It must not block.
-    pub listener: Option<TcpListener>,
+    /// For each of [its ports](crate::block::ports_from). They must not block.
+    pub listeners: Vec<TcpListener>,
     /// No request may start, from the first connection on.
     pub is_sealed: bool,
 }
@@ -92,7 +92,7 @@ pub struct Entrance {
 impl Entrance {
     /// For clients that come by [`Service::adopt`].
     pub fn adopting(address: SocketAddr) -> Self {
-        Self { address, listener: None, is_sealed: false }
+        Self { address, listeners: Vec::new(), is_sealed: false }
     }
 }
 
@@ -168,10 +168,11 @@ impl Gateway {
         let members = watch::Sender::new(members);
         let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
         let hand_overs = hand_over::start(&contacts, entrance.is_sealed);
-        let Entrance { address, mut listener, is_sealed } = entrance;
+        let Entrance { address, mut listeners, is_sealed } = entrance;
         // The listener's loop comes last, since it may at once pass connections to the others.
         for (place, id) in Vec::from_iter(contacts.loops.all().enumerate()).into_iter().rev() {
-            let entrance = Entrance { address, listener: listener.take_if(|_| place == 0), is_sealed };
+            let listeners = if place == 0 { std::mem::take(&mut listeners) } else { Vec::new() };
+            let entrance = Entrance { address, listeners, is_sealed };
             contacts.loops.tell(id, Event::Open(contacts.clone(), entrance));
         }
         let tasks =

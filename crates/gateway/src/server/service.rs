@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -16,20 +17,22 @@ use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
-use super::Entrance;
 use super::contacts::Contacts;
 use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
 use super::view::{KeyCount, Outlook};
+use super::{Entrance, Role};
+use crate::block::{SidePort, begins_a_block};
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
+use crate::ranking::Source;
 use crate::traffic::Recorder;
 
 const OVERLOADED: &str = "UNCERTAIN not run, though later requests may have: the cluster is overloaded";
 
 pub struct Service {
     pub contacts: Arc<Contacts>,
-    pub listener: Option<TcpListener>,
+    pub listeners: Vec<TcpListener>,
     pub map: SlotMap,
     pub forwarder: Forwarder<Request>,
     /// The keys of its links in the event loop.
@@ -53,6 +56,7 @@ pub struct Service {
 struct CountRequest {
     client: ClientId,
     tag: Tag,
+    side_port: Option<SidePort>,
 }
 
 impl Service {
@@ -64,7 +68,7 @@ impl Service {
             map: SlotMap::new(contacts.access.cluster, contacts.role, entrance.address),
             forwarder: Forwarder::new(Session { generation, id: rand::random() }),
             contacts,
-            listener: entrance.listener.map(TcpListener::from_std),
+            listeners: entrance.listeners.into_iter().map(TcpListener::from_std).collect(),
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
@@ -79,8 +83,8 @@ impl Service {
         }
     }
 
-    pub fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
-        self.listener.as_ref().map_or(Err(ErrorKind::WouldBlock.into()), TcpListener::accept)
+    pub fn accept(&self, place: usize) -> io::Result<(TcpStream, SocketAddr)> {
+        self.listeners.get(place).map_or(Err(ErrorKind::WouldBlock.into()), TcpListener::accept)
     }
 
     /// The forwarder, for a call whose results are to be flushed.
@@ -134,8 +138,8 @@ impl Service {
         }
     }
 
-    pub fn count_keys(&mut self, client: ClientId, tag: Tag) {
-        self.uncounted.push(CountRequest { client, tag });
+    pub fn count_keys(&mut self, client: ClientId, tag: Tag, side_port: Option<SidePort>) {
+        self.uncounted.push(CountRequest { client, tag, side_port });
         self.start_count();
     }
 
@@ -153,8 +157,10 @@ impl Service {
 
     /// The replies that waited for the count.
     pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let count = Bytes::from(format!(":{}\r\n", self.key_count().keys));
-        let reply = |CountRequest { client, tag }| (client, tag, count.clone());
+        let all = self.key_count().keys;
+        let reply = |CountRequest { client, tag, side_port }| {
+            (client, tag, format!(":{}\r\n", side_port.map_or(all, |side| side.share_of(all))).into())
+        };
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
         self.start_count();
         replies
@@ -182,16 +188,20 @@ impl Server for Front<'_> {
     }
 
     fn topology(&self) -> Topology {
-        let mut topology = self.service.map.topology(self.viewer);
-        self.service.contacts.sightings.note_named(topology.primary);
-        if self.viewer.may_know_spare_nodes() {
-            let known =
-                self.service.contacts.post.moves(|moves, now| moves.predecessors(self.viewer.source, now));
-            let mut predecessors = Vec::from_iter(known.into_keys());
-            predecessors.retain(|it| *it != topology.primary && !topology.standbys.contains(it));
-            topology.standbys.extend(predecessors);
+        let (Service { contacts, map, .. }, mut viewer) = (self.service, self.viewer);
+        let is_new = viewer.side_port.is_none() && contacts.role == Role::Endpoint;
+        if is_new && viewer.is_shown_side_ports() && begins_a_block(contacts.address.port()) {
+            viewer.source.group = contacts.post.moves(|moves, now| moves.deal(viewer.source, now));
         }
-        topology
+        map.gateway_for(viewer.source).inspect(|gateway| contacts.sightings.note_named(*gateway));
+        let spares = viewer
+            .may_know_spare_nodes()
+            .then(|| contacts.post.moves(|moves, now| moves.predecessors(viewer.source, now)));
+        map.topology(viewer, &Vec::from_iter(spares.unwrap_or_default().into_keys()))
+    }
+
+    fn scanned_slots(&self) -> Option<RangeInclusive<u16>> {
+        self.viewer.side_port.map(SidePort::slots)
     }
 
     fn take_letter(&self, text: &[u8], signature: &[u8]) -> bool {
@@ -228,7 +238,7 @@ impl Server for Front<'_> {
 }
 
 /// Puts the forwarder's reply in a client's terms, and counts it.
-pub fn encode(reply: Reply, source: IpAddr, map: &SlotMap, metrics: &mut GatewayMetrics) -> Bytes {
+pub fn encode(reply: Reply, source: Source, map: &SlotMap, metrics: &mut GatewayMetrics) -> Bytes {
     let (outcome, count) = match reply {
         Reply::Done(reply) => return reply,
         Reply::Moved { slot } => (Outcome::Moved { slot, to: map.redirect_for(source) }, &mut metrics.moved),

@@ -2,23 +2,25 @@
 //!
 //! Every gateway carries every key, and scans and counts the whole cluster. So a client is shown one gateway with all
 //! the slots, and a map of any age gives it one order, each key once and one count. A standby is named too, from which
-//! the client can load another map.
+//! the client can load another map. redis-py is shown the same two by their [side ports](crate::block).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{ClusterId, MemberId};
-use ebb_resp::{Session, Topology};
+use ebb_resp::{Session, SlotRange, Topology};
 
 use super::Role;
 use super::view::{MemberView, Outlook, Presence};
-use crate::ranking::{Choice, Ranking};
+use crate::block::{PARTS, SidePort, begins_a_block};
+use crate::ranking::{Choice, Ranking, Source};
 
 /// Who is shown a map.
 #[derive(Clone, Copy)]
 pub struct Viewer {
-    pub source: IpAddr,
+    pub source: Source,
+    pub side_port: Option<SidePort>,
     fallback: Fallback,
 }
 
@@ -36,7 +38,7 @@ enum Fallback {
 }
 
 impl Viewer {
-    pub fn of(session: &Session, source: IpAddr) -> Self {
+    pub fn of(session: &Session, source: Source, side_port: Option<SidePort>) -> Self {
         let fallback = match session.library() {
             _ if session.is_proxied() => Fallback::Nothing,
             Some(name) if name.starts_with(b"redis-py") => Fallback::StandbyAndEndpoint,
@@ -46,7 +48,12 @@ impl Viewer {
             }
             _ => Fallback::Standby,
         };
-        Self { source, fallback }
+        Self { source, side_port, fallback }
+    }
+
+    /// No other library needs several nodes. And one that asks its seed again would be dealt into another group.
+    pub fn is_shown_side_ports(self) -> bool {
+        self.fallback == Fallback::StandbyAndEndpoint
     }
 
     /// The others may send a lost node's commands to any that they know, and so lose their order.
@@ -102,13 +109,14 @@ impl SlotMap {
     }
 
     /// Where clients at this address belong. It is never this gateway while that is leaving.
-    pub fn gateway_for(&self, source: IpAddr) -> Option<SocketAddr> {
+    pub fn gateway_for(&self, source: Source) -> Option<SocketAddr> {
         self.ranking.choose(source).gateway
     }
 
-    pub fn topology(&self, viewer: Viewer) -> Topology {
+    /// `spares` are named as standbys too.
+    pub fn topology(&self, viewer: Viewer, spares: &[SocketAddr]) -> Topology {
         let myself = self.myself;
-        let Choice { gateway, standby, endpoint, .. } = match viewer.fallback {
+        let Choice { gateway, standby, last, endpoint } = match viewer.fallback {
             Fallback::Nothing => Choice::default(),
             _ => self.ranking.choose(viewer.source),
         };
@@ -118,11 +126,28 @@ impl SlotMap {
             Fallback::StandbyAndEndpoint => [standby, endpoint.filter(|&it| it != primary)],
             _ => [standby, None],
         };
-        let standbys = standbys.into_iter().flatten().collect();
-        Topology { cluster: self.cluster, version: self.version, myself, primary, standbys }
+        let mut standbys = Vec::from_iter(standbys.into_iter().flatten());
+        standbys.extend(Vec::from_iter(spares.iter().filter(|it| **it != primary && !standbys.contains(it))));
+        let has_parts = viewer.is_shown_side_ports() && gateway.is_some_and(|it| begins_a_block(it.port()));
+        // It asks its nodes for a map in any order, and each of a dead machine costs it a timeout.
+        standbys.extend(last.filter(|it| has_parts && *it != primary && !standbys.contains(it)));
+        let range = |part| {
+            let side = SidePort { group: viewer.source.group, part };
+            SlotRange {
+                slots: side.slots(),
+                primary: side.at(primary),
+                standbys: standbys.iter().map(|it| side.at(*it)).collect(),
+            }
+        };
+        let ranges = match has_parts {
+            true => (0..PARTS).map(range).collect(),
+            false => vec![SlotRange::all(primary, standbys)],
+        };
+        let myself = viewer.side_port.map_or(myself, |side| side.at(myself));
+        Topology { cluster: self.cluster, version: self.version, myself, ranges }
     }
 
-    pub fn next_map(&self, source: IpAddr) -> Choice {
+    pub fn next_map(&self, source: Source) -> Choice {
         self.ranking.choose(source)
     }
 
@@ -172,7 +197,7 @@ impl SlotMap {
     }
 
     /// A client that is redirected here stays so, and would go round in a circle if it were sent back here.
-    pub fn redirect_for(&self, source: IpAddr) -> SocketAddr {
+    pub fn redirect_for(&self, source: Source) -> SocketAddr {
         let last_known = self.unfit.first().copied();
         self.gateway_for(source).or(last_known).unwrap_or(self.myself)
     }

@@ -23,7 +23,7 @@ pub struct Passed {
 pub(super) type Courier = Arc<dyn Fn(Passed) + Send + Sync>;
 
 pub(super) enum Step {
-    ShareListener(oneshot::Sender<Option<OwnedFd>>),
+    ShareListeners(oneshot::Sender<Option<Vec<OwnedFd>>>),
     PassOn(Courier),
     Inherit(TcpStream, Placement, Box<Snapshot>),
 }
@@ -49,10 +49,10 @@ impl Service {
         self.contacts.post.moves(|moves, _| moves.is_divided = is_divided);
     }
 
-    /// Whoever gets it accepts beside this service.
-    pub async fn share_listener(&self) -> Option<OwnedFd> {
+    /// Whoever gets them accepts beside this service.
+    pub async fn share_listeners(&self) -> Option<Vec<OwnedFd>> {
         let loops = &self.contacts.loops;
-        loops.ask(loops.all().take(1), |asker| Event::Succession(Step::ShareListener(asker))).await?.pop()?
+        loops.ask(loops.all().take(1), |asker| Event::Succession(Step::ShareListeners(asker))).await?.pop()?
     }
 
     /// Accepts no more, and gives each connection to `courier` as soon as it can move.

@@ -336,7 +336,7 @@ fn listen(agent: &Agent, plan: &MemberPlan) -> Result<TcpListener> {
     {
         return Ok(listener);
     }
-    let listener = ports.bind_any(&agent.home, owner, Some(old))?;
+    let listener = ports.bind_any(&agent.home, owner, |port| port == old)?;
     ports.memory.release(old, owner);
     Ok(listener)
 }

@@ -7,6 +7,7 @@
 //! Meanwhile both only follow the members' addresses. So no seal is obeyed, or vouched for, by one that lacks some of
 //! the connections.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::stdin;
 use std::os::fd::{AsFd, OwnedFd};
@@ -68,9 +69,13 @@ impl Front {
         let Predecessor { channel, opening } = predecessor;
         self.clusters = opening.served.clusters;
         self.gateway.number_connections_from(opening.first_connection);
+        let mut listeners = BTreeMap::<_, Vec<_>>::new();
         for _ in 0..opening.listeners {
             let (listener, cluster, _) = channel.receive()?.context("the gateway before has ended")?;
-            self.open_on(&cluster, listener.into())?;
+            listeners.entry(cluster).or_default().push(listener.into());
+        }
+        for (cluster, listeners) in listeners {
+            self.open_on(&cluster, listeners)?;
             self.services[&cluster].set_divided(true);
         }
         let inherit = async {
@@ -160,10 +165,8 @@ impl Front {
     async fn start_successor(&self, unit: &Unit, program: &std::path::Path) -> Result<Channel> {
         let mut listeners = Vec::new();
         for (cluster, service) in &self.services {
-            listeners.push((
-                cluster.clone(),
-                service.share_listener().await.context("could not be given a port")?,
-            ));
+            let shared = service.share_listeners().await.context("could not be given a port")?;
+            listeners.extend(shared.into_iter().map(|listener| (cluster.clone(), listener)));
         }
         let opening = serde_json::to_vec(&Opening {
             served: Remembered { format: FORMAT, clusters: self.clusters.clone() },

@@ -112,7 +112,12 @@ impl Server for Member {
 
     fn topology(&self) -> Topology {
         let [myself, primary, standby] = [7001, 7002, 7003].map(|port| ([127, 0, 0, 1], port).into());
-        Topology { cluster: ClusterId(0xabc), version: 9, myself, primary, standbys: vec![standby] }
+        Topology {
+            cluster: ClusterId(0xabc),
+            version: 9,
+            myself,
+            ranges: vec![ebb_resp::SlotRange::all(primary, vec![standby])],
+        }
     }
 
     fn sharding(&self) -> Sharding {

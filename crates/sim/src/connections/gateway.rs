@@ -2,14 +2,13 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::net::IpAddr;
 use std::rc::Rc;
 
 use ebb_gateway::connection::{Backend, Connection, KeptReplies};
 use ebb_gateway::forward::{PATIENCE, Patience, Submission, Tag};
 use ebb_gateway::hand_over::{Census, Plan};
 use ebb_gateway::moves::{Errands, Letter, Moves};
-use ebb_gateway::ranking::{Candidate, Ranking};
+use ebb_gateway::ranking::{Candidate, Ranking, Source};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::sharding::Sharding;
@@ -25,7 +24,7 @@ pub type Store = BTreeMap<u16, u64>;
 pub struct Gateway {
     number: usize,
     pub moves: Rc<RefCell<Moves>>,
-    clients: Vec<(IpAddr, Connection<End>, Forwarded)>,
+    clients: Vec<(Source, Connection<End>, Forwarded)>,
     scratch: Vec<u8>,
 }
 
@@ -34,7 +33,7 @@ struct Forwarded {
     patience: Patience,
     metrics: GatewayMetrics,
     kept_replies: KeptReplies,
-    source: IpAddr,
+    source: Source,
     moves: Rc<RefCell<Moves>>,
     gateway: usize,
 }
@@ -67,7 +66,7 @@ impl Gateway {
         letters
     }
 
-    pub fn accept(&mut self, source: IpAddr, socket: End, now: Time) {
+    pub fn accept(&mut self, source: Source, socket: End, now: Time) {
         let (requests, metrics, kept_replies) = Default::default();
         let (patience, gateway) = (Patience::of(PATIENCE), self.number);
         let forwarded = Forwarded {
@@ -145,7 +144,7 @@ impl Backend for Forwarded {
         false
     }
 
-    fn source(&self) -> IpAddr {
+    fn source(&self) -> Source {
         self.source
     }
 
@@ -187,7 +186,12 @@ impl Server for Front {
 
     fn topology(&self) -> Topology {
         let myself = address(self.0);
-        Topology { cluster: ClusterId(1), version: 1, myself, primary: myself, standbys: Vec::new() }
+        Topology {
+            cluster: ClusterId(1),
+            version: 1,
+            myself,
+            ranges: vec![ebb_resp::SlotRange::all(myself, Vec::new())],
+        }
     }
 
     fn sharding(&self) -> Sharding {

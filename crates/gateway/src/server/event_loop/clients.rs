@@ -10,13 +10,13 @@ use mio::net::TcpStream;
 use rustix::net::sockopt;
 
 use super::sockets::Sockets;
-use super::{CLIENT, EventLoop, token};
+use super::{CLIENT, EventLoop, LISTENERS, token};
+use crate::block::SidePort;
 use crate::connection::Charge;
 use crate::forward::ClientId;
 use crate::server::admission::{IDLE, Login};
 use crate::server::client::Client;
 use crate::server::loops::Placement;
-use crate::server::service::Service;
 use crate::server::{Event, ServiceId};
 
 const CLIENT_READ_BYTES: usize = 64 << 10;
@@ -28,9 +28,10 @@ const PROBE_AFTER: Duration = Duration::from_secs(300);
 const TOO_MANY: &str = "ERR max number of clients reached";
 
 impl EventLoop {
-    pub(super) fn accept(&mut self, service: ServiceId) {
+    pub(super) fn accept(&mut self, key: usize) {
+        let (service, place) = ((key / LISTENERS) as ServiceId, key % LISTENERS);
         for _ in 0..ACCEPTS_PER_TURN {
-            let Some(outcome) = self.services.get(&service).map(Service::accept) else { return };
+            let Some(outcome) = self.services.get(&service).map(|it| it.accept(place)) else { return };
             match outcome {
                 Ok((socket, peer)) => self.place_client(service, socket, peer),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -39,7 +40,7 @@ impl EventLoop {
                 Err(error) => return self.log("cannot accept a client", error),
             }
         }
-        self.accepting.push(service);
+        self.accepting.push(key);
     }
 
     fn place_client(&mut self, service: ServiceId, socket: TcpStream, peer: SocketAddr) {
@@ -65,8 +66,16 @@ impl EventLoop {
         if let Err(error) = self.poll.registry().register(&mut socket, token(CLIENT, key), both) {
             return self.log("cannot watch a client", error);
         }
-        self.sockets.clients.insert(Client::new(socket, peer.ip(), service, placement, self.sockets.now));
-        let order = self.services[&service].plan.order_for(peer.ip());
+        let main = self.services[&service].contacts.address.port();
+        let side_port = socket.local_addr().ok().and_then(|local| SidePort::of(local.port(), main));
+        self.sockets.clients.insert(Client::new(
+            socket,
+            (peer.ip(), side_port),
+            service,
+            placement,
+            self.sockets.now,
+        ));
+        let order = self.services[&service].plan.order_for(self.sockets.clients[key].source);
         self.sockets.clients[key].connection.obey(order, self.sockets.now);
         if let Some(other) =
             self.admission.arrive(key, peer.ip(), |other| self.sockets.clients[other].placement.number)
@@ -137,7 +146,7 @@ impl EventLoop {
                 && !(other.connection.is_idle() && *now >= heard + IDLE);
             (other.connection.replies.awaits_none() && !is_spared).then_some(heard)
         };
-        match self.admission.log_in(key, clients[key].source, *now, idle_since) {
+        match self.admission.log_in(key, clients[key].source.address, *now, idle_since) {
             Login::Admitted => {}
             Login::Displaces(other) => {
                 self.metrics_of(other).displaced += 1;
@@ -183,7 +192,7 @@ impl EventLoop {
         let mut client = self.remove_client(key);
         if let Some(error) = farewell {
             client.connection.say_farewell(error);
-            self.log(error, format_args!("closed a connection from {}", client.source));
+            self.log(error, format_args!("closed a connection from {}", client.source.address));
         }
     }
 

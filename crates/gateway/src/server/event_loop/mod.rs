@@ -52,6 +52,8 @@ const CLIENT: usize = 0;
 const LINK: usize = 1;
 const LISTENER: usize = 2;
 const WAKER: usize = 3;
+/// A listener's key is its service's id times this, and its place there.
+const LISTENERS: usize = crate::block::BLOCK_PORTS as usize;
 
 fn token(kind: usize, key: usize) -> Token {
     Token(key << 2 | kind)
@@ -72,8 +74,8 @@ pub struct EventLoop {
     sockets: Sockets,
     /// For the services whose clients go to a successor, with when they are overdue.
     couriers: FxHashMap<ServiceId, (Courier, Time)>,
-    /// Services whose listeners may have more connections.
-    accepting: Vec<ServiceId>,
+    /// The keys of the listeners that may have more connections.
+    accepting: Vec<usize>,
     /// Clients that wait for their service's first map.
     held: Vec<usize>,
     rounds: Rounds,
@@ -149,7 +151,7 @@ impl EventLoop {
                 self.wary_until = self.sockets.now + URGENT_SWEEP;
             }
             events.iter().for_each(|event| self.note_readiness(event));
-            std::mem::take(&mut self.accepting).into_iter().for_each(|service| self.accept(service));
+            std::mem::take(&mut self.accepting).into_iter().for_each(|key| self.accept(key));
             self.sockets.ring_alarms();
             self.serve_clusters();
             if self.next_sweep().is_some_and(|at| at <= self.sockets.now) {
@@ -214,8 +216,8 @@ impl EventLoop {
                 }
                 sockets.unsent_links.extend(event.is_writable().then_some(key));
             }
-            LISTENER if self.accepting.contains(&(key as ServiceId)) => {}
-            LISTENER => self.accepting.push(key as ServiceId),
+            LISTENER if self.accepting.contains(&key) => {}
+            LISTENER => self.accepting.push(key),
             _ => {
                 while let Ok((service, event)) = self.arrivals.try_recv() {
                     self.handle(service, event);
@@ -229,8 +231,8 @@ impl EventLoop {
         if let Event::Open(contacts, entrance) = event {
             let mut service = Service::new(contacts, entrance, self.id);
             service.metrics.most_connections = self.limits.logged_in() as u64;
-            if let Some(listener) = &mut service.listener {
-                let token = token(LISTENER, id as usize);
+            for (place, listener) in service.listeners.iter_mut().enumerate() {
+                let token = token(LISTENER, id as usize * LISTENERS + place);
                 self.poll.registry().register(listener, token, Interest::READABLE).expect("epoll has room");
             }
             return drop(self.services.insert(id, service));

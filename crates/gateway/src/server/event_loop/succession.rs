@@ -14,13 +14,15 @@ impl EventLoop {
     pub(super) fn take_step(&mut self, id: ServiceId, step: Step) {
         let service = self.services.get_mut(&id).expect("it had the event");
         match step {
-            Step::ShareListener(asker) => {
-                let _ =
-                    asker.send(service.listener.as_ref().and_then(|it| it.as_fd().try_clone_to_owned().ok()));
+            Step::ShareListeners(asker) => {
+                let _ = asker
+                    .send(service.listeners.iter().map(|it| it.as_fd().try_clone_to_owned().ok()).collect());
             }
             Step::PassOn(courier) => {
                 // A socket that another process has too stays in the poll when it is closed.
-                service.listener.take().iter_mut().for_each(|it| _ = self.poll.registry().deregister(it));
+                std::mem::take(&mut service.listeners)
+                    .iter_mut()
+                    .for_each(|it| _ = self.poll.registry().deregister(it));
                 self.couriers.insert(id, (courier, self.sockets.now + OVERDUE_AFTER));
             }
             Step::Inherit(socket, placement, snapshot) => {

@@ -1,6 +1,6 @@
 use super::*;
 use crate::server::view::View;
-use std::net::SocketAddr;
+use std::net::IpAddr;
 
 const ZONES: u32 = 5;
 const ENDPOINT: u32 = 999;
@@ -34,14 +34,14 @@ fn map_at(id: u32, view: &View) -> SlotMap {
 }
 
 fn viewer(number: u32, fallback: Fallback) -> Viewer {
-    Viewer { source: IpAddr::from((10 << 24 | number).to_be_bytes()), fallback }
+    Viewer { source: IpAddr::from((10 << 24 | number).to_be_bytes()).into(), side_port: None, fallback }
 }
 
 /// The gateway and the standby of each of 3,000 machines.
 fn shown(map: &SlotMap) -> Vec<(u32, u32)> {
     let id = |address: SocketAddr| u32::from(address.port()) - 7000;
-    let pair = |number| match map.topology(viewer(number, Fallback::Standby)) {
-        Topology { primary, standbys, .. } if standbys.len() == 1 => (id(primary), id(standbys[0])),
+    let pair = |number| match map.topology(viewer(number, Fallback::Standby), &[]).ranges.remove(0) {
+        SlotRange { primary, standbys, .. } if standbys.len() == 1 => (id(primary), id(standbys[0])),
         other => panic!("{other:?}"),
     };
     (0..3000).map(pair).collect()
@@ -100,7 +100,7 @@ fn later_members_and_then_leavers_stand_in_when_too_few_gateways_are_left() {
 
     view.members.truncate(15);
     let endpoint = map_at(ENDPOINT, &view);
-    let map = endpoint.topology(viewer(0, Fallback::StandbyAndEndpoint));
+    let map = endpoint.topology(viewer(0, Fallback::StandbyAndEndpoint), &[]).ranges.remove(0);
     assert_eq!((map.primary, map.standbys), (gateway(ENDPOINT), vec![]));
     assert!(!endpoint.is_elsewhere(0));
 }
@@ -108,10 +108,12 @@ fn later_members_and_then_leavers_stand_in_when_too_few_gateways_are_left() {
 #[test]
 fn each_kind_of_client_gets_its_own_way_back() {
     let [host, endpoint] = [40, ENDPOINT].map(|id| map_at(id, &view(90)));
-    let standbys = |fallback| [&host, &endpoint].map(|map| map.topology(viewer(0, fallback)).standbys.len());
+    let standbys = |fallback| {
+        [&host, &endpoint].map(|map| map.topology(viewer(0, fallback), &[]).ranges.remove(0).standbys.len())
+    };
     assert_eq!(standbys(Fallback::StandbyAndEndpoint), [2, 2]);
     assert_eq!(standbys(Fallback::StandbyUnlessFromEndpoint), [1, 0]);
     assert_eq!(standbys(Fallback::Nothing), [0, 0]);
-    assert_eq!(host.topology(viewer(0, Fallback::Nothing)).primary, gateway(40));
+    assert_eq!(host.topology(viewer(0, Fallback::Nothing), &[]).ranges.remove(0).primary, gateway(40));
     assert_eq!([host.is_elsewhere(0), endpoint.is_elsewhere(0)], [false, true]);
 }

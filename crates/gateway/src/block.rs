@@ -1,0 +1,74 @@
+//! The block of ports by which one gateway passes for several nodes.
+//!
+//! redis-py allows 100 connections to a node, and fails any call beyond them. So it is shown its gateway as ten nodes, each
+//! with a fixed part of the slots. Such a *side port* carries any key, as the main port does, but scans and counts only its own slots.
+//! All ten are one process, so a pipeline that is split between them still meets a fault as a whole.
+//!
+//! A block has them three times over, once for each *group*. The endpoint deals new clients into groups, and a client's map
+//! names only its group's ports. So any node that it asks knows its group, and the groups at one address can have different gateways.
+//!
+//! A gateway has a block exactly if its main port is a multiple of [`BLOCK_PORTS`].
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use ebb_protocol::slots::SLOTS;
+
+pub const PARTS: u8 = 10;
+pub const GROUPS: u8 = 3;
+pub const BLOCK_PORTS: u16 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SidePort {
+    pub group: u8,
+    pub part: u8,
+}
+
+pub fn begins_a_block(main: u16) -> bool {
+    main.is_multiple_of(BLOCK_PORTS)
+}
+
+/// All on which the gateway listens.
+pub fn ports_from(main: u16) -> RangeInclusive<u16> {
+    main..=main + if begins_a_block(main) { u16::from(PARTS * GROUPS) } else { 0 }
+}
+
+impl SidePort {
+    pub fn of(port: u16, main: u16) -> Option<Self> {
+        let place = (port > main && ports_from(main).contains(&port)).then(|| (port - main - 1) as u8)?;
+        Some(Self { group: place / PARTS, part: place % PARTS })
+    }
+
+    /// Its like at that gateway, or the main port of one that has no block.
+    pub fn at(self, gateway: SocketAddr) -> SocketAddr {
+        let port = ports_from(gateway.port()).nth(usize::from(1 + self.group * PARTS + self.part));
+        SocketAddr::new(gateway.ip(), port.unwrap_or(gateway.port()))
+    }
+
+    /// The parts' shares add up to the whole.
+    pub fn share_of(self, all: u64) -> u64 {
+        (all + u64::from(self.part)) / u64::from(PARTS)
+    }
+
+    pub fn slots(self) -> RangeInclusive<u16> {
+        let [first, end] = [self.part, self.part + 1].map(|it| usize::from(it) * SLOTS / usize::from(PARTS));
+        first as u16..=(end - 1) as u16
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_groups_ports_have_every_slot_once() {
+        let (gateway, plain) = (SocketAddr::from(([10, 0, 0, 1], 12_000)), ([10, 0, 0, 1], 12_001).into());
+        let sides = Vec::from_iter(ports_from(12_000).filter_map(|port| SidePort::of(port, 12_000)));
+        assert!(sides.iter().map(|side| side.at(gateway).port()).eq(12_001..=12_030));
+        assert!(sides.iter().all(|side| side.at(plain) == plain));
+        for group in sides.chunk_by(|one, other| one.group == other.group) {
+            assert_eq!(group.iter().map(|side| side.share_of(1234)).sum::<u64>(), 1234);
+            assert!(group.iter().flat_map(|side| side.slots()).eq(0..SLOTS as u16));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+# Several nodes for redis-py, on one gateway
+
+## The problem
+
+Once a client was shown [one node](one-gateway-a-client.md), default redis-py failed every call beyond 100 at once, which is its limit of connections to a node (`asyncio_tasks_outnumber_connections`). And the clients at one address
+could only move together, so after a growth from 5 members to 15 and `ebb rebalance`, the new hosts took no request (`growth_leaves_one_address_on_an_old_gateway`).
+
+## More nodes
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| `?max_connections` in the URL that `ebb endpoint` prints | Every other client and script would have to parse it |
+| Other spellings of the gateway's address | It can't tell them apart, so a scan would repeat each key |
+| Several gateways, with fixed slots at a second port | Each gateway's fault would meet every client, in the middle of pipelines that it resends |
+| More ports of one gateway, of which one scans everything | A scan for a hash tag, sent to that tag's node, would silently find nothing |
+| **Ten ports of one gateway, each with a tenth of the slots for ever** | A map of any age scans right, and a fault still meets a pipeline as a whole |
+
+Other gateways must know those ports. A field in the map would have gone through members and coordinators, so the main port's number says it: a multiple of 32 has the next 30.
+
+## Telling clients at one address apart
+
+The ports are there three times, and the endpoint deals new clients into the three groups. A client's map names only its group's ports, so every node knows the group, and ranks gateways by it too.
+That works only for a library that forgets its seed, so the others still share one gateway for each address. redis-py with `dynamic_startup_nodes=False` changes its ports with each map.
+
+Dealing only as many groups as the cluster then used seemed tidier. But clients that connected to 5 members were all in one, and the new hosts took 0 of 19,530 requests.
+
+## Results and costs
+
+One run each, with debug builds on a busy machine.
+
+| | Before | After |
+| --- | --- | --- |
+| 300 reads at once | Fail beyond 100 | None fails |
+| Requests at new hosts after `ebb rebalance`, from four clients at one address | None | 784 of 1,737 |
+| An idle client's next call after its sealed gateway lost power, blocking and asyncio | 5.1 s | 10.1 and 25.3 s with one standby for each port; 5.1 and 5.3 s with three (kept) |
+
+redis-py asks its nodes for a map in random order, and each port of a dead machine costs it 5 s. With three standbys, 9 of the 39 that it may ask are dead, so about one such client in four still waits longer than before.
+
+A process that makes one call at a time now has ten connections, a pipeline is ten sends, and `dbsize()` with no target counts a tenth, as it counts one node of Redis. A gateway takes 31 ports and descriptors for each cluster. None of that was timed.
