@@ -407,11 +407,25 @@ fn a_write_is_given_up_only_once_its_copies_have_expired() {
     let lifetime = |(_, forward): &(MemberId, Forward<Op>)| forward.stamp.turn.unwrap().lifetime;
     assert_eq!(lifetime(&gateway.answer(Verdict::Late)[0]).expires, Time::ZERO, "the clock was unknown");
     let expires = lifetime(&gateway.outside.sent[0]).expires - AHEAD;
-    assert!(expires > 3 * PATIENCE);
-    gateway.core.set_patience(1, Patience::of(PATIENCE));
+    assert!(expires > 2 * PATIENCE / 3);
+    gateway.core.set_patience(1, Patience::of(PATIENCE / 3));
     gateway.wait(expires, |_| {});
     assert_eq!(gateway.replies(), []);
     gateway.wait(PATIENCE, |_| {});
+    assert_eq!(gateway.replies(), [Reply::Uncertain]);
+}
+
+#[test]
+fn a_gateway_that_closes_gives_a_write_up_once_its_copies_have_expired() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(1, Patience::of(4 * PATIENCE));
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.answer(Verdict::Late);
+    let expires = gateway.outside.sent[0].1.stamp.turn.unwrap().lifetime.expires - AHEAD;
+    gateway.core.close_within(Some(expires / 2));
+    gateway.wait(expires, |_| {});
+    assert_eq!(gateway.replies(), []);
+    gateway.wait(PATIENCE - expires, |_| {});
     assert_eq!(gateway.replies(), [Reply::Uncertain]);
 }
 
