@@ -47,9 +47,12 @@ All three were rejected on paper. redis-rs needed one new fact about a library: 
 - In the simulator, 13 of 100 seeds doubled a slow pipeline. That client resends everything at the first `MOVED`, so its pilot came, and the old gateway ran the rest too. Nothing now runs behind a pilot once the client has closed the connection.
 - `ebb rebalance` reordered 7 of 20 moves of redis-rs. A trace of the letters showed that the gateway which got the pilot was being rebalanced too, and sent it on. A pilot now runs at any gateway that isn't being sealed.
 - One ioredis pilot in 45 never ended. It had grown by a second read while it waited for earlier replies, and its second request never came next. A pilot now ends with its own read.
+- At a load of 120, `retired_hosts_split_a_pipeline` left 200 keys on an earlier value. By its source, redis-py takes a connection when it begins to split a pipeline, and another thread can change the map before it ends. Its first part was then
+  redirected if it came over 0.4 s after the notice. A pool's connection that is open and silent is now waited for, for 2 s. So an idle redis-py client lengthens a hand-over to that.
 
 ## What is left
 
+- A pipeline that takes over 2 s to split looks exactly like an idle client, which no seal can wait for.
 - A request that is still in the network, or in a gateway that has been frozen for over 5 s, can be overtaken. To the new gateway that looks exactly like a client which sent nothing, or a gateway which died.
 - A client that takes over a second to follow its pilot gets plain redirects.
 - node-redis ties a scan to its node, and fails it when that node leaves its map. No reply avoids that but a false last page, which would make another library miss keys silently.

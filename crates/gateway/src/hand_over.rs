@@ -23,8 +23,8 @@ use crate::ranking::{Choice, Source};
 /// For other gateways' maps to follow this one's, and for those that are leaving with it to drop out of it.
 const TO_SPREAD_NEWS: Duration = Duration::from_millis(250);
 const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
-/// Some clients ask for notices and ignore them.
-const LONGEST_NOTICE: Duration = Duration::from_millis(1000);
+/// An idle client doesn't read its notice.
+const LONGEST_NOTICE: Duration = Duration::from_secs(2);
 const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
 /// With the withdrawal, this is well within the five seconds that a seal may take.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(3700);

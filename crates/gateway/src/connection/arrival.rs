@@ -7,6 +7,7 @@ use ebb_protocol::guard::Guard;
 use ebb_resp::Request;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::library::Library;
 use super::{Backend, Connection};
 use crate::forward::Tag;
 use crate::moves::{Barrier, Caller, InUse, Match, PilotRun, Tie};
@@ -14,6 +15,8 @@ use crate::ranking::Source;
 
 /// A connection that has started nothing for this long may have been left for another, and taken up again.
 const MAY_HAVE_LEFT: Duration = Duration::from_millis(500);
+/// The end of a client's patience, which is kept for its request to run.
+const TO_RUN: Duration = Duration::from_millis(1500);
 const UNUSED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -79,7 +82,8 @@ impl<S> Connection<S> {
         }
         let Some(mut wait) = self.arrival.wait.take() else { return Standing::Clear };
         let (caller, parsed_bytes) = (self.caller(backend.source()), self.parsed_bytes());
-        let is_pooled = self.current_library().is_pooled;
+        let Library { is_pooled, patience, .. } = self.current_library();
+        let has_time = now + TO_RUN < self.hold.since.unwrap_or(self.last_read) + patience.usual;
         let (standing, is_over) = backend.moves(|moves, now| {
             let mut sources = moves.sources(caller.source, !self.has_run_requests(), now);
             // A pool's connection is free again only once it has all its replies.
@@ -97,6 +101,7 @@ impl<S> Connection<S> {
             // The earlier part of a split pipeline may not have been sent yet.
             if self.takes_notices()
                 && !self.has_run_requests()
+                && has_time
                 && sources.values().any(|tie| *tie == Tie::Notifying)
             {
                 return (Standing::Behind, false);

@@ -15,6 +15,8 @@ use super::{Connection, Socket};
 
 /// A client that was told of its successor, and has sent nothing for this long, has gone there.
 const HAS_FOLLOWED: Duration = Duration::from_millis(300);
+/// Some clients ask for notices and ignore them.
+const IGNORES_ITS_NOTICE: Duration = Duration::from_secs(1);
 /// A client that still sends requests this long after its pilot has loaded no map.
 const TO_LOAD_A_MAP: Duration = Duration::from_millis(500);
 /// A notice ends some clients' scans, so it waits this long for one to finish.
@@ -63,7 +65,7 @@ pub struct Order {
 /// What a hand-over may still have to wait for, of one connection or of any among several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Outstanding {
-    /// It was told of its successor, and still sends requests here.
+    /// It was told of its successor, and may still send requests here.
     pub is_following: bool,
     /// It was told, so it may send requests there that must not overtake those here.
     pub may_be_overtaken: bool,
@@ -342,7 +344,9 @@ impl<S> Connection<S> {
             (delivered_at.is_some_and(is_read), departure.is_some_and(|it| it.is_redirected));
         Outstanding {
             is_following: notified_at.map_or(self.takes_notices() && self.is_scanning(now), |at| {
-                now < at.max(self.last_read) + HAS_FOLLOWED
+                // A pool closes it once it has read a notice, unless a pipeline that is being put together has taken it.
+                let may_be_taken = self.library.is_pooled && self.last_read <= at;
+                may_be_taken || now < (at.max(self.last_read) + HAS_FOLLOWED).min(at + IGNORES_ITS_NOTICE)
             }),
             may_be_overtaken: notified_at.is_some() && may_write,
             may_write,
