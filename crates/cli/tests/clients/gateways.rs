@@ -30,16 +30,21 @@ pub fn url_at(gateway: SocketAddr, url: &str) -> String {
 
 /// The gateway that this connection's client is shown, and then its standbys.
 pub fn map_at(connection: &mut Connection) -> Vec<SocketAddr> {
+    first_range(connection, &[1])
+}
+
+/// The same for a map with one of these numbers of ranges.
+pub fn first_range(connection: &mut Connection, counts: &[usize]) -> Vec<SocketAddr> {
     let parts =
         |value: &Value| if let Value::Array(parts) = value { parts.clone() } else { panic!("{value:?}") };
-    let [range] = &parts(&connection.call(&["CLUSTER", "SLOTS"]).unwrap())[..] else {
-        panic!("not one range")
-    };
+    let ranges = parts(&connection.call(&["CLUSTER", "SLOTS"]).unwrap());
+    let (range, last) = (&ranges[0], &ranges[ranges.len() - 1]);
     let address = |node: Vec<Value>| {
         let Value::Integer(port) = node[1] else { panic!("{node:?}") };
         format!("{}:{port}", node[0].text().unwrap()).parse().unwrap()
     };
-    assert_eq!(parts(range)[..2], [0, 16383].map(Value::Integer));
+    assert!(counts.contains(&ranges.len()));
+    assert_eq!([parts(range)[0].clone(), parts(last)[1].clone()], [0, 16383].map(Value::Integer));
     parts(range)[2..].iter().map(parts).map(address).collect()
 }
 

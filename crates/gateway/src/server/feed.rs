@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -172,18 +173,19 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
     let (mut members, pulse) = (contacts.members.clone(), watch::Sender::new(GatewayMetrics::default()));
     let (mut tasks, mut checked_in, mut beat) = (JoinSet::new(), BTreeMap::new(), interval(CHECK_IN_EVERY));
     beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let slow_since = watch::Sender::new(BTreeMap::<MemberId, Instant>::new());
+    let slow_spells = watch::Sender::new(BTreeMap::<MemberId, Range<Instant>>::new());
     members.mark_changed();
     loop {
-        let is_slow =
-            |member| slow_since.borrow().get(member).is_some_and(|since| since.elapsed() >= SLOW_FOR);
+        let is_slow = |member| {
+            slow_spells.borrow().get(member).is_some_and(|spell| spell.end >= spell.start + SLOW_FOR)
+        };
         let is_slow = !checked_in.is_empty() && checked_in.keys().all(is_slow);
         contacts.asked.send_if_modified(|asked| std::mem::replace(&mut asked.is_slow, is_slow) != is_slow);
         tokio::select! {
             Ok(()) = members.changed() => {
                 let local = members.borrow().local.clone();
                 for &member in &local {
-                    let start = || tasks.spawn(check_in(contacts.clone(), member, pulse.subscribe(), slow_since.clone()));
+                    let start = || tasks.spawn(check_in(contacts.clone(), member, pulse.subscribe(), slow_spells.clone()));
                     checked_in.entry(member).or_insert_with(start);
                 }
                 checked_in.extract_if(.., |member, _| !local.contains(member)).for_each(|(_, task)| task.abort());
@@ -202,7 +204,7 @@ async fn check_in(
     contacts: Arc<Contacts>,
     member: MemberId,
     mut pulse: watch::Receiver<GatewayMetrics>,
-    slow_since: watch::Sender<BTreeMap<MemberId, Instant>>,
+    slow_spells: watch::Sender<BTreeMap<MemberId, Range<Instant>>>,
 ) {
     let (mut members, mut pause) = (contacts.members.clone(), FIRST_PAUSE);
     let mut leaving = contacts.is_leaving.subscribe();
@@ -213,9 +215,10 @@ async fn check_in(
                 let (metrics, is_leaving) = (*pulse.borrow_and_update(), *leaving.borrow_and_update());
                 let question = Question::CheckIn { address: contacts.address, metrics, is_leaving };
                 let Ok(Welcome { keys, is_slow }) = line.ask(&question).await else { break };
-                slow_since.send_modify(|since| match is_slow {
-                    true => _ = since.entry(member).or_insert_with(Instant::now),
-                    false => _ = since.remove(&member),
+                let now = Instant::now();
+                slow_spells.send_modify(|spells| match is_slow {
+                    true => spells.entry(member).or_insert(now..now).end = now,
+                    false => _ = spells.remove(&member),
                 });
                 contacts.keys().insert(member, keys);
                 pause = FIRST_PAUSE;
