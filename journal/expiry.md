@@ -76,4 +76,29 @@ Seven files of Valkey 9.1's own tests, by `regressions/measures/valkey_suite.py`
 
 Two fail because `DBSIZE` was one too high, and one on the limit for a key. The rest need a command, a field of `CLIENT INFO`, or a use inside `MULTI` that Ebb lacks.
 
-A plain `SET` runs 0.25% more instructions: 892.1 million before and 894.3 million after, three times each, for 40,000 writes of `write_path` under Cachegrind in a debug build.
+The rest is from `regressions/measures/expiry.py`, with release builds and five members on a quiet machine of 32 cores.
+
+Keys with no deadline, in microseconds of the servers' processor time for each request, in five alternating runs of this change alone:
+
+| | Before | After |
+| --- | --- | --- |
+| `SET` | 29.5, 29.9, **30.7**, 32.0, 32.3 | 28.4, 29.3, **30.7**, 32.3, 33.7 |
+| `GET` | 7.50, 7.61, **7.77**, 7.83, 8.60 | 7.39, 7.63, **8.06**, 8.10, 8.53 |
+
+The target was 2% more at most. `GET` is 3.7% dearer by the median and 1% by the mean, and runs differ by 15%, so these neither show a cost nor prove the target. A count of instructions seemed to give 0.25%, and was wrong: `write_path` crashes
+under Valgrind before its first write.
+
+A million keys of 200 B expired in one second, beside 20,000 other requests a second. In two runs the writes' p99 over those 5 s was 6.9 and 7.5 ms, against 5.0 and 4.3 ms in the 5 s before. Shorter windows weren't looked at. The cluster's 680 MiB fell to 17 MiB
+within 3 s. `GET` and `SET` are for comparison in these medians of one client, in milliseconds:
+
+| | 100 B | 100 kB | 8 MB |
+| --- | --- | --- | --- |
+| `GET` | 0.32 | 0.64 | 23 |
+| `MGET` across three slots | 0.51 | 0.78 | 21 |
+| `TTL`, `TYPE`, `WATCH`, `GETRANGE` | 0.31 to 0.33 | 0.30 to 0.34 | 1.0 to 1.6 |
+| `SET` | 0.70 | 2.4 | 54 |
+| `SET EX`, `SETEX`, `SET KEEPTTL` | 0.66 to 0.77 | 1.2 to 1.4 | 45 to 55 |
+| `EXPIRE`, `PERSIST`, `APPEND`, `SETRANGE` | 0.67 to 0.73 | 1.0 to 1.2 | 26 to 38 |
+| `GETSET`, `GETEX` | 0.70 | 1.8 | 78, 102 |
+| `UNLINK`, `DELIFEQ` | 0.71, 0.72 | 0.74, 0.88 | 2.5, 9.7 |
+| `INCRBYFLOAT`, which refuses the larger two | 0.71 | 0.73 | 2.5 |
