@@ -40,3 +40,8 @@ pub use report::*;
 pub use request::*;
 pub use spec::*;
 pub use upgrade::*;
+
+#[cfg(test)]
+ebb_pins::pin! {
+    json: Request, Reply, Query, Delta, Error, VolumeLabel, OperatorLaunch, ControllerCall, ControllerLog, LogRequest;
+}

@@ -215,6 +215,13 @@ fn fold(state: Option<Record>, record: Record) -> Option<Record> {
 }
 
 #[cfg(test)]
+ebb_pins::pin! {
+    postcard: Record, crate::message::PeerMessage;
+    "a mark": Mark { checksum: 1, is_in_doubt: true }.encode();
+    "a trailer": trailer();
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

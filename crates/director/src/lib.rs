@@ -104,3 +104,6 @@ pub enum Action {
 fn scramble(first: u64, second: u64) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&second.to_le_bytes(), first)
 }
+
+#[cfg(test)]
+ebb_pins::pin! { postcard: Command, ClusterMap; }

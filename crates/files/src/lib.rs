@@ -20,3 +20,6 @@ pub const BLOCK_BYTES: usize = 4096;
 pub fn is_full(error: &std::io::Error) -> bool {
     matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
 }
+
+#[cfg(test)]
+ebb_pins::pin! { "a block": BlockFormat { tag: *b"Pin1", seed: 7 }.encode(&"body"); }

@@ -212,6 +212,14 @@ fn remove(file: &Path) -> io::Result<()> {
 }
 
 #[cfg(test)]
+ebb_pins::pin! {
+    "a name": {
+        let (identity, progress) = (Identity { inodes: 1, births: 2 }, Progress { history: 3, count: 4 });
+        Name { identity, progress }.path(Path::new("")).into_os_string().into_encoded_bytes()
+    };
+}
+
+#[cfg(test)]
 mod tests {
     use std::process::Command;
 

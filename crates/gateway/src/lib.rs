@@ -16,3 +16,9 @@ pub mod ranking;
 pub mod server;
 mod traffic;
 pub mod wire;
+
+#[cfg(test)]
+ebb_pins::pin! {
+    postcard: wire::Forward<ebb_resp::Request>, wire::Answer, server::view::Question, server::view::News;
+    json: connection::Snapshot;
+}

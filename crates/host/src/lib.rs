@@ -87,3 +87,6 @@ fn check_format(format: u32, file: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(format == FORMAT, "{file} has format {format}, which needs another version of ebb");
     Ok(())
 }
+
+#[cfg(test)]
+ebb_pins::pin! { json: Setup, Settings; }

@@ -158,3 +158,6 @@ async fn keep_saved(file: PathBuf, known: watch::Sender<Known>) {
         }
     }
 }
+
+#[cfg(test)]
+ebb_pins::pin! { json: SealFile; }

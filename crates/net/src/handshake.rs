@@ -119,12 +119,7 @@ impl Identity {
         member: MemberId,
         channel: Channel,
     ) -> Result<(Handshake, Vec<u8>), NetError> {
-        let mut hello =
-            vec![MAGIC, VERSION, format::committed(), *format::build().formats.end(), channel as u8];
-        hello.put_u64_le(self.cluster.0);
-        hello.put_u32_le(member.0);
-        hello.put_u32_le(self.member.0);
-        hello.extend(self.boot_and_nonce());
+        let hello = self.hello(member, channel);
         stream.write_all(&self.signed(Step::Hello, &[], &hello)).await?;
 
         let welcome = self.read_signed(stream, Step::Welcome, &hello, WELCOME_BYTES).await?;
@@ -147,6 +142,16 @@ impl Identity {
         stream.write_all(&self.signed(Step::Welcome, &hello, &welcome)).await?;
         self.read_signed(stream, Step::Confirm, &[hello, welcome].concat(), 0).await?;
         Ok(peer)
+    }
+
+    fn hello(&self, member: MemberId, channel: Channel) -> Vec<u8> {
+        let mut hello =
+            vec![MAGIC, VERSION, format::committed(), *format::build().formats.end(), channel as u8];
+        hello.put_u64_le(self.cluster.0);
+        hello.put_u32_le(member.0);
+        hello.put_u32_le(self.member.0);
+        hello.extend(self.boot_and_nonce());
+        hello
     }
 
     fn check_hello(&self, mut hello: &[u8]) -> Result<Handshake, NetError> {
@@ -194,4 +199,14 @@ impl Identity {
 
 fn transcript(step: Step, earlier: &[u8], body: &[u8]) -> Vec<u8> {
     [&[step as u8], earlier, body].concat()
+}
+
+#[cfg(test)]
+ebb_pins::pin! {
+    "the channels, in order": format!("{:?}", Channel::ALL).into_bytes();
+    "a tag": Identity::new(ClusterId(1), MemberId(2), BootId(3), "key").signed(Step::Confirm, b"earlier", b"");
+    "a hello, less its nonce": {
+        let hello = Identity::new(ClusterId(1), MemberId(2), BootId(3), "key").hello(MemberId(4), Channel::Map);
+        hello[..HELLO_BYTES - NONCE_BYTES].to_vec()
+    };
 }

@@ -43,3 +43,13 @@ pub enum NetError {
     #[error("handshake refused: {0}")]
     Refused(&'static str),
 }
+
+#[cfg(test)]
+ebb_pins::pin! {
+    postcard: admin::DirectCall, admin::DirectReply, leader::Greeting, leader::FromLeader<u8>, search::Whereabouts;
+    json: cuts::Cuts;
+    "a frame": {
+        let mut bytes = Vec::new();
+        frame::encode("message", &mut bytes).map(|()| bytes).unwrap()
+    };
+}

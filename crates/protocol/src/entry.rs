@@ -292,6 +292,17 @@ impl<'de> Deserialize<'de> for Entry {
 }
 
 #[cfg(test)]
+ebb_pins::pin! {
+    postcard: Change<Bytes>, Trailer;
+    "an entry": {
+        let effects = [Effect { key: "\0\x01key".into(), value: Some("value".into()) }];
+        Entry::after(Checksum(3), Position { epoch: 1, index: 2 }, &effects, None, &effects).encoded
+    };
+    "a receipt's rank": receipt_rank(b"\0\x01key").unwrap().to_be_bytes();
+    "a token's rank": receipt_rank(&[1; token::KEY_BYTES]).unwrap().to_be_bytes();
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

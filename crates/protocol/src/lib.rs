@@ -38,3 +38,11 @@ pub use lineage::Lineage;
 
 /// Copies of every acknowledged write, each in its own zone.
 pub const COPIES: usize = 3;
+
+#[cfg(test)]
+ebb_pins::pin! {
+    postcard: control::Report, control::Order, admin::AdminRequest, admin::AdminReply, recovery::Survey,
+        metrics::MemberMetrics, lease::Revoked, value::Header;
+    json: launch::MemberLaunch, launch::Directory;
+    "a key's rank": slots::rank_of(b"key").to_be_bytes();
+}

@@ -65,3 +65,6 @@ pub use requests::Deferred;
 pub use routing::Routing;
 pub use sending::Verdict;
 pub use timing::TICK;
+
+#[cfg(test)]
+ebb_pins::pin! { postcard: Message; }

@@ -110,3 +110,6 @@ pub fn undo_flip(salt: Salt, bytes: &mut [u8]) -> bool {
         is_sound
     })
 }
+
+#[cfg(test)]
+ebb_pins::pin! { "a header": Header::of(3, &[b"payload"]).encode(Salt(7)); }

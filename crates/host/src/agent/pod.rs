@@ -340,3 +340,6 @@ fn listen(agent: &Agent, plan: &MemberPlan) -> Result<TcpListener> {
     ports.memory.release(old, owner);
     Ok(listener)
 }
+
+#[cfg(test)]
+ebb_pins::pin! { json: Record; }

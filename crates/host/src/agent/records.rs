@@ -113,6 +113,11 @@ pub(super) fn keep(agent: Arc<Agent>) -> watch::Sender<Vec<RequestRecord>> {
 }
 
 #[cfg(test)]
+ebb_pins::pin! {
+    "a file": checksummed::encode(FORMAT, &Contents { records: Vec::new() }).unwrap().into_bytes();
+}
+
+#[cfg(test)]
 mod tests {
     use ebb_api::Subject;
 

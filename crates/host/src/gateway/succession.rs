@@ -226,3 +226,6 @@ impl Front {
         Ok(())
     }
 }
+
+#[cfg(test)]
+ebb_pins::pin! { json: Opening; }

@@ -71,3 +71,6 @@ pub fn note_panic(message: &str) {
         let _ = unit.trial(&upgrade).fail(format!("panicked: {}", message.replace(char::is_control, " ")));
     }
 }
+
+#[cfg(test)]
+ebb_pins::pin! { json: Trial; }

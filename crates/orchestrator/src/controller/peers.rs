@@ -73,3 +73,6 @@ async fn post(controller: &Controller, to: SocketAddr, messages: Vec<PeerMessage
     };
     send.await.map(drop).map_err(|error| link.explain(&error))
 }
+
+#[cfg(test)]
+ebb_pins::pin! { postcard: Envelope; }

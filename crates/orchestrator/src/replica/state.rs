@@ -161,3 +161,9 @@ impl Machine for State {
         logs > 1 && 2 * logs > self.ids.len()
     }
 }
+
+#[cfg(test)]
+ebb_pins::pin! {
+    postcard: State, Step;
+    json: Entry;
+}

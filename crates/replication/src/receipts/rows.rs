@@ -96,3 +96,13 @@ pub fn decode_cell(stored: &Bytes) -> Option<(u64, Option<Receipt>)> {
     };
     Some((head >> 3, receipt))
 }
+
+#[cfg(test)]
+ebb_pins::pin! {
+    postcard: StoredPage;
+    "pages' keys": [page_key(1, 0), page_key(1, 2)].concat();
+    "cells' keys": [cell_key(1, 2, 3), cell_key(1, 300, 300)].concat();
+    "cells": [None, Some(Receipt::Reply("reply".into())), Some(Receipt::AsPreviewed(2)), Some(Receipt::NoRoom)]
+        .map(|receipt| encode_cell(1, receipt.as_ref()))
+        .concat();
+}

@@ -74,6 +74,9 @@ fn decode<'a, T: Deserialize<'a>>(value: &'a Bytes) -> Option<(T, Bytes)> {
 }
 
 #[cfg(test)]
+ebb_pins::pin! { postcard: Sweep; }
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -417,3 +417,6 @@ fn start_log(
     let start = Start { segment, segment_bytes, abridged, first_frame: records, may_wait };
     Log::start(segments, start, options.wake.clone())
 }
+
+#[cfg(test)]
+ebb_pins::pin! { postcard: copy::Opening, copy::RowChunk, crate::Mark; }

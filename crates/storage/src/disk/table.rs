@@ -511,3 +511,20 @@ fn to_io(error: lsm_tree::Error) -> io::Error {
         other => io::Error::other(other),
     }
 }
+
+#[cfg(test)]
+ebb_pins::pin! {
+    "rows": {
+        let header = ebb_protocol::value::Header { deadline: 1.try_into().ok(), ..Default::default() };
+        let item = |value| to_item(Row { rank: 2, key: "key".into(), value });
+        let items = [None, Some("value".into()), Some(Value { header, bytes: "value".into() })].map(item);
+        items.map(|it| [&it.key.user_key[..], &[it.key.seqno as u8], &it.value].concat()).concat()
+    };
+    "a footer, and the hash of a page's parity": {
+        let mut file = tempfile::tempfile().unwrap();
+        io::Write::write_all(&mut file, &[7; 4096]).unwrap();
+        let footer = footer::Tail::read(&file, 4096).unwrap().padded_footer(4000, 1);
+        let parity = xxhash_rust::xxh3::xxh3_64(&parity::encode(&file, |_| {}).unwrap().0);
+        [&footer[..], &parity.to_be_bytes()].concat()
+    };
+}

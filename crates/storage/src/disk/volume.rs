@@ -273,3 +273,8 @@ pub fn write_behind(file: &File) -> io::Result<()> {
 }
 
 pub const WRITE_BEHIND_BYTES: u64 = 256 << 10;
+
+#[cfg(test)]
+ebb_pins::pin! {
+    "an identity": block::encode_as(FORMAT, &Identity { cluster: ClusterId(1), member: MemberId(2), disk: DiskId(3) });
+}

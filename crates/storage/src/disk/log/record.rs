@@ -179,6 +179,9 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
 }
 
 #[cfg(test)]
+ebb_pins::pin! { postcard: Record; }
+
+#[cfg(test)]
 mod tests {
     use ebb_files::log::{Scan, file_of};
     use ebb_protocol::log::{Effect, Entry};

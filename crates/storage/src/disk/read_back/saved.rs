@@ -45,3 +45,6 @@ impl SavedPasses {
         }
     }
 }
+
+#[cfg(test)]
+ebb_pins::pin! { postcard: Passes<File>; }
