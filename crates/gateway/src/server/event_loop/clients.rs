@@ -138,7 +138,7 @@ impl EventLoop {
         self.sockets.review(key);
     }
 
-    fn admit(&mut self, key: usize) {
+    pub(super) fn admit(&mut self, key: usize) {
         let Sockets { clients, now, .. } = &self.sockets;
         let idle_since = |other: usize| {
             let (other, heard) = (&clients[other], clients[other].connection.last_heard());
