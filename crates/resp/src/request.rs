@@ -71,6 +71,11 @@ impl Call {
 }
 
 impl Request {
+    /// Whether all of it is serialized, so that another gateway's process could start it.
+    pub fn is_self_contained(&self) -> bool {
+        !matches!(self.work, Work::Watch(..) | Work::AcrossSlots(_))
+    }
+
     /// A plain `SET`, for a benchmark that has no connection to parse one from.
     pub fn set(key: Bytes, value: Bytes) -> Self {
         let (slot, bytes) = (slot_of(&key), key.len() + value.len());

@@ -9,10 +9,11 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use ebb_net::frame;
 use ebb_protocol::Time;
-use ebb_resp::Session;
+use ebb_resp::{Request, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Connection;
+use super::gate::Deferred;
 use super::greeting::Greeting;
 use super::library::Library;
 
@@ -31,6 +32,8 @@ pub struct Snapshot {
     /// Its timeout has run for this long already.
     read_ago: Duration,
     held_for: Option<Duration>,
+    /// With its age. The word of another gateway that it waits for now goes to the successor.
+    deferred: Option<(Request, Duration)>,
     #[serde(skip)]
     unparsed: Bytes,
     #[serde(skip)]
@@ -60,7 +63,7 @@ impl<S> Connection<S> {
         let has_more = self.is_in_a_pipeline && (self.is_readable || !self.input.is_empty());
         let had_better_stay =
             self.departure.is_some() || self.gathering.is_some() || self.library.is_pooled && has_more;
-        let must_stay = self.deferred.is_some()
+        let must_stay = self.deferred.as_ref().is_some_and(|it| !it.request.is_self_contained())
             || self.is_refusing()
             || self.is_ending
             || self.has_hung_up
@@ -86,6 +89,7 @@ impl<S> Connection<S> {
             is_in_a_pipeline: self.is_in_a_pipeline,
             read_ago: now.saturating_sub(self.last_read),
             held_for: self.hold.since.map(|since| now.saturating_sub(since)),
+            deferred: self.deferred.map(|it| (it.request, now.saturating_sub(it.since))),
             unparsed: unparsed.freeze(),
             unsent: self.replies.output.freeze(),
         };
@@ -107,6 +111,8 @@ impl<S> Connection<S> {
         self.library = Library::of(&self.session, &self.greeting, self.ignores_redirects);
         self.last_read = now.saturating_sub(snapshot.read_ago);
         snapshot.held_for.into_iter().for_each(|held| self.hold.note(now.saturating_sub(held)));
+        let defer = |(request, age)| Deferred { request, since: now.saturating_sub(age), until: None };
+        self.deferred = snapshot.deferred.map(defer).map(Box::new);
         self.input.push(&snapshot.unparsed);
         self.bytes_read = snapshot.unparsed.len() as u64;
         self.needs_bytes = snapshot.unparsed.is_empty();
