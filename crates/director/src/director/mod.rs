@@ -150,7 +150,8 @@ impl Director {
             let weights = map.weights();
             self.facts.roster.has_met_most =
                 weights.most(|member| self.met.contains(&member)) || weights.is_empty();
-            self.dirty.extend(self.facts.unfinished.iter().take_while(|_| self.facts.roster.has_met_most));
+            // A shard that is at rest may be due a new primary.
+            self.dirty.extend(map.records().map(|it| it.id).take_while(|_| self.facts.roster.has_met_most));
         }
         for (stall, lasted) in self.facts.health.overdue_stalls(self.facts.now, &self.facts.roster) {
             self.on_overdue_stall(map, stall, lasted);

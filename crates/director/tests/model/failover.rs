@@ -213,6 +213,20 @@ fn a_stale_stand_in_is_given_a_copy_if_no_one_else_can_make_a_third_zone() {
 }
 
 #[test]
+fn a_new_leader_goes_on_with_a_maintenance_once_it_has_met_most_members() {
+    let mut cluster = cluster();
+    let led = cluster.epochs().find(|epoch| epoch.primary == VICTIM).unwrap().clone();
+    let late = Vec::from_iter(cluster.ids().into_iter().filter(|id| led.replica(*id).is_none()));
+    cluster.change_leader();
+    late.iter().for_each(|id| cluster.disturb(*id, |member| member.frozen = true));
+    cluster.set_policy(Policy { resting: [VICTIM].into(), ..Policy::default() });
+    cluster.run_for(millis(200));
+    late.iter().for_each(|id| cluster.disturb(*id, |member| member.frozen = false));
+    cluster.run_for(seconds(5));
+    assert!(cluster.epochs().all(|epoch| epoch.primary != VICTIM));
+}
+
+#[test]
 fn a_member_in_maintenance_leads_nothing_and_is_not_rebuilt() {
     let mut cluster = cluster();
     cluster.set_policy(Policy { resting: [VICTIM].into(), ..Policy::default() });
