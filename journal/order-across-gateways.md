@@ -10,7 +10,7 @@ Three scripts showed writes out of order with every connection sound. All need a
 | --- | --- | --- | --- |
 | `reloading_client_moves_by_itself` | The client loads a map, and its new gateway runs writes while the old one still has earlier ones | 7,579 of 123,000 replies wrong | 0 of 124,680 |
 | `restarted_standby_reorders_a_stream` | redis-rs follows a redirect over a dead connection, and puts that request to sleep | 4 of 4 clients | 0 of 4 |
-| `generators/hand_overs` | A request is on its way to the old gateway when the first `MOVED` leaves, and the next goes straight to the new one | 2 of 52 moves of redis-rs | See [the counts](hand-over.md#counts) |
+| `generators/hand_overs` | A request is on its way to the old gateway when the first `MOVED` leaves, and the next goes straight to the new one | 2 of 52 moves of redis-rs | See [the counts](#counts) |
 
 Seven earlier rules for pacing `ASK` and `MOVED` had narrowed the third race, and could not close it. In the simulator, streams were excused from the check of order. They no longer are.
 
@@ -48,7 +48,23 @@ All three were rejected on paper. redis-rs needed one new fact about a library: 
 - `ebb rebalance` reordered 7 of 20 moves of redis-rs. A trace of the letters showed that the gateway which got the pilot was being rebalanced too, and sent it on. A pilot now runs at any gateway that isn't being sealed.
 - One ioredis pilot in 45 never ended. It had grown by a second read while it waited for earlier replies, and its second request never came next. A pilot now ends with its own read.
 - At a load of 120, `retired_hosts_split_a_pipeline` left 200 keys on an earlier value. By its source, redis-py takes a connection when it begins to split a pipeline, and another thread can change the map before it ends. Its first part was then
-  redirected if it came over 0.4 s after the notice. A pool's connection that is open and silent is now waited for, for 2 s. So an idle redis-py client lengthens a hand-over to that.
+  redirected if it came over 0.4 s after the notice. A pool's connection that is open and silent is now waited for, for 2 s. So an idle redis-py client lengthens a hand-over to that. Of six copies at once, five failed before, and none after, at a load of 75 to 90.
+
+## Counts
+
+`generators/hand_overs` made 168 hand-overs of one process of each client, with [side ports](side-ports.md), in four runs at a load of 75 to 200 on 32 cores. No write counted twice. The table counts hand-overs.
+
+| Client | Reordered | With an error |
+| --- | --- | --- |
+| Blocking redis-py, redis-rs | 0 | 0 |
+| Asyncio redis-py | 0 | 16, all scans. By their times, about half met the switch-off. The rest weren't traced. Before side ports it was 1 of 43 |
+| ioredis | **1** | 2, both scans |
+| node-redis | 0 | 19, all scans |
+| valkey-glide | 0 | About 7, which were timeouts where they were looked at |
+
+In the one case, a single write ran after the next 16 of its key, and the other seven keys were right. That client was taking about 20 ms for each turn of its event loop. No trace was being kept, and the cause isn't known.
+
+Five other runs ended early, because ioredis's stream took over 20 s for its 1,000 writes. Three of the four above therefore waited up to 120 s for it, and it always went on.
 
 ## What is left
 
