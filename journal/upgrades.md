@@ -58,13 +58,13 @@ Switches in the product would be cheaper still, but then the old program has the
 ## Figures
 
 The stall is the longest wait of a pipeline of 256 increments over all shards, from `regressions/run --control generators/upgrades.py`. These were debug builds with five stock
-libraries at work and 16 MiB of data, on 32 cores with a load of 130 to 185 from other work. Nothing was measured on a quiet machine, or at 150,000 writes a second.
+libraries at work and 16 MiB of data, on 32 cores with a load of 90 to 185 from other work. Nothing was measured on a quiet machine, or at 150,000 writes a second.
 
 | Members | Forward | Back | Forward again | Finalize |
 |---|---|---|---|---|
 | 10 | 0.66 s | 1.00 s | 1.07 s | 0.07 s |
 | 90 | 0.57 s | 0.88 s | 0.52 s | 0.04 s |
-| Two clusters of 10, with every pod deleted in each move | 1.31, 2.08 s | 2.16, 2.35 s | 1.60, 1.65 s | 1.42, 1.06 s |
+| Two clusters of 10, with every pod deleted in each move | 1.31, 2.08, 0.97 s | 2.16, 2.35, 1.19 s | 1.60, 1.65, 1.27 s | 1.42, 1.06, 1.16 s |
 
 No client's connection closed in these, and every count was exact. One more run of the last kind failed, with the unoptimised second build at a load of 200: it had stalls of 4 s, two calls with
 errors and workers that fell behind, but no wrong count. Replacing an endpoint alone kept its clients waiting for 50 to 200 ms at most.
