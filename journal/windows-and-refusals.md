@@ -5,7 +5,7 @@
 After 10 s of too many cold reads, nothing was answered within a second for 45 s, though those clients had gone. A member's queue was bounded by bytes, some 55,000 small reads a link,
 and nothing told it that a client had left. Large writes and scans did the same.
 
-Every figure here is from `experiments/overload/goodput.py`, with debug builds, which are optimised, and volumes in memory. Other work kept the machine's load average between 60 and 190, and it shared the cluster's processors.
+Every figure here is from `regressions/measures/goodput.py`, with debug builds, which are optimised, and volumes in memory. Other work kept the machine's load average between 60 and 190, and it shared the cluster's processors.
 So a peak moved by a quarter within one run, and figures over 100% are that noise. Each cell is one run, unless it lists several.
 
 ## Where the queue should be

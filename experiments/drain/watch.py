@@ -87,7 +87,7 @@ def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
         (began, first), (ended, last) = (
             min(samples, key=lambda it: abs(it[0] - at)) for at in (start, end)
         )
-        drain = [
+        drain: dict = [
             {},
             *(
                 it

@@ -2,7 +2,7 @@
 """Finds a cluster's peak for one kind of request, offers it several times that, and then half of it.
 
     cargo build --release --bin ebb --example flood
-    KIND=cold regressions/run experiments/overload/goodput.py
+    KIND=cold regressions/run measures/goodput.py
 
 KIND is cold, small, large or scan. TIMES is the overload, and SHARED a number of connections to use in place of a pool.
 The cluster gets the processors in CORES, and the load any. With APART set, so do the gateways.
