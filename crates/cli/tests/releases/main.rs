@@ -182,6 +182,17 @@ fn a_rebuild_is_rolled_out_and_is_what_the_old_program_starts_after_a_stop() {
 }
 
 #[test]
+fn a_cluster_that_was_left_out_holds_the_next_upgrade_up_only_until_it_is_destroyed() {
+    let ebb = Ebb::with_three_members(4);
+    ebb.create("other", "members: 3, coordinators: 3, shards: 4");
+    upgrade(&ebb, &format!("{} db", go_to(&with_line(&ebb, BINARY, "built again"))));
+    let further = format!("upgrade --to {} --dry-run", next());
+    assert!(ebb.fails(3, &further).contains("left out other"));
+    ebb.ok("delete cluster other --destroy-data other");
+    ebb.ok(&further);
+}
+
+#[test]
 fn a_host_of_a_later_version_is_refused_and_one_that_was_away_catches_up() {
     let (ebb, machine) = (Ebb::up_with("a=1,b=1,c=1"), Ebb::extra());
     let (url, token) = (ebb.json("up")["url"].clone(), ebb.home().join("token"));

@@ -108,7 +108,7 @@ impl Transaction<'_> {
                     "{to} is the program before; `ebb upgrade --rollback` goes back to it"
                 )));
             }
-            UpgradeStage::Upgraded if last.clusters != Scope::All => {
+            UpgradeStage::Upgraded if self.left_behind(&last).next().is_some() => {
                 return Err(self.clusters_left_behind(&last));
             }
             stage if stage.is_at_rest() => {
@@ -237,7 +237,7 @@ impl Transaction<'_> {
     /// The new formats would cut off whatever still runs the earlier program.
     fn check_all_have_moved(&self, upgrade: &Upgrade, observed: &Observations) -> Result<()> {
         let objects = self.objects();
-        if objects.clusters.values().any(|it| !it.requests.deleted && !upgrade.clusters.contains(&it.id)) {
+        if self.left_behind(upgrade).next().is_some() {
             return Err(self.clusters_left_behind(upgrade));
         }
         if let Some(why) = self.laggard(upgrade, true) {
@@ -257,13 +257,16 @@ impl Transaction<'_> {
         })
     }
 
+    fn left_behind(&self, upgrade: &Upgrade) -> impl Iterator<Item = &str> {
+        let running = self.objects().clusters.values().filter(|it| !it.requests.deleted);
+        running.filter(|it| !upgrade.clusters.contains(&it.id)).map(|it| it.name())
+    }
+
     fn clusters_left_behind(&self, upgrade: &Upgrade) -> Error {
-        let behind =
-            self.objects().clusters.values().filter(|cluster| !upgrade.clusters.contains(&cluster.id));
         Error::refused(format!(
             "the upgrade to {} has left out {}; give `ebb upgrade --to` that file again, or roll it back",
             upgrade.to,
-            words::list(behind.map(|cluster| cluster.name()))
+            words::list(self.left_behind(upgrade))
         ))
     }
 
