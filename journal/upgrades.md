@@ -44,6 +44,23 @@ The main simulator doesn't upgrade: its members are one build.
 | With the gate taken out of the second build, a rollback failed for the log's change, but not for the table's: 8 MiB had made no table. With 80 it failed too. | The test writes until there is a new table. |
 | By reading: either of two gateway processes could pass a barrier for a client whose connection the other had. | Neither passes one until the old process is gone. No test has a client move in those milliseconds. |
 
+## What an independent test found
+
+A model that hadn't written it read the succession, and then staged each suspicion on real processes.
+
+| Found | Cause | Fix |
+|---|---|---|
+| A write that waited for a stopped gateway's earlier one ran as soon as its own gateway was replaced, and the key ended with the earlier value. 3 of 4 overtook. | A moved request counted as no bytes, and so as past every barrier. And the successor knew no introductions until they were repeated, up to 2 s later. | It counts. The successor gets all introductions with the listeners, and a client's latest with each connection. So no connection stays behind for another gateway's hand-over any more. |
+| `ebb rebalance` during a rollback reordered the streams of ioredis and redis-rs, in 1 of 3 tries. | Only a seal put a succession off. The old process redirected the pilots, and the new one got the word that they had run. | A gateway waits until it spreads no clients and is handed none, for 30 s at most. An upgrade that meets a maintenance took about 12 s longer. |
+| A client that had stopped reading was closed after 60 s, and a library then sends its writes again. | Its reads were parked, or its replies in a file. | After 5 s of silence those reads are refused, the file is read back, and it moves. Passing the file itself would spare up to 4 GiB of memory, but needs a second descriptor in a message. |
+| Another client's write waited 4.3 s for one that had stopped in mid-pipeline. | No barrier passes until the last connection has moved. | Such a connection moves after 0.5 s of silence. The wait was then 0.03 s. |
+| Once a cluster that was left out had been destroyed, the next upgrade was refused for leaving out nobody. | It looked at the record, and not at the clusters. | It asks as `--finalize` does. |
+
+Our first script for the first of these stopped the wrong process, twice, and so failed with and without the fix. None of the fixes is on a request's path.
+
+Nothing was found by a full stop from 735e710f with three controllers and four agents' homes, by `ebb down` and the old `ebb up` at four later stages, by four kills of every pod in
+a soak, or with a paused cluster, a host in maintenance or one that died midway.
+
 ## A second build that CI can afford
 
 | Way | Processor time |
@@ -78,4 +95,7 @@ An installation that never upgrades pays one hash of its program in `ebb up`, a 
 - A late death that is no panic, such as a segmentation fault, looks like a kill, so that machine doesn't fall back. Once the upgrade is at rest, nothing but systemd restarts an agent or a controller.
 - Nothing judges a new gateway by its answers. One that is slow goes to every zone.
 - Every machine fetches from the controllers. For 3,600 machines and 35 MB that is 126 GB, or about 100 s at 10 Gbit/s.
+- A hand-over that begins while a cluster's members restart failed an open scan of node-redis in 3 of 12 tries, and in 1 of 6 with no upgrade. It wasn't traced.
+- An `ebb rebalance` that comes during a succession moves none of that gateway's clients.
+- By reading: while requests wait for a cluster that is down, the succession lasts, and the gateway's other clusters pass no barrier either.
 - Clients on a member's own port lose their connections with the member.

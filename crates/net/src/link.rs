@@ -73,10 +73,18 @@ impl LinkSocket {
 
     /// Fails if the other end takes nothing for `patience`.
     pub async fn send(&self, mut bytes: &[u8], patience: Duration) -> io::Result<()> {
+        self.send_from(&mut bytes, patience).await
+    }
+
+    /// If it is cancelled, `bytes` has what is unsent.
+    pub async fn send_from(&self, bytes: &mut impl bytes::Buf, patience: Duration) -> io::Result<()> {
         let mut has_timed_out = false;
-        while !bytes.is_empty() {
-            match rustix::net::send(&self.0, bytes, SendFlags::NOSIGNAL) {
-                Ok(count) => (bytes, has_timed_out) = (&bytes[count..], false),
+        while bytes.has_remaining() {
+            match rustix::net::send(&self.0, bytes.chunk(), SendFlags::NOSIGNAL) {
+                Ok(count) => {
+                    bytes.advance(count);
+                    has_timed_out = false;
+                }
                 Err(rustix::io::Errno::AGAIN) if has_timed_out => return Err(ErrorKind::TimedOut.into()),
                 Err(rustix::io::Errno::AGAIN) => {
                     let watched = watch(self.0.get_ref().try_clone()?, Interest::WRITABLE)?;

@@ -251,6 +251,15 @@ impl Replies {
     }
 
     pub fn refill_output(&mut self) {
+        self.fill_output(UNREAD_BYTES);
+    }
+
+    /// Even those that the client has made no room for.
+    pub fn write_refusals_out(&mut self) {
+        self.fill_output(usize::MAX);
+    }
+
+    fn fill_output(&mut self, refusals_up_to: usize) {
         let sent = self.entered - self.output.len();
         while self.long_replies.pop_front_if(|reply| reply.start < sent).is_some() {}
         loop {
@@ -266,7 +275,7 @@ impl Replies {
                     self.long_replies.extend((*may_drop && place.len() > KEPT_REPLY_BYTES).then_some(place));
                 }
                 Some(Place::Refused(count, error)) => {
-                    let fitting = (UNREAD_BYTES.saturating_sub(self.output.len()) / (error.len() + 3))
+                    let fitting = (refusals_up_to.saturating_sub(self.output.len()) / (error.len() + 3))
                         .min(*count - withheld);
                     let line = ["-", *error, "\r\n"].map(str::as_bytes);
                     (0..fitting).flat_map(|_| line).for_each(|part| self.output.extend_from_slice(part));

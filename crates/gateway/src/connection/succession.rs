@@ -16,6 +16,8 @@ use super::Connection;
 use super::gate::Deferred;
 use super::greeting::Greeting;
 use super::library::Library;
+use super::replies::NO_ROOM;
+use crate::moves::Introduction;
 
 /// It is sent as JSON, so that either gateway may have a field that the other lacks.
 #[derive(Default, Serialize, Deserialize)]
@@ -34,6 +36,11 @@ pub struct Snapshot {
     held_for: Option<Duration>,
     /// With its age. The word of another gateway that it waits for now goes to the successor.
     deferred: Option<(Request, Duration)>,
+    is_refusing: bool,
+    /// Since the latest page of a scan that has more.
+    scanned_ago: Option<Duration>,
+    /// Of its client.
+    pub(crate) introductions: Vec<Introduction>,
     #[serde(skip)]
     unparsed: Bytes,
     #[serde(skip)]
@@ -64,12 +71,19 @@ impl<S> Connection<S> {
         let had_better_stay =
             self.departure.is_some() || self.gathering.is_some() || self.library.is_pooled && has_more;
         let must_stay = self.deferred.as_ref().is_some_and(|it| !it.request.is_self_contained())
-            || self.is_refusing()
+            || self.is_refusing() && !(is_overdue && self.replies.awaits_none())
             || self.is_ending
             || self.has_hung_up
             || self.lent_bytes.is_some();
         self.is_moving = !must_stay && (is_overdue || !had_better_stay);
         self.is_moving && self.replies.awaits_none()
+    }
+
+    /// What its caller hasn't sent of the output that it was lent.
+    pub fn take_output_back(&mut self, unsent: Bytes) {
+        let rest = std::mem::replace(&mut self.replies.output, unsent.into());
+        self.replies.output.extend_from_slice(&rest);
+        (self.lent_bytes, self.is_writable) = (None, true);
     }
 
     pub fn into_parts(mut self, now: Time) -> (S, Snapshot) {
@@ -81,6 +95,9 @@ impl<S> Connection<S> {
         let is_greeted = self.greeting.is_awaited() || self.greeting.is_pipelined();
         let snapshot = Snapshot {
             has_run_requests: self.has_run_requests(),
+            is_refusing: self.is_refusing(),
+            scanned_ago: self.replies.open_scan.map(|(_, at)| now.saturating_sub(at)),
+            introductions: Vec::new(),
             session: self.session,
             awaited_greeting: is_greeted.then(|| self.greeting.is_awaited()),
             has_sent_a_write: self.has_sent_a_write,
@@ -111,15 +128,22 @@ impl<S> Connection<S> {
         self.library = Library::of(&self.session, &self.greeting, self.ignores_redirects);
         self.last_read = now.saturating_sub(snapshot.read_ago);
         snapshot.held_for.into_iter().for_each(|held| self.hold.note(now.saturating_sub(held)));
+        self.hold.refusal = snapshot.is_refusing.then_some(NO_ROOM);
         let defer = |(request, age)| Deferred { request, since: now.saturating_sub(age), until: None };
         self.deferred = snapshot.deferred.map(defer).map(Box::new);
         self.input.push(&snapshot.unparsed);
-        self.bytes_read = snapshot.unparsed.len() as u64;
+        // A request of no bytes would count as past every barrier.
+        self.bytes_read = snapshot.unparsed.len() as u64 + u64::from(self.deferred.is_some());
         self.needs_bytes = snapshot.unparsed.is_empty();
         if snapshot.has_run_requests {
             // It stands for those, and adds nothing to the output.
             let tag = *self.last_run.insert(self.replies.reserve(0, false, now));
             self.replies.fill(tag, Bytes::new());
+        }
+        if let Some(age) = snapshot.scanned_ago {
+            let page = self.replies.reserve(0, false, now);
+            self.replies.fill(page, Bytes::new());
+            self.replies.open_scan = Some((page, now.saturating_sub(age)));
         }
         self.replies.push_unasked(&snapshot.unsent);
     }

@@ -377,6 +377,16 @@ impl<O: Operation + Serialize> Forwarder<O> {
         !self.fresh.is_empty()
     }
 
+    /// Ends the reads that wait for room among the client's replies. Returns whether there were any.
+    pub fn give_up_parked(&mut self, client: ClientId) -> bool {
+        let parked = self.clients.get(&client).map(|it| it.credit.parked.clone()).unwrap_or_default();
+        parked
+            .iter()
+            .rev()
+            .for_each(|id| self.finish(*id, dropped("its client left earlier replies unread")));
+        !parked.is_empty()
+    }
+
     /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty.
     pub fn submit(&mut self, client_id: ClientId, burst: &mut Vec<Submission<O>>) {
         let client = self.clients.entry(client_id).or_insert_with(Client::new);

@@ -21,8 +21,8 @@ use self::barriers::Barriers;
 pub use self::letter::{Caller, Letter, Message, Tie};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun};
-pub(crate) use self::predecessors::INTRODUCE_EVERY;
 use self::predecessors::Predecessors;
+pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
 use crate::block::GROUPS;
 use crate::ranking::{Ranking, Source};
 
@@ -39,7 +39,7 @@ pub struct Moves {
     /// Maps can name this gateway.
     is_a_hosts: bool,
     ranking: Ranking,
-    predecessors: Predecessors,
+    pub(crate) predecessors: Predecessors,
     pub(crate) barriers: Barriers,
     pub(crate) pilots: Pilots,
     /// Each with when it is next to be introduced.

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use serde::{Deserialize, Serialize};
 
 use super::letter::Tie;
 use crate::ranking::{Ranking, Source};
@@ -14,6 +16,15 @@ pub const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
 const LASTS: Duration = Duration::from_secs(5);
 /// For all gateways to hear of a change in the ranking, and to introduce the clients that it moves.
 const TO_SETTLE: Duration = Duration::from_secs(3);
+
+/// One that a gateway has had, for the process that takes its place. The next is up to [`INTRODUCE_EVERY`] away.
+#[derive(Serialize, Deserialize)]
+pub struct Introduction {
+    client: Source,
+    from: SocketAddr,
+    tie: Tie,
+    age: Duration,
+}
 
 #[derive(Default)]
 pub struct Predecessors {
@@ -34,6 +45,25 @@ impl Predecessors {
             self.swept_at = now;
         }
         self.introduced.entry(client).or_default().insert(from, (tie, now));
+    }
+
+    pub fn introductions(&self, clients: impl RangeBounds<Source>, now: Time) -> Vec<Introduction> {
+        let all = self.introduced.range(clients).flat_map(|(&client, known)| {
+            known.iter().map(move |(&from, &(tie, at))| Introduction { client, from, tie, age: now - at })
+        });
+        all.filter(|it| it.age < LASTS).collect()
+    }
+
+    pub fn is_any_handing_over(&self, now: Time) -> bool {
+        self.introductions(.., now).iter().any(|it| matches!(it.tie, Tie::Notifying | Tie::Redirecting))
+    }
+
+    pub fn inherit(&mut self, introductions: Vec<Introduction>, now: Time) {
+        for Introduction { client, from, tie, age } in introductions {
+            let heard = (tie, now.saturating_sub(age));
+            let known = self.introduced.entry(client).or_default().entry(from).or_insert(heard);
+            *known = std::cmp::max_by_key(*known, heard, |(_, at)| *at);
+        }
     }
 
     pub fn note_change(&mut self, replaced: Option<Ranking>, alive: BTreeSet<SocketAddr>, now: Time) {

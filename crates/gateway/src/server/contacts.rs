@@ -91,6 +91,8 @@ pub struct Asked {
     pub spreads: u64,
     /// The latest of `seals` that is complete.
     pub sealed: Option<u64>,
+    /// How many of `spreads` have ended.
+    pub spread: u64,
 }
 
 impl Asked {

@@ -67,6 +67,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         }
         let Some((purpose, work)) = &mut current else {
             contacts.census(Plan::default()).await;
+            contacts.asked.send_if_modified(|it| std::mem::replace(&mut it.spread, spreads) != spreads);
             let _ = requests.wait_for(|asked| asked.must_lose_its_clients() || asked.spreads > spreads).await;
             continue;
         };

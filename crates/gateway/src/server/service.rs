@@ -107,6 +107,13 @@ impl Service {
         }
     }
 
+    pub fn give_up_parked(&mut self, client: ClientId, now: Time) {
+        self.forwarder.set_time(now);
+        if self.forwarder.give_up_parked(client) {
+            self.due = Some(now);
+        }
+    }
+
     /// Returns whether there was any news.
     pub fn catch_up(&mut self, now: Time) -> bool {
         let outlook = self.outlook.borrow_and_update();

@@ -9,10 +9,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use ebb_net::LinkSocket;
 use tokio::io::AsyncReadExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::{AbortHandle, spawn_blocking};
 
 use super::client::Client;
@@ -32,12 +32,14 @@ pub struct Spills {
 }
 
 /// Dropping it ends the sending.
-pub struct Spill(AbortHandle);
+pub struct Spill {
+    task: AbortHandle,
+    recall: Arc<Notify>,
+}
 
-#[derive(Clone, Copy)]
 pub enum Progress {
     Saved,
-    Sent,
+    Ended { unsent: Bytes },
     Failed,
 }
 
@@ -59,41 +61,65 @@ impl Spill {
         let _runtime = service.contacts.runtime.enter();
         let socket = LinkSocket::new(client.connection.socket.as_fd().try_clone_to_owned().ok()?).ok()?;
         let output = client.connection.lend_output();
+        let recall = Arc::new(Notify::new());
+        let recalled = recall.clone();
         let task = tokio::spawn(async move {
             let tell = |progress| contacts.loops.tell(in_loop, Event::Spill { key, number, progress });
-            let sent = send(output, &socket, contacts.spills.folder.clone(), || tell(Progress::Saved)).await;
+            let sent =
+                send(output, &socket, contacts.spills.folder.clone(), &recalled, || tell(Progress::Saved))
+                    .await;
             drop((socket, room));
-            tell(if sent.is_ok() { Progress::Sent } else { Progress::Failed });
+            tell(sent.map_or(Progress::Failed, |unsent| Progress::Ended { unsent }));
         });
-        Some(Self(task.abort_handle()))
+        Some(Self { task: task.abort_handle(), recall })
+    }
+
+    /// Has it end early.
+    pub fn recall(&self) {
+        self.recall.notify_one();
     }
 }
 
 impl Drop for Spill {
     fn drop(&mut self) {
-        self.0.abort();
+        self.task.abort();
     }
 }
 
+/// Returns what is left unsent.
 async fn send(
-    output: Bytes,
+    mut output: Bytes,
     socket: &LinkSocket,
     folder: PathBuf,
+    recall: &Notify,
     note_saved: impl FnOnce(),
-) -> io::Result<()> {
+) -> io::Result<Bytes> {
     let bytes = output.clone();
     let save = move || {
         let mut file = tempfile::tempfile_in(folder)?;
         file.write_all(&bytes).and_then(|()| file.sync_data()).and_then(|()| file.rewind()).map(|()| file)
     };
-    let Ok(file) = spawn_blocking(save).await? else { return socket.send(&output, Duration::MAX).await };
+    let Ok(file) = spawn_blocking(save).await? else {
+        return send_until(recall, socket, &mut output).await.map(|()| output);
+    };
     drop(output);
     note_saved();
     let (mut file, mut chunk) = (tokio::fs::File::from_std(file), vec![0; CHUNK_BYTES]);
     loop {
-        match file.read(&mut chunk).await? {
-            0 => return Ok(()),
-            count => socket.send(&chunk[..count], Duration::MAX).await?,
+        let count = file.read(&mut chunk).await?;
+        let mut part = &chunk[..count];
+        send_until(recall, socket, &mut part).await?;
+        if count == 0 || !part.is_empty() {
+            let mut unsent = part.to_vec();
+            file.read_to_end(&mut unsent).await?;
+            return Ok(unsent.into());
         }
+    }
+}
+
+async fn send_until(recall: &Notify, socket: &LinkSocket, bytes: &mut impl Buf) -> io::Result<()> {
+    tokio::select! {
+        sent = socket.send_from(bytes, Duration::MAX) => sent,
+        () = recall.notified() => Ok(()),
     }
 }

@@ -8,7 +8,7 @@ use mio::net::TcpStream;
 use tokio::sync::oneshot;
 
 use super::loops::Placement;
-use super::{Event, Gateway, Service};
+use super::{Event, Gateway, Meter, Service};
 use crate::connection::Snapshot;
 
 /// More connections than a gateway can accept while its successor starts.
@@ -39,6 +39,16 @@ impl Gateway {
     }
 }
 
+impl Meter {
+    /// Whether it is spreading its clients, or another gateway is handing some over to it.
+    pub fn has_clients_on_the_move(&self) -> bool {
+        let asked = *self.0.asked.borrow();
+        let is_spreading = asked.spread < asked.spreads && !asked.is_closed;
+        !asked.must_lose_its_clients()
+            && (is_spreading || self.0.post.moves(|moves, now| moves.predecessors.is_any_handing_over(now)))
+    }
+}
+
 impl Service {
     pub fn has_a_map(&self) -> bool {
         !self.contacts.outlook.borrow().view.members.is_empty()
@@ -47,6 +57,18 @@ impl Service {
     /// For as long as a predecessor or a successor has some of the connections.
     pub fn set_divided(&self, is_divided: bool) {
         self.contacts.post.moves(|moves, _| moves.is_divided = is_divided);
+    }
+
+    /// For the successor's [`Service::inherit_introductions`], which its new connections need.
+    pub fn introductions(&self) -> Vec<u8> {
+        let all = self.contacts.post.moves(|moves, now| moves.predecessors.introductions(.., now));
+        serde_json::to_vec(&all).expect("they have no map")
+    }
+
+    pub fn inherit_introductions(&self, introductions: &[u8]) -> io::Result<()> {
+        let all = serde_json::from_slice(introductions)?;
+        self.contacts.post.moves(|moves, now| moves.predecessors.inherit(all, now));
+        Ok(())
     }
 
     /// Whoever gets them accepts beside this service.
@@ -67,7 +89,9 @@ impl Service {
     }
 
     pub fn inherit(&self, Passed { socket, state }: Passed) -> io::Result<()> {
-        let (snapshot, placement) = (Snapshot::decode(&state)?, self.contacts.loops.place());
+        let (mut snapshot, placement) = (Snapshot::decode(&state)?, self.contacts.loops.place());
+        let introductions = std::mem::take(&mut snapshot.introductions);
+        self.contacts.post.moves(|moves, now| moves.predecessors.inherit(introductions, now));
         let (id, socket) = (placement.in_loop, TcpStream::from(socket));
         self.contacts.loops.tell(id, Event::Succession(Step::Inherit(socket, placement, snapshot.into())));
         Ok(())

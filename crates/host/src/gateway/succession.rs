@@ -31,6 +31,8 @@ use crate::{FORMAT, files, off_thread};
 const POLL: Duration = Duration::from_millis(10);
 /// A cluster that is down has no map to give.
 const MAPS_WITHIN: Duration = Duration::from_secs(2);
+/// Latecomers could draw another gateway's hand-over out for ever.
+const MOVES_END_WITHIN: Duration = Duration::from_secs(30);
 const READY_WITHIN: Duration = Duration::from_secs(10);
 /// Longer than any request stays under way. The connections that are left by then are closed.
 const PASSED_WITHIN: Duration = Duration::from_secs(60);
@@ -39,7 +41,7 @@ const PASSED_WITHIN: Duration = Duration::from_secs(60);
 #[serde(rename_all = "camelCase")]
 struct Opening {
     served: Remembered,
-    /// This many follow.
+    /// This many follow. A cluster's first comes with the introductions that other gateways have made.
     listeners: usize,
     /// The successor numbers its own connections from here.
     first_connection: u64,
@@ -69,14 +71,16 @@ impl Front {
         let Predecessor { channel, opening } = predecessor;
         self.clusters = opening.served.clusters;
         self.gateway.number_connections_from(opening.first_connection);
-        let mut listeners = BTreeMap::<_, Vec<_>>::new();
+        let mut listeners = BTreeMap::<_, (Vec<_>, _)>::new();
         for _ in 0..opening.listeners {
-            let (listener, cluster, _) = channel.receive()?.context("the gateway before has ended")?;
-            listeners.entry(cluster).or_default().push(listener.into());
+            let (listener, cluster, introductions) =
+                channel.receive()?.context("the gateway before has ended")?;
+            listeners.entry(cluster).or_insert((Vec::new(), introductions)).0.push(listener.into());
         }
-        for (cluster, listeners) in listeners {
+        for (cluster, (listeners, introductions)) in listeners {
             self.open_on(&cluster, listeners)?;
             self.services[&cluster].set_divided(true);
+            self.services[&cluster].inherit_introductions(&introductions)?;
         }
         let inherit = async {
             let deadline = Instant::now() + MAPS_WITHIN;
@@ -115,10 +119,13 @@ impl Front {
         while !self.has_let_go.get() {
             let (sealer, meters) = (self.sealer.clone(), self.meters.subscribe());
             let is_due = async {
+                let mut due_since = None;
                 loop {
                     let next = follower.next_program(client).await;
+                    let is_overdue = due_since.get_or_insert_with(Instant::now).elapsed() > MOVES_END_WITHIN;
                     // A hand-over can't be passed on midway.
                     if sealer.is_saved()
+                        && (is_overdue || !meters.borrow().values().any(Meter::has_clients_on_the_move))
                         && (!sealer.has_a_seal() || meters.borrow().values().all(Meter::is_sealed))
                     {
                         return next;
@@ -166,7 +173,10 @@ impl Front {
         let mut listeners = Vec::new();
         for (cluster, service) in &self.services {
             let shared = service.share_listeners().await.context("could not be given a port")?;
-            listeners.extend(shared.into_iter().map(|listener| (cluster.clone(), listener)));
+            let mut introductions = service.introductions();
+            listeners.extend(
+                shared.into_iter().map(|it| (cluster.clone(), it, std::mem::take(&mut introductions))),
+            );
         }
         let opening = serde_json::to_vec(&Opening {
             served: Remembered { format: FORMAT, clusters: self.clusters.clone() },
@@ -179,7 +189,9 @@ impl Front {
         let successor = Process::spawn(command).context("could not start")?;
         let open = off_thread(move || {
             channel.send(&lock, "", &opening)?;
-            listeners.iter().try_for_each(|(cluster, listener)| channel.send(listener, cluster, &[]))?;
+            listeners
+                .iter()
+                .try_for_each(|(cluster, listener, body)| channel.send(listener, cluster, body))?;
             channel.await_ready().map(|()| channel)
         });
         let failure = match timeout(READY_WITHIN, open).await {

@@ -70,7 +70,7 @@ impl EventLoop {
             if self.sockets.budget.is_exceeded() {
                 let client = &mut self.sockets.clients[key];
                 client.connection.replies.drop_long();
-                if client.spill.is_none() {
+                if client.spill.is_none() && !self.couriers.contains_key(&client.service) {
                     client.spill = Spill::start(key, client, &self.services[&client.service]);
                 }
                 self.sockets.review(key);
@@ -85,9 +85,9 @@ impl EventLoop {
         };
         match progress {
             Progress::Saved => client.connection.lent_bytes = Some(0),
-            Progress::Sent => {
-                (client.spill, client.connection.lent_bytes, client.connection.is_writable) =
-                    (None, None, true)
+            Progress::Ended { unsent } => {
+                client.spill = None;
+                client.connection.take_output_back(unsent);
             }
             Progress::Failed => return self.close_client(key, None),
         }

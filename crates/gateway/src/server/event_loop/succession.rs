@@ -4,11 +4,15 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::EventLoop;
+use crate::forward::ClientId;
 use crate::server::ServiceId;
+use crate::server::spill::Spill;
 use crate::server::succession::{Passed, Step};
 
 /// After this long, a connection moves even in the middle of a pipeline or a hand-over.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
+/// So does one that has neither read nor sent for this long, since other clients' barriers wait for the last to move.
+const STOPPED_AFTER: Duration = Duration::from_millis(500);
 
 impl EventLoop {
     pub(super) fn take_step(&mut self, id: ServiceId, step: Step) {
@@ -49,15 +53,28 @@ impl EventLoop {
         for key in Vec::from_iter(self.sockets.clients.iter().map(|(key, _)| key)) {
             let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);
             let Some((courier, overdue_at)) = self.couriers.get(&client.service).cloned() else { continue };
-            // Only this gateway knows that another is still handing the client over.
-            let post = &self.services[&client.service].contacts.post;
-            let is_awaited = post.moves(|moves, now| moves.is_being_handed_over(client.source, now));
-            if !client.connection.prepare_to_move(now >= overdue_at) || is_awaited && now < overdue_at {
+            let unread_for = if client.connection.is_writable {
+                Duration::ZERO
+            } else {
+                now.saturating_sub(client.connection.last_heard())
+            };
+            // Nothing may be left to wait for a client that has stopped reading, or it would be closed in the end.
+            if unread_for >= OVERDUE_AFTER {
+                let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
+                service.give_up_parked(key as ClientId, now);
+                client.connection.replies.write_refusals_out();
+                client.spill.iter().for_each(Spill::recall);
+            }
+            if !client.connection.prepare_to_move(now >= overdue_at || unread_for >= STOPPED_AFTER) {
                 self.sockets.review(key);
                 continue;
             }
+            let post = &self.services[&client.service].contacts.post;
+            let introductions =
+                post.moves(|moves, now| moves.predecessors.introductions(client.source..=client.source, now));
             let client = self.remove_client(key);
-            let (mut socket, snapshot) = client.connection.into_parts(now);
+            let (mut socket, mut snapshot) = client.connection.into_parts(now);
+            snapshot.introductions = introductions;
             let _ = self.poll.registry().deregister(&mut socket);
             courier(Passed { socket: socket.into(), state: snapshot.encode() });
         }
