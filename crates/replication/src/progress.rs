@@ -352,7 +352,9 @@ impl Progress {
         }
         // A stand-in's news that it is full can get lost like any other acknowledgement.
         let awaits_fill = self.copy_source.is_some() && !self.ack.full;
-        let waiting_since = self.owing_since.or(awaits_fill.then_some(self.heard));
+        // A late acknowledgement can settle all that it owes, while the answer to a probe is lost or out of date.
+        let awaits_answer = awaits_fill || !self.is_flowing();
+        let waiting_since = self.owing_since.or(awaits_answer.then_some(self.heard));
         if waiting_since.is_some_and(|since| local.since(since.max(self.probed)) > self.probe_gap(since)) {
             self.probe(local);
         }

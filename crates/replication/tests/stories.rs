@@ -437,6 +437,30 @@ fn a_copy_with_holes_replaces_no_sound_tree_however_old() {
 }
 
 #[test]
+fn a_follower_hears_of_the_last_commit_though_its_answers_were_reordered() {
+    for is_the_late_answer_lost in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.wait_seconds(1);
+        // A probe overtakes the write.
+        cluster.held_up = [1].into();
+        let write = cluster.send(1, Increment);
+        cluster.wait(6 * TICK, TICK);
+        cluster.held_up = [2].into();
+        cluster.deliver_reversed(|_| {});
+        // Its answer, which lacks the write, comes after the acknowledgement.
+        cluster.held_up.clear();
+        cluster.deliver_reversed(|cluster| match is_the_late_answer_lost {
+            true => cluster.cut_off = [2].into(),
+            false => cluster.store(1).flush(SHARD),
+        });
+        cluster.cut_off.clear();
+        assert_eq!(cluster.reply(write), Some(Done(1)));
+        cluster.wait_seconds(1);
+        assert_eq!(cluster.store(2).get(SHARD, b"counter"), Ok(Some(vec![1].into())));
+    }
+}
+
+#[test]
 fn a_follower_that_is_damaged_while_its_shard_is_idle_gets_a_copy() {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);

@@ -16,7 +16,6 @@ fn every_promise_holds_under_faults() {
 
 /// A change to any core may give these seeds other stories.
 #[test]
-#[ignore = "expected to fail"]
 fn a_follower_hears_of_the_last_commit_though_its_answers_were_reordered() {
     assert_eq!(ebb_sim::run(45056579).err(), None);
 }

@@ -123,6 +123,9 @@ pub struct Cluster {
     /// Of a link that all members share. With none, messages arrive at once.
     pub bytes_per_second: Option<u32>,
     in_transit: VecDeque<(Time, u32, (MemberId, BootId), Message)>,
+    /// What these members send to peers waits in `held`.
+    pub held_up: BTreeSet<u32>,
+    held: Vec<(u32, (MemberId, BootId), Message)>,
     pub news: Vec<ShardNews>,
     pub copies_made: usize,
     pub recorded_commit: Option<EntryId>,
@@ -388,6 +391,17 @@ impl Cluster {
         }
     }
 
+    /// Delivers what has been held up so far, the latest first.
+    pub fn deliver_reversed(&mut self, mut after_each: impl FnMut(&mut Self)) {
+        for (to, (from, boot), message) in std::mem::take(&mut self.held).into_iter().rev() {
+            if !self.cut_off.contains(&from.0) {
+                self.node(to).receive(from, boot, message);
+            }
+            self.run();
+            after_each(self);
+        }
+    }
+
     /// Until nothing more happens.
     pub fn run(&mut self) {
         let members: Vec<u32> = self.nodes.keys().copied().collect();
@@ -404,6 +418,9 @@ impl Cluster {
                 Output::Reply(ticket, outcome) => assert!(self.replies.insert(ticket, outcome).is_none()),
                 _ if self.cut_off.contains(&member) => {}
                 Output::Send(to, _) if self.cut_links.contains(&(member.min(to.0), member.max(to.0))) => {}
+                Output::Send(to, message) if self.held_up.contains(&member) => {
+                    self.held.push((to.0, (MemberId(member), boot), message));
+                }
                 Output::Send(to, message) if let Some(rate) = self.bytes_per_second => {
                     let sent = self.in_transit.back().map_or(self.now, |earlier| earlier.0);
                     let takes = Time::from_secs(postcard::to_stdvec(&message).unwrap().len() as u64) / rate;
