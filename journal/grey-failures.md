@@ -59,6 +59,8 @@ relay would be better. A trial runs only if most late answers are one member's, 
 - **A slow primary got its sound followers replaced.** The end that more members wait for is now blamed.
 - **Each change of epoch over a slow link stalls writes for about three round trips,** and with two slow replicas they came one after another: leave one out, move the lead, take in a copy. Only the last gains anything,
   so the others are no longer made once the links are measured. Holding back on reports of stalls alone was tried. It delayed 18 shards in the model's scattered faults by 4 s, and was dropped.
+- **A disk with a hiccup now and then stayed out for good,** as an independent test by a model found. After a relapse it had to be quick for 20 s, and one sync of 300 ms every 10 s began that wait anew. Its score never got it emptied either,
+  so its shards kept two full copies for 290 s of the model's 300. Those 20 s now run from the relapse. If the score hasn't borne the verdict out by then, later hiccups cost 2 s each.
 - **A wrong guess** was that late heartbeats would show the slow end at once. `ebb chaos slow --link` doesn't delay them, so no real process has tested that rule.
 
 ## What is left

@@ -84,6 +84,8 @@ struct Case {
     has_relapsed: bool,
     /// It was sidelined for one overdue wait, and its score has yet to bear that out.
     is_provisional: bool,
+    /// After a relapse, its score is given until then to do so.
+    provisional_until: Time,
     /// From when its grace is counted.
     slow_since: Time,
     /// When it was last slow, or couldn't show that it is quick.
@@ -97,6 +99,8 @@ pub(super) struct Cases {
     /// How often each member has been emptied.
     times_emptied: BTreeMap<MemberId, u32>,
     returned_at: BTreeMap<MemberId, Time>,
+    /// When a member's relapses proved too rare to add up to a score.
+    cleared_at: BTreeMap<MemberId, Time>,
 }
 
 /// A member's next phase, or `None` to let it back in.
@@ -115,6 +119,7 @@ impl Case {
             was_steady: false,
             has_relapsed,
             is_provisional: false,
+            provisional_until: now,
             slow_since: now,
             unproven_at: now,
             logged_at: now,
@@ -130,13 +135,18 @@ impl Case {
     }
 
     fn is_erratic(&self) -> bool {
-        self.has_relapsed || !self.was_steady
+        !self.is_provisional && (self.has_relapsed || !self.was_steady)
     }
 
     /// A long wait is reported only once it is over. A trial has few shards to go by, and takes twice as long.
     fn must_be_quick_for(&self) -> Duration {
         let needed = if self.is_erratic() { MEMORY } else { QUICK_FOR + 2 * self.slowness.takes };
         needed.min(MEMORY) * if self.phase == Phase::OnTrial { 2 } else { 1 }
+    }
+
+    fn is_over(&self, now: Time) -> bool {
+        now >= self.unproven_at + self.must_be_quick_for()
+            && !(self.is_provisional && now < self.provisional_until)
     }
 
     fn explain(&self, member: MemberId, evidence: &Evidence) -> String {
@@ -147,7 +157,7 @@ impl Case {
 
     /// On a busy network some wait of every member stands out, and that must not keep this one out.
     fn is_still_slow(&self, slowness: Slowness) -> bool {
-        (self.is_erratic() && !self.is_provisional) || slowness.takes * STANDS_OUT_BY >= self.first_wait
+        self.is_erratic() || slowness.takes * STANDS_OUT_BY >= self.first_wait
     }
 }
 
@@ -174,6 +184,7 @@ impl Cases {
         self.open.retain(|member, case| roster.is(*member, |it| it.is_up() || !case.is_provisional));
         self.times_emptied.retain(|member, _| roster.get(*member).is_some());
         self.returned_at.retain(|_, at| now < *at + HOLD_DOWN.0);
+        self.cleared_at.retain(|_, at| now < *at + HOLD_DOWN.1);
         for (&member, case) in &mut self.open {
             let slowness =
                 evidence.finding(member).map(|it| it.slowness).filter(|it| case.is_still_slow(*it));
@@ -251,7 +262,7 @@ impl Health {
                 })
             }
             Phase::OnTrial if around.is_receiving(member) => enter(case.phase),
-            _ if now >= case.unproven_at + case.must_be_quick_for() => Some(Change { member, case: None }),
+            _ if case.is_over(now) => Some(Change { member, case: None }),
             // One that is slower than this would stall its shards, and the proof would not end in time.
             Phase::Sidelined { next_recall }
                 if now >= next_recall
@@ -281,7 +292,10 @@ impl Health {
         let change = |(member, slowness)| {
             let has_relapsed = self.cases.returned_at.contains_key(&member);
             let case = Case::new(now, Phase::Sidelined { next_recall: now }, slowness, has_relapsed);
-            Change { member, case: Some(Case { was_steady: true, is_provisional: true, ..case }) }
+            let is_held = has_relapsed && !self.cases.cleared_at.contains_key(&member);
+            let provisional_until = if is_held { now + MEMORY } else { now };
+            let case = Case { was_steady: true, is_provisional: true, provisional_until, ..case };
+            Change { member, case: Some(case) }
         };
         overdue.into_iter().map(change).collect()
     }
@@ -333,7 +347,11 @@ impl Health {
             tracing::warn!(%member, "a slow member is quick again");
             self.evidence.reduce_score(member);
             self.cases.returned_at.insert(member, now);
-            return self.cases.open.remove(&member).is_some();
+            let closed = self.cases.open.remove(&member);
+            if closed.is_some_and(|case| case.is_provisional && case.has_relapsed) {
+                self.cases.cleared_at.insert(member, now);
+            }
+            return closed.is_some();
         };
         let kind = |case: Case| (std::mem::discriminant(&case.phase), case.is_provisional);
         let before = self.cases.open.insert(member, case);

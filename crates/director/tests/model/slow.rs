@@ -377,6 +377,29 @@ fn in_a_calm_cluster_a_pause_holds_writes_for_half_a_second_and_a_third_one_not_
 }
 
 #[test]
+fn a_disk_with_a_hiccup_now_and_then_is_not_kept_out_for_good() {
+    for every in [10, 15, 25] {
+        let mut cluster = loaded(&[3; 5], MIB);
+        cluster.run_for(seconds(5));
+        let mut is_out = Vec::new();
+        for _ in 0..300 / every {
+            timing(&mut cluster).disks.insert(SLOW, millis(300));
+            cluster.report(SLOW, Report::Overdue([(SLOW, OVERDUE)].into()));
+            cluster.run_for(millis(250));
+            timing(&mut cluster).disks.clear();
+            for _ in 0..every {
+                cluster.run_for(seconds(1));
+                is_out.push(!serves(&cluster, SLOW));
+            }
+        }
+        let spells = Vec::from_iter(is_out.split(|out| !out).map(<[_]>::len).filter(|it| *it > 0));
+        assert!(spells.iter().all(|it| *it <= 23), "out for {spells:?} s");
+        assert!((1..100).contains(&spells.iter().sum::<usize>()), "out for {spells:?} s");
+        assert_eq!(cluster.totals.copied_bytes, 0);
+    }
+}
+
+#[test]
 fn a_short_pause_is_waited_out_where_cores_or_disks_have_lately_kept_members_waiting() {
     let stories: [fn(&mut Cluster); 3] = [
         |cluster| timing(cluster).starved = cluster.ids().into_iter().map(|it| (it, millis(100))).collect(),
