@@ -17,6 +17,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const MOST_DOUBLINGS: u32 = 4;
 /// Of the clusters that a report names.
 const MOST_ASKED: usize = 4;
+/// The operator's next report waits for this, and a cluster that takes longer says nothing of the operator.
+const ANSWER_WITHIN: Duration = Duration::from_millis(900);
 
 /// When the operator last showed progress, and the cluster that it has been cut off from since.
 pub struct OperatorProgress(Mutex<(Instant, Option<String>)>);
@@ -78,7 +80,9 @@ impl Service {
         self.collector.note_operator(report);
         let picked =
             rand::seq::index::sample(&mut rand::rng(), unanswered.len(), unanswered.len().min(MOST_ASKED));
-        let ask = async |name: &String| self.observer.observe(name).await.map(|_| name.clone());
+        let ask = async |name: &String| {
+            tokio::time::timeout(ANSWER_WITHIN, self.observer.observe(name)).await.ok()?.map(|_| name.clone())
+        };
         let answers = join_all(picked.into_iter().map(|index| ask(&unanswered[index]))).await;
         if is_following && lease == self.feed.read().objects.lease.number {
             match answers.into_iter().flatten().next() {
