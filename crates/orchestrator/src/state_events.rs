@@ -1,11 +1,12 @@
 //! Leaves an event, with the cause, whenever a cluster's state, its safety or its sidelined members change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::{Request, Safety, State, Status};
-use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde_json::json;
+use tokio::time::sleep;
 
 use crate::Observations;
 use crate::core::STATE_CHANGED;
@@ -42,29 +43,41 @@ impl Service {
         for event in self.feed.read().events.iter().filter(|event| event.reason == STATE_CHANGED) {
             recorded.extend(event.cluster.clone().zip(event.message.split(':').next().map(str::to_owned)));
         }
-        let mut seen = BTreeMap::new();
+        // Each cluster has a loop of its own, so that a silent one holds up no other's events.
+        let (mut followed, mut followers) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
             let names = Vec::from_iter(self.feed.read().objects.clusters.keys().cloned());
-            recorded.retain(|name, _| names.binary_search(name).is_ok());
-            let statuses = join_all(names.iter().map(|name| self.unconfirmed_status(name))).await;
-            let (seen_before, mut notes) = (std::mem::take(&mut seen), Vec::new());
-            for status in statuses.into_iter().flatten() {
-                let (cluster, headline) = (status.name.clone(), headline(&status));
-                seen.insert(cluster.clone(), status.state);
+            for name in names.into_iter().filter(|name| followed.insert(name.clone())) {
+                let last = recorded.remove(&name);
+                followers.push(async move {
+                    self.record_states_of(&name, last).await;
+                    name
+                });
+            }
+            tokio::select! {
+                Some(gone) = followers.next() => drop(followed.remove(&gone)),
+                () = sleep(LOOK_EVERY) => {}
+            }
+        }
+    }
+
+    /// Until the cluster is gone. `recorded` is the headline of its last event.
+    async fn record_states_of(&self, name: &str, mut recorded: Option<String>) {
+        let mut state = None;
+        while self.feed.read().objects.clusters.contains_key(name) {
+            if let Ok(status) = self.unconfirmed_status(name).await {
                 // One late answer is no change of the cluster.
-                let may_be_late =
-                    status.state == State::Unreachable && seen_before.get(&cluster) != Some(&status.state);
-                if !may_be_late && recorded.insert(cluster.clone(), headline.clone()) != Some(headline) {
+                let is_new = state.replace(status.state) != Some(status.state);
+                let (may_be_late, headline) =
+                    (is_new && status.state == State::Unreachable, headline(&status));
+                if !may_be_late && recorded.replace(headline.clone()) != Some(headline) {
                     let is_well = status.deleted || matches!(safety(&status), Safety::Safe | Safety::Empty);
                     let (warning, message) = (!is_well || status.state == State::Blocked, message(&status));
-                    notes.push(
-                        self.writer
-                            .submit(Request::NoteState { cluster, warning, message }, Observations::new()),
-                    );
+                    let note = Request::NoteState { cluster: name.into(), warning, message };
+                    let _ = self.writer.submit(note, Observations::new()).await;
                 }
             }
-            join_all(notes).await;
+            sleep(LOOK_EVERY).await;
         }
     }
 }
