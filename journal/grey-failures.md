@@ -75,3 +75,4 @@ With the only member of a third zone 2 s away, a writer's longest gap in a shrin
 
 A sound cluster sends nothing new, and a write pays one comparison at its primary and one at its gateway. The leader makes one more pass over the timed links, eight times a second, which was not timed.
 A proof's time now stretches for a needed member whose every link is slow, as for a slow disk. That had been rejected, but without it no shrink ends there.
+It first did so from a round trip of a third of a second. An independent test narrowed that to a second or more, since shrinks had ended within the plain limit below that.

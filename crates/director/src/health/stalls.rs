@@ -110,8 +110,10 @@ impl Health {
     }
 
     /// The longest that the member has lately taken over its syncs or a round trip, or been late to send a heartbeat.
+    /// Round trips of under a second don't count, since a proof's usual time has room for them.
     pub fn recent_wait(&self, member: MemberId) -> Duration {
-        self.evidence.peak(member).max(self.evidence.least_round_trip(member))
+        let round_trip = Some(self.evidence.least_round_trip(member)).filter(|it| *it >= STALL);
+        self.evidence.peak(member).max(round_trip.unwrap_or_default())
     }
 
     /// How long any member may be held up for lack of a core. Zero unless several have just been.

@@ -328,6 +328,29 @@ fn two_members_on_slow_links_are_both_found_among_three_zones() {
 }
 
 #[test]
+fn nobody_is_blamed_for_a_whole_zone_whose_link_has_always_been_uneven() {
+    let mut cluster = loaded(&[6, 6, 6, 6, 3], MIB);
+    let zone = cluster.in_zone('e').into_iter().map(|member| (member, millis(150)));
+    let Timing { links, jitter, .. } = timing(&mut cluster);
+    *jitter = true;
+    links.extend(zone);
+    watch(&mut cluster, seconds(10), |cluster| cluster.epoch_changes() == 0);
+}
+
+#[test]
+fn a_proof_gets_longer_only_for_a_needed_member_that_is_a_second_away() {
+    for (zones, round_trip, stretches) in
+        [(&[2, 2, 1][..], 900, false), (&[2, 2, 1], 2000, true), (&[2, 2, 1, 2], 2000, false)]
+    {
+        let mut cluster = loaded(zones, MIB);
+        let far = cluster.in_zone('c')[0];
+        timing(&mut cluster).links.insert(far, millis(round_trip));
+        cluster.run_for(seconds(10));
+        assert_eq!(!cluster.observe().proof_stretch.is_zero(), stretches, "{zones:?}, {round_trip} ms");
+    }
+}
+
+#[test]
 fn the_third_replica_leads_the_shards_that_one_slow_link_would_hold_up() {
     let mut cluster = loaded(&[1; 5], MIB);
     cluster.run_for(seconds(1));
