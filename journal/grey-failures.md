@@ -69,7 +69,7 @@ With two members behind links of 900 ms in three zones, the longest stall was 30
 The script allows 20. In the first 4 s no round trip has ended, and a sound primary with two slow followers looks just like a slow one with two sound followers. In both bad runs it was deposed.
 Pinging a third party at the first overdue wait would tell them apart, but would open connections all over a cluster that is merely overloaded.
 
-With the only member of a third zone 2 s away, a writer's longest gap in a shrink was 8 to 24 s, for a read and a write together.
+With the only member of a third zone 2 s away, a writer's longest gap in a shrink was 8 to 24 s, for a read and a write together. In 3 of an independent test's 9 runs, a write alone passed the script's 20 s.
 
 ## Costs
 
