@@ -22,8 +22,20 @@ coordinators' record anything older. The fault model already leaves that out.
 A third that goes further is reported, but needn't have an acknowledged write: a primary often logs an entry that nobody else got. Its commit
 point trails, so it can't tell which. A third that is replaced before it is heard has its whole volume set aside.
 
-A damaged last frame that a trailer or a stamp exposes gives its disk a new id, so the shard still waits. Within a second of the cut, it
-can pass for a torn write. Waiting on every torn frame was considered, and dropped, since a cut under load tears frames as a matter of course.
+### A damaged last frame
+
+| The last frame | The disk | Beside a dead third |
+|---|---|---|
+| Has one flipped bit, or is whole in the mirror | Is repaired | Goes on, with nothing missing |
+| Can't be read, or a trailer, a later header or a stamp shows that it was synced | Takes a new id, and is no witness | Waits |
+| Is spoilt, and nothing shows that it was synced | Drops it as a torn write | Goes on |
+
+Waiting in the last case too was considered, and dropped, since a cut under load tears frames as a matter of course. One such frame loses nothing,
+and nor does one old disk. An acknowledged write was synced on both survivors, and the next primary must reach the further of their two logs, so
+the sound one supplies it. A log that lost its epoch's first entry is no witness, and one witness never does after a reboot. A dropped frame leaves the
+log of a disk that is one sync old, which `two_disks_go_on_by_themselves_once_the_third_is_lost_though_one_is_old` stages for a primary and a follower.
+
+A loss takes both survivors, each old or damaged in the same last write. The fault model counted that as two old disks before this change too.
 
 ## Coordinators and controllers
 
@@ -47,6 +59,27 @@ instead reach the furthest entry that anyone holds of one.
 
 A sole voter is a majority too. So a power cut just after this restart, or after a recovery whose shards have opened, is covered as well.
 
+## Read-only epochs
+
+An epoch of two replicas shows writes that were in flight, and tells a deposed primary which of its writes were dropped. With one replica dead and
+the other old, no log shows that it served. The first design counted on members' notes of the map's version, which trail by a second, and left that
+second out of the fault model. That was wrong: the same faults used to end in a safe wait.
+
+| Option | Verdict |
+|---|---|
+| Hold reads until the notes are synced in their own time | Adds up to a second to every loss of a zone. |
+| Hold only reads of inherited entries | Misses the dropped write, which is refused and then comes back. |
+| The leader asks for the notes, and activates the epoch once most are synced | Built first, and failed `a_copy_that_came_in_just_as_its_primary_was_lost_needs_no_recovery`: with most members down, a last copy got no epoch, and so couldn't be copied. |
+| **The same, but it activates at once, and the epoch answers nothing until then** | Chosen. Reads need a lease from most members anyway. |
+
+It costs a read-only epoch one sync and a round trip before its first answer, and again under each new leader. Epochs that take writes do nothing more.
+Without the rule, `no_unaided_restart_forgets_an_epoch_that_served_reads` restarts from a map that lacks the epoch. Three more gaps showed on the way:
+
+- The note was rewritten in place, so the cut could tear one that had been synced. It is now two files, of which the older is written.
+- Only one voter was allowed to be old, but a whole zone may be, since it has one replica of a shard. The restart now waits if the unheard members and
+  any one zone are most. Leavers count in that, as their exclusion may be a lost commit.
+- That was asked only before the restart. It is now asked of the registrations after it too.
+
 ## What still waits, or isn't covered
 
 **Three members.** B is down, and A and C serve reads from an epoch of two. That shows a write which was in flight, and never acknowledged.
@@ -54,10 +87,11 @@ A sole voter is a majority too. So a power cut just after this restart, or after
 1. The power fails as B goes down, and C is dead.
 2. A and C serve those reads first. Then the power fails, C is dead, and A is rolled back.
 
-A and B have the same bytes in both, and going on in the second undoes a value that was read. Such an epoch needs a lease from most members, and
-they note the map's version. So the quorum restarts only if the unheard members and any one voter are at most half of the weight. A cluster of
-three members waits for a person. The notes trail by a second, so a read-only epoch from the very last second can still
-go unnoticed, and the fault model says so. Holding its reads until most have synced the note would add up to a second to every loss of a zone.
+A and B have the same bytes in both, and going on in the second undoes a value that was read. Only a third member's note tells them apart, so a cluster of
+three members waits for a person. So does any in three zones, if most of one zone is unheard.
+
+**Lost changes of membership.** The notes are weighed by the members of the later map, and the restart by those of the earlier. The argument doesn't cover lost
+commits that also admit or drop so many members that the two majorities needn't meet. Every other member would have to have synced no note since. No test stages that.
 
 **Two zones wiped or silent.** The third may be the snapshot.
 

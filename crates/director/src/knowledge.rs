@@ -26,6 +26,8 @@ pub(crate) struct Knowledge {
     pub timeouts: u32,
     /// The active and proposed epoch numbers that `filled` and `attempt` are about.
     pub epochs: (Option<u64>, Option<u64>),
+    /// The active epoch serves once most members have noted this version of the map.
+    pub version_to_note: u64,
     /// The member whose `leads` counts this shard.
     pub leader: Option<MemberId>,
     /// The primary that members have been told of, or soon will be.

@@ -203,9 +203,11 @@ impl Publisher {
             update.commits.extend(committed.map(|committed| (shard, committed)));
             let may_lag =
                 view.roster.commits_lag && record.proposed.is_some() && !view.map.is_recorded(shard);
+            let is_unnoted = view.roster.noted_by_most < view.known(shard).version_to_note;
             let caveats = (view.map.passed_over(shard).map(Caveat::PassedOver))
                 .chain(view.map.must_reach.get(&shard).copied().map(Caveat::MustReach))
                 .chain(view.map.continued.get(&shard).copied().map(Caveat::Continued))
+                .chain(is_unnoted.then_some(Caveat::Unnoted))
                 .chain(may_lag.then_some(Caveat::CommitsLag));
             update.caveats.extend(caveats.map(|caveat| (shard, caveat)));
             if record.is_settled() && !mentioned(record).any(|other| other == member) {

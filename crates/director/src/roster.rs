@@ -44,6 +44,9 @@ pub(crate) struct Session {
     pub read_back: ebb_protocol::read_back::ReadBackReport,
     /// The digest of those that it goes by.
     pub weights: u64,
+    /// The latest versions of the map that it was asked to sync a note of, and has.
+    pub asked_to_note: u64,
+    pub noted: u64,
 }
 
 #[derive(Debug)]
@@ -84,6 +87,8 @@ pub(crate) struct Roster {
     gatherer: Option<MemberId>,
     /// Most of the weight has registered with this leader.
     pub has_met_most: bool,
+    /// The latest version of the map of which most are known to have synced a note.
+    pub noted_by_most: u64,
     /// The map's record of commits may be behind.
     pub commits_lag: bool,
 }
@@ -128,6 +133,7 @@ impl Roster {
             last_return: None,
             gatherer: None,
             has_met_most: false,
+            noted_by_most: 0,
             commits_lag: false,
         };
         for (&id, member) in &map.members {

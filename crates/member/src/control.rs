@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{spawn_blocking, spawn_local};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::{info, trace};
 
 use crate::allocator::Allocator;
@@ -32,7 +32,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let mut load = LoadMeter::new();
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
     let (map_version, to_keep) = watch::channel(member.node.borrow().map_version());
-    spawn_local(keep(note::map_version(&member.launch), to_keep));
+    let (ask_for_note, asks) = watch::channel(());
+    spawn_local(keep_map_version(member.clone(), to_keep, asks));
     let (commits_lag, to_keep) = watch::channel(member.node.borrow().suspects_lag());
     spawn_local(keep(note::commits_lag(&member.launch), to_keep));
     loop {
@@ -77,6 +78,9 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             }
             Some(LinkEvent::Order(order)) => {
                 let weights = member.node.borrow().weights().digest();
+                if matches!(order, Order::NoteVersion(_)) {
+                    ask_for_note.send_replace(());
+                }
                 obey(&member, order);
                 // A recovery can count on a new member only once all have said that they weigh it.
                 if member.node.borrow().weights().digest() != weights {
@@ -86,6 +90,34 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 map_version.send_if_modified(|kept| std::mem::replace(kept, latest) != latest);
             }
         }
+    }
+}
+
+/// Syncs at once when the leader asks, and otherwise at leisure.
+async fn keep_map_version(
+    member: Rc<Member>,
+    mut versions: watch::Receiver<u64>,
+    mut asks: watch::Receiver<()>,
+) -> Option<()> {
+    let (mut note, mut is_asked, mut due) = (note::map_version(&member.launch), false, Instant::now());
+    loop {
+        let is_retry = is_asked;
+        let at_leisure = async {
+            sleep_until(due).await;
+            if is_retry { Ok(()) } else { versions.changed().await }
+        };
+        is_asked |= tokio::select! {
+            biased;
+            asked = asks.changed() => asked.map(|()| true).ok()?,
+            changed = at_leisure => changed.map(|()| false).ok()?,
+        };
+        let version = *versions.borrow_and_update();
+        let is_synced;
+        (is_synced, note) = spawn_blocking(move || (note.write_durably(version), note)).await.ok()?;
+        if is_synced && std::mem::take(&mut is_asked) {
+            member.control.report(Report::VersionNoted(version));
+        }
+        due = Instant::now() + SYNC_NOTES_EVERY;
     }
 }
 

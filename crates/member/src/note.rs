@@ -1,11 +1,10 @@
-//! Small files that can expose another machine's old disk. They vouch for nothing, so a failure to read or write one is
-//! no reason to stop.
+//! Small files that can expose another machine's old disk. A failure to read or write one is no reason to stop.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use ebb_files::BlockFormat;
 use ebb_protocol::ShardId;
@@ -23,14 +22,39 @@ pub struct Note<T> {
     value: PhantomData<T>,
 }
 
+/// Two files with their values. A power cut may spoil the one being written, so that is always the older.
+pub struct VersionNote([(Note<u64>, u64); 2]);
+
+impl VersionNote {
+    fn open(volume: &Path) -> Self {
+        Self(["map-version", "map-version-2"].map(|name| {
+            let note = Note::at(volume.join(name));
+            let version = note.read();
+            (note, version)
+        }))
+    }
+
+    pub fn read(&self) -> u64 {
+        self.0[0].1.max(self.0[1].1)
+    }
+
+    /// Returns whether it is synced.
+    pub fn write_durably(&mut self, version: u64) -> bool {
+        let (note, kept) = &mut self.0[usize::from(self.0[1].1 < self.0[0].1)];
+        let is_synced = note.write_durably(&version);
+        *kept = if is_synced { version } else { 0 };
+        is_synced
+    }
+}
+
 /// What the member knows to be committed. It is among the marks, and so outlives the member's disk.
 pub fn commits(launch: &MemberLaunch) -> Note<BTreeMap<ShardId, Position>> {
     Note::at(launch.marks.join("commits"))
 }
 
 /// The highest version of the map that the member has been sent. It is on the volume, and so outlives a reboot.
-pub fn map_version(launch: &MemberLaunch) -> Note<u64> {
-    Note::at(launch.volume.join("map-version"))
+pub fn map_version(launch: &MemberLaunch) -> VersionNote {
+    VersionNote::open(&launch.volume)
 }
 
 /// Whether the map's record of commits may be behind. It is on the volume too.
@@ -53,13 +77,15 @@ impl<T: Default + Serialize + DeserializeOwned> Note<T> {
         self.file = file.and_then(|file| file.write_all_at(&BLOCK.encode(value), 0).map(|()| file)).ok();
     }
 
-    pub fn write_durably(&mut self, value: &T) {
+    /// Returns whether it is synced.
+    pub fn write_durably(&mut self, value: &T) -> bool {
         if self.path.exists() {
             self.write(value);
             self.file.take_if(|file| file.sync_data().is_err());
+            self.file.is_some()
         } else {
             // This syncs the folder too.
-            let _ = ebb_files::replace(&self.path, &BLOCK.encode(value));
+            ebb_files::replace(&self.path, &BLOCK.encode(value)).is_ok()
         }
     }
 }
@@ -67,6 +93,18 @@ impl<T: Default + Serialize + DeserializeOwned> Note<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_torn_note_of_a_version_leaves_the_one_before() {
+        for (last, torn) in [(3, "map-version"), (4, "map-version-2")] {
+            let folder = tempfile::tempdir().unwrap();
+            let open = || VersionNote::open(folder.path());
+            assert!((1..=last).all(|version| open().write_durably(version)));
+            assert_eq!(open().read(), last);
+            std::fs::write(folder.path().join(torn), [0xa5; 32]).unwrap();
+            assert_eq!(open().read(), last - 1);
+        }
+    }
 
     #[test]
     fn the_last_value_is_read_back_though_an_earlier_one_was_longer() {

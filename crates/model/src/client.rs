@@ -60,6 +60,10 @@ impl<H: Hardware> World<H> {
         self.after(delay, Event::Request(Request { slot, is_write: true }));
     }
 
+    pub fn read_after(&mut self, slot: u16, delay: Duration) {
+        self.after(delay, Event::Request(Request { slot, is_write: false }));
+    }
+
     pub(crate) fn send_to_primary(&mut self, request: Request) {
         let shard = self.map.sharding().shard_of(request.slot);
         let record = shard.and_then(|shard| self.map.records().nth(shard.0.into()));

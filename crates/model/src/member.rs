@@ -43,6 +43,9 @@ pub struct Member {
     pub commits: BTreeMap<ShardId, Position>,
     pub map_version: u64,
     pub commits_lag: bool,
+    /// What a power cut is sure to leave of `map_version`.
+    pub synced_map_version: u64,
+    pub notes_hang: bool,
     pub disk_free_bytes: u64,
     pub process: Option<Process>,
     pub frozen: bool,
@@ -142,6 +145,8 @@ impl<H: Hardware> World<H> {
                 mark: None,
                 commits: BTreeMap::new(),
                 map_version: 0,
+                synced_map_version: 0,
+                notes_hang: false,
                 commits_lag: false,
                 disk_free_bytes: spec.capacity_bytes,
                 process: None,
@@ -284,7 +289,12 @@ impl<H: Hardware> World<H> {
             Input::Order(session, _) if process.session != Some(session) => {}
             Input::Order(_, Some(order)) => {
                 process.told.note(&order);
+                let to_note = if let Order::NoteVersion(version) = order { Some(version) } else { None };
                 process.core.obey(order);
+                if let Some(version) = to_note.filter(|_| !member.notes_hang) {
+                    member.synced_map_version = member.synced_map_version.max(version);
+                    self.report(id, Report::VersionNoted(version));
+                }
             }
             Input::Order(_, None) => process.session = None,
             Input::Request(request) => process.core.take(0, request.forward(now)),

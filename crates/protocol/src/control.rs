@@ -52,6 +52,8 @@ pub enum Report {
     Gateway(Option<SocketAddr>),
     /// How long it has been waiting for these replicas, or for its own disk, when some wait is [`OVERDUE`].
     Overdue(BTreeMap<MemberId, Duration>),
+    /// Answers [`Order::NoteVersion`], once the note is synced.
+    VersionNoted(u64),
 }
 
 /// What a member can say for its shards at the instant of a ping.
@@ -246,6 +248,8 @@ pub enum Order {
     CommitsRecorded,
     /// How long the leader's oldest commit has waited, if it is slow. It stands until the next such order or session.
     SlowCommit(Option<Duration>),
+    /// The map has reached this version, which the member is to note on its volume at once.
+    NoteVersion(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

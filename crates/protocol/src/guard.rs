@@ -9,6 +9,7 @@ pub enum Guard {
     ThirdKeepsItsEntries,
     DisksConfirmTheMap,
     ProposalsMayHaveServed,
+    ShortEpochsAreNoted,
     CopiesTakeNewIds,
     BootIds,
     ActivationBeforeServing,
@@ -112,13 +113,14 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 106] = [
+    pub const ALL: [Guard; 107] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
         Guard::ThirdKeepsItsEntries,
         Guard::DisksConfirmTheMap,
         Guard::ProposalsMayHaveServed,
+        Guard::ShortEpochsAreNoted,
         Guard::CopiesTakeNewIds,
         Guard::BootIds,
         Guard::ActivationBeforeServing,

@@ -223,7 +223,7 @@ pub struct MapUpdate {
     pub caveats: Vec<(ShardId, Caveat)>,
 }
 
-/// What bears on a shard's witnesses, besides its record.
+/// What bears on a shard's epochs, besides its record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caveat {
     /// Its recorded commit may be of any age, since it may have served while nothing was recorded.
@@ -232,6 +232,9 @@ pub enum Caveat {
     /// Its next primary needs this entry too, after an unaided restart of the quorum.
     MustReach(Position),
     Continued(Continued),
+    /// Its active epoch has too few replicas to outlast an unaided restart, and too few members have noted it yet. No answer
+    /// may rest on it.
+    Unnoted,
 }
 
 /// An era that an unaided restart began. No recovery came between, so earlier copies needn't be set aside for it. Part of

@@ -23,6 +23,8 @@ pub struct Commits {
     /// See [`Caveat::MustReach`].
     pub(crate) must_reach: BTreeMap<ShardId, Position>,
     pub(crate) continued: BTreeMap<ShardId, Continued>,
+    /// See [`Caveat::Unnoted`].
+    pub(crate) unnoted: BTreeSet<ShardId>,
     /// Since when a commit of this session's leader has been slow.
     pub slow_since: Option<Time>,
 }
@@ -58,10 +60,12 @@ impl Commits {
             self.passed_over.remove(&shard);
             self.must_reach.remove(&shard);
             self.continued.remove(&shard);
+            self.unnoted.remove(&shard);
         }
         for (shard, caveat) in caveats {
             match caveat {
                 Caveat::CommitsLag => _ = self.may_lag.insert(shard),
+                Caveat::Unnoted => _ = self.unnoted.insert(shard),
                 Caveat::PassedOver(replica) => self.passed_over.entry(shard).or_default().push(replica),
                 Caveat::Continued(eras) => _ = self.continued.insert(shard, eras),
                 Caveat::MustReach(entry) => _ = self.must_reach.insert(shard, entry),

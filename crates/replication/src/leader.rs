@@ -208,7 +208,9 @@ impl Leader {
             .lease
             .revoked
             .contains(self.term.shard, before.map_or(self.term.epoch, |it| it.position.epoch));
-        (local.lease.holds(local.now) || !Guard::ServingNeedsALease.holds()) && !is_revoked
+        (local.lease.holds(local.now) || !Guard::ServingNeedsALease.holds())
+            && !is_revoked
+            && !local.commits.unnoted.contains(&self.term.shard)
     }
 
     /// How far to commit, when all who take part have synced up to `durable`.
@@ -455,6 +457,10 @@ impl Leader {
             // No append is likely to carry it soon, and only a follower that has heard of it can expose an old disk.
             self.wants_commit_shared |=
                 local.since(std::mem::replace(&mut self.committed_at, local.now)) >= timing::TICK;
+        }
+        // An earlier epoch's requests are settled once this one is noted.
+        if waiters.predate(self.term.epoch) {
+            return;
         }
         // No later epoch can lack what an active one inherited.
         let inherited = if self.epoch.takes_writes() { 0 } else { self.activation.start.index };

@@ -163,7 +163,9 @@ impl<O: Operation> Shard<O> {
         sending::follow_orders(local, &self.record, &record);
         if let Some(active) = &record.active {
             self.promise(local, active.epoch.number);
-            self.settle(local, active.activation, active.epoch.takes_writes());
+            if !local.commits.unnoted.contains(&self.id) {
+                self.settle(local, active.activation, active.epoch.takes_writes());
+            }
             if let Role::Leader(leader) = &mut self.role
                 && leader.term.epoch == active.epoch.number
             {

@@ -139,10 +139,13 @@ impl DeadMachine {
             info!("member {id} is rolled back");
             world.members.entry(id).and_modify(|member| member.disk = disk);
             world.nemesis.losses.may_be_stuck = true;
-            // These notes trail by a second, so only the logs may be left to tell.
+            // Notes that nobody asked for trail by a second, so only the logs may be left to tell.
             if world.env.chance(0.7) {
                 for &(id, version) in &self.map_versions {
-                    world.members.entry(id).and_modify(|member| member.disk.map_version = version);
+                    world
+                        .members
+                        .entry(id)
+                        .and_modify(|it| it.disk.map_version = version.max(it.disk.synced_map_version));
                 }
             }
         }

@@ -11,8 +11,9 @@ use crate::{Broken, Summary, fleet, salvage};
 
 /// These take faults that random runs would hardly ever line up. The tests of `replication`, `director` and `orchestrator` do,
 /// with each guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 14] = [
+pub const STAGED_ELSEWHERE: [Guard; 15] = [
     Guard::ProposalsMayHaveServed,
+    Guard::ShortEpochsAreNoted,
     Guard::ThirdKeepsItsEntries,
     Guard::FinalizeIsSavedFirst,
     Guard::PassesFollowTheExclusion,
@@ -224,6 +225,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::WitnessesReachKnownCommit
         | Guard::ThirdKeepsItsEntries
         | Guard::ProposalsMayHaveServed
+        | Guard::ShortEpochsAreNoted
         | Guard::LearnerAwaitsReplicas
         | Guard::PassesFollowTheExclusion
         | Guard::OnlyReplicasOnDiskVouch

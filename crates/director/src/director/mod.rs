@@ -19,8 +19,9 @@
 //! | `publisher` | What each member is told of the map, and when |
 //!
 //! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
-//! `shards` for what concerns a shard, and `recovery` for a person's decisions.
+//! `shards` for what concerns a shard, `notes` for members' notes of the map's version, and `recovery` for a person's decisions.
 
+mod notes;
 mod recovery;
 mod sessions;
 mod shards;
@@ -73,6 +74,8 @@ pub struct Director {
     met: BTreeSet<MemberId>,
     /// The latest epoch in which any of those knew of a commit, of any shard.
     newest_commit: EpochNumber,
+    /// The highest that any shard has had.
+    version_to_note: u64,
     sessions: BTreeMap<SessionId, MemberId>,
     contenders: BTreeMap<MemberId, Contender>,
     /// To be steered at the next poll.
@@ -102,6 +105,7 @@ impl Director {
             inherited_version: (!map.shards.is_empty()).then(|| map.version()),
             met: BTreeSet::new(),
             newest_commit: 0,
+            version_to_note: 0,
             sessions: BTreeMap::new(),
             contenders: BTreeMap::new(),
             dirty: BTreeSet::new(),
@@ -161,6 +165,7 @@ impl Director {
         if sweeping {
             self.sweep(map);
         }
+        self.gather_notes(map);
         for (member, shard) in self.publisher.publish(self.facts.view(map), &mut self.actions) {
             self.facts.stop_watching(member, shard);
         }

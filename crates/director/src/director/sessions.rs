@@ -61,6 +61,11 @@ impl Director {
                 self.facts.health.note_overdue(self.facts.now, member, waits);
                 self.look_at_overdue.get_or_insert(self.facts.now + OVERDUE_LOOK_GAP);
             }
+            Report::VersionNoted(version) => {
+                if let Some(session) = self.facts.roster.get_mut(member).and_then(|it| it.session.as_mut()) {
+                    session.noted = session.noted.max(version);
+                }
+            }
             Report::Pong(pong) => self.pings.on_pong(member, session, pong),
             // All other news is repeated.
             Report::Shard { shard, epoch, news }
@@ -192,6 +197,8 @@ impl Director {
             read_back: Default::default(),
             copied_bytes: 0,
             weights: 0,
+            asked_to_note: 0,
+            noted: 0,
         };
         let Some(presence) = self.facts.roster.get_mut(member) else { return };
         let (replaced, was_up) = (presence.session.replace(session), presence.is_up());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ebb_protocol::control::{HUNG_DISK, Obstacle, ShardNews};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Epoch;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
@@ -29,6 +30,9 @@ impl Director {
         known.routed_to.take_if(|_| active.is_none());
         if let Some(active) = active.filter(|_| epochs.0 != before.0) {
             known.timeouts = 0;
+            let needs_notes = !active.epoch.takes_writes() && Guard::ShortEpochsAreNoted.holds();
+            known.version_to_note = if needs_notes { map.version() } else { 0 };
+            self.version_to_note = self.version_to_note.max(known.version_to_note);
             known.filled.clear();
             known.clear_faults(|member, fault| match fault {
                 Fault::Unfit => true,

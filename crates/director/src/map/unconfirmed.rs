@@ -2,7 +2,8 @@
 //!
 //! One coordinator's log may have been an old snapshot, so any of the last commits may be lost. But an epoch that took
 //! writes is on disks in three zones. With one of those old and one zone unheard, the third still shows it. A member
-//! that registers has ended every earlier lineage's epochs, so no more can open behind the leader's back.
+//! that registers has ended every earlier lineage's epochs, so no more can open behind the leader's back. An epoch that
+//! only served reads is on fewer disks, but most members have noted the version of a map that has it.
 //!
 //! An epoch that the map lacks stops every shard for `ebb recover`. One that the map has only as a proposal may have been
 //! activated, so its shard's next primary must reach the furthest entry that anyone has of it.
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::control::Registration;
 use ebb_protocol::guard::Guard;
+use ebb_protocol::lease::Weights;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::Continued;
 use ebb_protocol::{DiskId, Lineage, MemberId, ShardId};
@@ -34,13 +36,9 @@ impl ClusterMap {
         unheard.retain(|member, had| {
             answer_of(*member).is_none_or(|(disk, _)| had.is_some_and(|had| had != disk))
         });
-        // An epoch that only served reads may be on no disk at hand. But it had a lease from most members.
-        let weights = self.weights();
-        let may_hide_an_epoch = |old: &MemberId| weights.most(|it| it == *old || unheard.contains_key(&it));
         !self.shards.is_empty()
             && self.records().all(|record| record.active.is_some())
-            && self.share_a_zone(&unheard)
-            && !self.voters.iter().any(may_hide_an_epoch)
+            && !self.may_hide_an_epoch(&unheard)
             && self.member_ids().filter_map(answer_of).all(|(_, version)| version <= self.version)
     }
 
@@ -73,8 +71,19 @@ impl ClusterMap {
             .collect()
     }
 
-    fn share_a_zone<T>(&self, members: &BTreeMap<MemberId, T>) -> bool {
-        BTreeSet::from_iter(members.keys().filter_map(|id| Some(&self.members.get(id)?.spec.zone))).len() <= 1
+    /// Whether an epoch could have served with no trace but on these members, and on one zone's old disks.
+    fn may_hide_an_epoch<T>(&self, unheard: &BTreeMap<MemberId, T>) -> bool {
+        let zone_of = |id: MemberId| Some(&self.members.get(&id)?.spec.zone);
+        let weights = self.weights_of_notes();
+        let has_all_notes = |old| weights.most(|it| zone_of(it) == Some(old) || unheard.contains_key(&it));
+        BTreeSet::from_iter(unheard.keys().copied().filter_map(zone_of)).len() > 1
+            || BTreeSet::from_iter(weights.members().filter_map(zone_of)).into_iter().any(has_all_notes)
+    }
+
+    /// Unlike a lease's, these count leavers, since an exclusion may be among the lost commits.
+    pub(crate) fn weights_of_notes(&self) -> Weights {
+        let members = self.members.iter().filter(|(id, _)| self.may_have_weight(**id));
+        Weights::new(members.map(|(id, it)| (*id, &it.spec.zone)))
     }
 
     pub(crate) fn is_refuted_by(&self, registration: &Registration) -> bool {
@@ -130,7 +139,7 @@ impl ClusterMap {
             && let Some(mut unconfirmed) = self.unconfirmed.take()
         {
             unconfirmed.unheard.remove(&member);
-            self.unconfirmed = Some(unconfirmed).filter(|it| !self.share_a_zone(&it.unheard));
+            self.unconfirmed = Some(unconfirmed).filter(|it| self.may_hide_an_epoch(&it.unheard));
         }
     }
 }

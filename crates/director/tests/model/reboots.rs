@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ebb_director::ClusterMap;
 use ebb_protocol::MemberId;
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::Change;
@@ -328,6 +329,101 @@ fn after_an_unaided_restart_a_proposal_counts_as_if_it_had_served() {
     assert!(keeps_a_write_whose_epoch_is_only_proposed());
     Guard::switch_off(Some(Guard::ProposalsMayHaveServed));
     assert!(!keeps_a_write_whose_epoch_is_only_proposed());
+}
+
+fn zone_mates(cluster: &Cluster, member: MemberId) -> Vec<MemberId> {
+    let zone = |id: &MemberId| &cluster.members[id].spec.zone;
+    cluster.ids().into_iter().filter(|id| zone(id) == zone(&member)).collect()
+}
+
+/// Three zones, and the shard's replicas.
+fn in_three_zones() -> (Cluster, [MemberId; 3]) {
+    let mut cluster = Cluster::new(&[3; 3], 1, MIB);
+    cluster.run_for(seconds(3));
+    let replicas = [0, 1, 2].map(|place| cluster.epochs().next().unwrap().replicas[place].member);
+    (cluster, replicas)
+}
+
+fn is_read_only(cluster: &Cluster) -> bool {
+    cluster.epochs().all(|epoch| !epoch.takes_writes())
+}
+
+/// Stops as soon as it has.
+fn answers_a_read_within(cluster: &mut Cluster, time: Duration) -> bool {
+    cluster.latencies.clear();
+    cluster.read_after(0, millis(0));
+    (0..time.as_micros() / 100).any(|_| {
+        cluster.run_for(Duration::from_micros(100));
+        !cluster.latencies.is_empty()
+    })
+}
+
+/// After a power cut that leaves only the notes which were synced.
+fn may_restart(cluster: &Cluster, map: &ClusterMap, dead: &[MemberId]) -> bool {
+    map.may_restart_unaided(|id| {
+        let disk = map.disks().find(|(spec, _)| spec.id == id && !dead.contains(&id))?.1?;
+        Some((disk, cluster.members[&id].synced_map_version))
+    })
+}
+
+/// A zone goes down, and the other two replicas serve reads. After a power cut one is dead, and the other's zone is rolled
+/// back. Gives whether the quorum would restart from a map without that epoch, and from one that only proposes it.
+fn forgets_a_read_only_epoch() -> [bool; 2] {
+    let (mut cluster, [dead, old, left_out]) = in_three_zones();
+    let before = cluster.map.clone();
+    assert!(may_restart(&cluster, &before, &[dead]));
+    zone_mates(&cluster, left_out).into_iter().for_each(|member| cluster.kill(member));
+    let mut proposing = before.clone();
+    while !is_read_only(&cluster) {
+        proposing = cluster.map.clone();
+        cluster.run_for(Duration::from_micros(100));
+    }
+    assert!(answers_a_read_within(&mut cluster, millis(50)));
+    zone_mates(&cluster, old).into_iter().for_each(|member| cluster.member(member).synced_map_version = 0);
+    [before, proposing].map(|map| may_restart(&cluster, &map, &[dead]))
+}
+
+#[test]
+fn no_unaided_restart_forgets_an_epoch_that_served_reads() {
+    assert_eq!(forgets_a_read_only_epoch(), [false, false]);
+    Guard::switch_off(Some(Guard::ShortEpochsAreNoted));
+    assert_eq!(forgets_a_read_only_epoch(), [true, true]);
+}
+
+#[test]
+fn a_read_only_epoch_waits_for_most_notes_and_gives_way_to_one_that_needs_none() {
+    for (hung, answers) in [(1, true), (2, false)] {
+        let (mut cluster, [primary, _, left_out]) = in_three_zones();
+        for member in zone_mates(&cluster, primary).into_iter().take(hung) {
+            cluster.member(member).notes_hang = true;
+        }
+        let zone = zone_mates(&cluster, left_out);
+        zone.iter().for_each(|member| cluster.kill(*member));
+        cluster.run_for(seconds(10));
+        assert!(is_read_only(&cluster));
+        assert_eq!(answers_a_read_within(&mut cluster, millis(50)), answers);
+        cluster.change_leader();
+        cluster.run_for(seconds(5));
+        assert_eq!(answers_a_read_within(&mut cluster, millis(50)), answers);
+        zone.iter().for_each(|member| cluster.start(*member));
+        assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
+    }
+}
+
+#[test]
+fn a_restarted_map_waits_for_those_who_may_have_the_only_notes() {
+    let (mut cluster, [dead, ..]) = in_three_zones();
+    let late = zone_mates(&cluster, dead);
+    assert!(!may_restart(&cluster, &cluster.map, &late));
+    cluster.ids().into_iter().for_each(|member| cluster.stop(member));
+    cluster.change_leader();
+    cluster.map.restart_unaided(ebb_protocol::lineage::after(0, 0));
+    cluster.change_leader();
+    cluster.ids().into_iter().filter(|it| !late.contains(it)).for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(60));
+    assert!(!cluster.is_readable());
+    late.into_iter().filter(|it| *it != dead).for_each(|member| cluster.start(member));
+    cluster.run_until(Cluster::is_writable);
 }
 
 #[test]

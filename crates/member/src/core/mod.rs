@@ -298,6 +298,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             Order::DrainLeft(left) => {
                 self.removal.note_drain_left(self.node.store_mut(), left, self.pace.share())
             }
+            Order::NoteVersion(version) => self.map_version = self.map_version.max(version),
             Order::Room(shards) => self.note_room(shards),
             Order::VolumeSize(bytes) => self.admission.rooms.volume_size = Some(bytes),
             order => self.node.order(order),

@@ -20,6 +20,8 @@ pub struct Disk {
     /// The highest that the member has heard of.
     pub lineage: Lineage,
     pub map_version: u64,
+    /// What it has told a leader that a power cut will leave of that.
+    pub synced_map_version: u64,
     pub commits_lag: bool,
     pub revoked: Revoked,
 }
@@ -45,6 +47,7 @@ impl Disk {
             quorum_log: QuorumLog::default(),
             lineage: 0,
             map_version: 0,
+            synced_map_version: 0,
             commits_lag: false,
             revoked: Revoked::default(),
         }

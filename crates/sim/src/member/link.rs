@@ -120,7 +120,14 @@ impl World {
         if matches!(order, Order::Room(_)) {
             process.room = order.clone();
         }
+        let to_note = if let Order::NoteVersion(version) = order { Some(version) } else { None };
         process.node.obey(order);
+        if let Some(version) = to_note {
+            process.report(Report::VersionNoted(version), env);
+            self.members
+                .entry(id)
+                .and_modify(|it| it.disk.synced_map_version = it.disk.synced_map_version.max(version));
+        }
     }
 
     pub(super) fn heartbeat(&mut self, id: MemberId) {
