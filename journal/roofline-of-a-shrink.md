@@ -60,6 +60,47 @@ shard whose first request comes a moment later. From 15 members to 9, the time f
 
 JSON payment records moved 0.54 of the bytes of random values, in 0.69 of the time (1.48 s against 2.15, one run each). The line through the two has 0.7 s that doesn't shrink with the tables.
 
+## Alternated with the fourth release
+
+The 30 s above did not recur. The fourth release (`735e710f`, old) and `58298995` (new) ran in turn on one virtual machine with 32 AMD EPYC cores, in the columns' order, with no untimed run first.
+Each had a fresh home on the same disk. All six exited 0 and held every check, with no request failed, uncertain or wrong, and 31,251,000 keys read back.
+
+```sh
+ebb demo -o json --members 90 --to 54 --rate 150000 --read-rate 30000 --data 8GB --warm-up 15s
+```
+
+| | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|---|---|---|---|---|---|
+| **Shrink, s** | 54.79 | 45.33 | 62.93 | 51.20 | 54.37 | 40.63 |
+| Pods deleted, at half the bytes, s | 8.9 | 22.4 | 9.0 | 23.3 | 7.7 | 22.6 |
+| 99% of the bytes, s | | 41.87 | | 46.06 | | 38.72 |
+| Last byte, s | | 42.64 | | 48.39 | | 39.09 |
+| Last `drained`, s | | 42.74 | | 48.43 | | 39.08 |
+| Last `verified`, s | | 44.31 | | 50.25 | | 40.32 |
+| Last `destroyed`, s | | 44.95 | | 50.78 | | 40.46 |
+| Deletion until every shard takes writes, s | 2.00 | 1.76 | 2.01 | 1.59 | 1.47 | 1.41 |
+| Write p50; p99 before the shrink, ms | 22; 53 | 47; 88 | 21; 46 | 31; 52 | 19; 40 | 32; 179 |
+| Write p50 in the shrink's median 5 s, ms | 76 | 123 | 65 | 69 | 67 | 66 |
+| In its last, shorter window | 55 | 791 | 32 | 664 | 91 | 138 |
+| Write p99 in the best 5 s, ms | 78 | 161 | 70 | 96 | 133 | 89 |
+| In the worst apart from the deletion's and the next | 367 | 1,294 | 1,204 | 1,139 | 569 | 541 |
+| In the worst | 1,876 | 1,401 | 1,901 | 1,540 | 1,343 | 1,130 |
+| Moved, GB | 11.42 | 11.46 | 11.64 | 11.47 | 11.53 | 11.47 |
+| The device read; wrote in the shrink, GB | | 27.3; 21.6 | | 28.8; 23.4 | | 26.3; 20.9 |
+| Processor time in the shrink, s | | 803 | | 912 | | 700 |
+| Whole demo: wall time, s | 199 | 215 | 210 | 211 | 207 | 185 |
+| Its processor time, as the host measured it, s | 3,578 | 3,364 | 3,558 | 3,446 | 3,178 | 2,958 |
+| Its cores' wait for the host's (`vcpu_wait_s`), s | 109 | 390 | 182 | 234 | 80 | 53 |
+
+- **The median is 0.83 of the old one,** 45.3 s against 54.8, where the target is a third. The ranges don't overlap. Comparing across machines had suggested 0.57.
+- **All of the gain comes after the deletion:** 18 to 28 s against 46 to 54. The first half of the bytes takes 22 to 23 s against 8 to 9.
+- **Writes are slower before the shrink** in every pair, also in the third, where the new build waited less for the host. Each build runs its own load generator, and [the new one connects differently](load-from-one-address.md). These runs can't tell its share from the servers'.
+- **Latency rises at the end.** Apart from the deletion, each new run's worst p99 is in its last two windows.
+- The host was contended, and unevenly. The whole demo's median processor time lies inside the old range, so it shows no gain.
+
+Why this took 41 to 51 s and not 30 is untraced. The device wrote about the same bytes, but at 460 to 510 MB/s against 700, which would fit a throttled disk. This disk wasn't timed by itself, though,
+and the build differs too, so a slowdown in the code isn't ruled out.
+
 ## Not built
 
 - **Leavers that share their shards.** If all three replicas of a shard left together, only 40% of the shards would be read back, not 78%. That is a quarter of the quick disk's time, and a third at 250 MB/s. But a shrink frees whole hosts, so placement would have to
