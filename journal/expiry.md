@@ -25,6 +25,11 @@ Two histories can't be told apart: the machines were off for a year, or they res
 Acknowledgements could have carried the followers' clocks. But a delayed one gives only a lower bound, a key that is dated too low goes early once the bound improves, and every write would pay.
 A question each second, between members and not shards, gives both bounds. The primary uses its own exact clock while that lies within them.
 
+But it carries each answer forward on its own uptime for up to 5 s, so a shorter jump of that seems to be shared by all three. A sure fix would count a key as gone only once another machine has said that its time has come.
+
+On real processes, 40,000 keys of 2 KiB with caches of 8 MiB went through a split from 16 to 64 shards, a drain from 8 to 5 members and a deletion of every pod. Of 276,000 reads, none found a key gone early or back again, and the
+latest was 5 ms late. With the kernel's boot id replaced for the members of one, two, four and then five zones, as their pods were deleted, none of 306,000 did. Keys were late only from four zones on, by 1.3 s in all.
+
 `ONCE` keeps [its own clock](once.md). A token's window must leave outages out and a key's life must count them, so one number can't do both. A token is a row of its own, and outlives its key.
 
 ## Where the record lives
@@ -57,6 +62,19 @@ In the audit, 158 of 161 watches passed beside a neighbour's write, through its 
 A hand-over made watches pass wrongly: ioredis followed the redirect of a command after `WATCH`, and sent `EXEC` to a gateway that knew of no watch. That was 9 transactions in four hand-overs (`hand_over_drops_a_watch`). A watching connection now
 counts as being in a transaction, and none of 3,350 passed. The script's first version showed nothing, because its clients nearly always slept just before `EXEC`.
 
+That left five faults, which `watch_stays_at_the_old_gateway` shows. In four hand-overs, 15 of 977 transactions passed wrongly before these changes, and none of 940 after.
+
+| Fault | Change |
+| --- | --- |
+| A watch outlasted the 3 s. Its idle connection was closed, or its next read redirected | The connection stays open, and its next request gets an abort or an error |
+| A busy client that had never ended a watch was refused for as long as it stayed busy | It is sealed once the 3 s are over |
+| redis-rs ran a redirected `WATCH` on a connection that it dropped when its map had loaded. Redirecting it to the successor, with no detour, still let 3 pass | `READONLY`, after which it loads the map first |
+| A `WATCH` just after a pilot ran at the old gateway, and its `EXEC` at the new | It is refused. A redirect could let a read overtake it |
+| While redis-rs reconnected, it sent `WATCH` to its standby, and then went back | `READONLY`, if that is the connection's first request |
+
+A connection's callers can't be told apart, so the error may go to another than the one that watches (`shared_client_drops_a_long_watch`). The successor could fail every unwatched `EXEC` from that address and
+library for a while, but nothing bounds that while. It wasn't built.
+
 ## Commands
 
 `INCRBYFLOAT` uses 80-bit floats in software, since with 64 bits and Valkey's format `0.1` would print as `0.10000000000000001`. The slowest input found takes 0.26 ms, so a request may have 1,024.
@@ -65,6 +83,7 @@ counts as being in a transaction, and none of 3,350 passed. The script's first v
 An `MGET` across slots of 30 large values hung at first. The gateway counts a reply as unread until its next write to the socket, and a part that is kept for the join leads to no write.
 
 Django's `set_many` is a `MULTI` across slots. Running its parts separately would be a wrong answer to any client that relies on `MULTI`, so it stays refused.
+Django sends the same bytes as a program that uses redis-py's `pipeline()` to set two balances together, so only a commit across shards would be right.
 
 ## Results
 
@@ -74,7 +93,8 @@ Seven files of Valkey 9.1's own tests, by `regressions/measures/valkey_suite.py`
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 63/101 | 29/31 | 53/63 | 10/46 | 6/21 | 20/40 | 8/84 | 189/386 |
 
-Two fail because `DBSIZE` was one too high, and one on the limit for a key. The rest need a command, a field of `CLIENT INFO`, or a use inside `MULTI` that Ebb lacks.
+Two fail because `DBSIZE` was one too high. It counts an expired key until a record of the clock has passed the end of that key's second, which took 1.2 s, and a flush by scanning doesn't find such a key.
+Both passed in a run whose flushes waited for `DBSIZE` to reach 0. One fails on the limit for a key. The rest need a command, a field of `CLIENT INFO`, or a use inside `MULTI` that Ebb lacks.
 
 The rest is from `regressions/measures/expiry.py`, with release builds and five members on a quiet machine of 32 cores.
 

@@ -1,5 +1,7 @@
 //! Answers the lines that `regressions/wrong/every_library.py` describes, with redis-rs's async client.
 
+use std::time::Duration;
+
 use redis::cluster::ClusterClient;
 use redis::cluster_async::ClusterConnection;
 use redis::{AsyncCommands, RedisResult};
@@ -18,6 +20,15 @@ async fn answer(mut connection: ClusterConnection, action: &str, word: &str) -> 
                 found.push(key?);
             }
             Ok(found.join(" "))
+        }
+        // For `watch_stays_at_the_old_gateway.py`. It changes the key that it watches, and then waits this many milliseconds.
+        "watch" => {
+            let (key, pause) = ("watched", Duration::from_millis(word.parse().expect("it is a number")));
+            redis::cmd("WATCH").arg(key).exec_async(&mut connection).await?;
+            redis::cmd("INCR").arg(key).exec_async(&mut connection).await?;
+            tokio::time::sleep(pause).await;
+            let ran: Option<(u64,)> = redis::pipe().atomic().get(key).query_async(&mut connection).await?;
+            Ok(ran.map_or("aborted", |_| "passed").into())
         }
         _ => redis::cmd("DBSIZE").query_async(&mut connection).await,
     }

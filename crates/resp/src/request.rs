@@ -107,6 +107,10 @@ impl Request {
         matches!(self.work, Work::Scan(_))
     }
 
+    pub fn is_watch(&self) -> bool {
+        matches!(self.work, Work::Watch(..))
+    }
+
     /// Whether it may write anything other than deletions.
     pub fn may_add_data(&self) -> bool {
         self.has_token() || self.calls().iter().any(|call| call.command.may_add_data())

@@ -110,6 +110,16 @@ impl Session {
         self.watches.slots().next().is_some()
     }
 
+    /// Whether a `WATCH` since its last transaction has succeeded.
+    pub fn has_a_live_watch(&self) -> bool {
+        self.watches.has_any_succeeded()
+    }
+
+    /// Has its next transaction abort, if it is watching.
+    pub fn spoil_watches(&mut self) {
+        self.watches.spoil();
+    }
+
     pub fn is_in_a_transaction(&self) -> bool {
         self.transaction.is_some()
     }

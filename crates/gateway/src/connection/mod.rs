@@ -23,6 +23,7 @@ mod succession;
 mod surroundings;
 mod transfer;
 mod waits;
+mod watching;
 
 use std::time::Duration;
 

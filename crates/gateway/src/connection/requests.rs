@@ -65,7 +65,7 @@ impl<S: Socket> Connection<S> {
                     backend.inspect(self.replies.reserve_window(now), inspection)
                 }
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
-                Some(Step::Run(request)) => match self.gate(&request, begins_a_send, backend, came, now) {
+                Some(Step::Run(request)) => match self.decide(&request, begins_a_send, backend, came, now) {
                     Gate::Open if request.needs_a_join() => {
                         let (parts, join) = request.split();
                         self.replies.join(parts.len(), join);

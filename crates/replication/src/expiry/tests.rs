@@ -55,3 +55,13 @@ fn an_outage_counts_only_if_a_machine_has_stayed_up() {
     assert_eq!(primary.log_at(3000, [2990; 3], 0), (1000, 2000, false));
     assert_eq!(primary.log_at(3010, [2990; 3], 0), (1010, 2000, false));
 }
+
+#[test]
+#[ignore = "an open bug: the others' readings are carried forward on the clock that jumped"]
+fn a_short_jump_of_the_primarys_uptime_ages_no_key() {
+    let Primary(local, clock) = &mut Primary::new();
+    let replica = |id| Replica { member: MemberId(id), boot: BootId(1), disk: DiskId(1), full: true };
+    local.now = Time::from_secs(4);
+    let age = clock.read(local, &[0, 1, 2].map(replica)).map(|it| it.now().millis / 1000 - START);
+    assert_eq!(age.unwrap_or(0), 0);
+}
