@@ -132,11 +132,15 @@ impl Situation<'_> {
         if let Some(rival) = self.map.rival.filter(|_| self.is_unrecovered()) {
             let theirs =
                 self.known.holders.iter().filter(|(_, it)| lineage::count_of(it.last.epoch) == rival);
-            return Some(format!(
-                "two recoveries that knew nothing of each other have met, and only one's writes can stay. Those on {} \
-                 are set aside, unless the other recovery's members are switched off and given up",
-                list_members(&Vec::from_iter(theirs.map(|(member, _)| *member)))
-            ));
+            let met =
+                "two recoveries that knew nothing of each other have met, and only one's writes can stay";
+            return Some(match &Vec::from_iter(theirs.map(|(member, _)| *member))[..] {
+                [] => met.into(),
+                theirs => format!(
+                    "{met}. Those on {} are set aside, unless the other recovery's members are switched off and given up",
+                    list_members(theirs)
+                ),
+            });
         }
         if self.is_unrecovered() {
             return Some("the coordinators came back on old disks or were restarted by force, and can't prove the latest state".into());

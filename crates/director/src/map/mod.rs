@@ -74,7 +74,7 @@ pub struct ClusterMap {
     recorded_epochs: BTreeMap<ShardId, EpochNumber>,
     /// Of those in `commits`.
     commit_checksums: BTreeMap<ShardId, Checksum>,
-    /// Of all the epochs that it has had or been shown. `None` until a restart by force.
+    /// Of all the epochs that it has had or been shown. `None` until the quorum is restarted.
     known_counts: Option<BTreeSet<Count>>,
     /// Of the epochs for which the shards were last blanked, if they were another recovery's.
     pub(crate) rival: Option<Count>,

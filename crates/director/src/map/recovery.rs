@@ -79,10 +79,13 @@ impl ClusterMap {
     /// in a member's log also tells how high a version it has seen. The extra leap is for a restart that was lost
     /// before any shard had an epoch from it.
     pub(super) fn leap(&mut self, past: EpochNumber) {
+        // Giving up a replica, or recovering a shard, begins an era above the floor.
+        let latest = self.records().map(shards::latest_epoch).fold(self.epoch_floor, u64::max);
+        let eras = lineage::count_of(self.epoch_floor)..=lineage::count_of(latest);
         self.epoch_floor = (self.version.max(self.epoch_floor).max(past) / LEAP + 2) * LEAP;
         self.version = self.epoch_floor;
         if let Some(known) = &mut self.known_counts {
-            known.insert(lineage::count_of(self.epoch_floor));
+            known.extend(eras.chain([lineage::count_of(self.epoch_floor)]));
         }
     }
 

@@ -11,7 +11,7 @@ use super::{ClusterMap, shards};
 use crate::command::Outcome;
 
 impl ClusterMap {
-    /// At a restart by force, whose founder had last heard of `parent`.
+    /// At a restart of the quorum. Its founder may have heard of a `parent` that its log doesn't show.
     pub(super) fn note_ancestors(&mut self, parent: Lineage) {
         let own = BTreeSet::from_iter(self.records().map(shards::latest_epoch).map(lineage::count_of));
         self.known_counts.get_or_insert_default().extend(own.into_iter().chain(lineage::counts_in(parent)));
@@ -81,6 +81,28 @@ mod tests {
         decide(&mut map);
         show(&mut map, OTHER);
         assert!(map.has_decided_shards());
+    }
+
+    #[test]
+    fn an_unaided_restart_takes_none_of_the_maps_own_eras_for_a_rival() {
+        let mut map = restarted();
+        decide(&mut map);
+        let eras = [0, 1, 2].map(|era| map.epoch_floor + (era << 32));
+        map.shards[0].record.proposed.as_mut().unwrap().epoch.number = eras[2];
+        map.restart_unaided(lineage::after(900 << 32, 0));
+        assert_eq!(eras.map(|it| map.is_unheard_of(it)), [false; 3]);
+        assert!(map.is_unheard_of(OTHER));
+    }
+
+    #[test]
+    fn a_recovery_takes_no_unaided_restart_in_its_log_for_a_rival() {
+        let mut map = ClusterMap::default();
+        let epochs = [16, 32].map(|count| {
+            map.restart_unaided(count << 32);
+            map.epoch_floor
+        });
+        map.restart(32 << 32, Inventory { shards: 1, lineage: 900 << 32, ..Inventory::default() });
+        assert_eq!(epochs.map(|it| map.is_unheard_of(it)), [false; 2]);
     }
 
     #[test]

@@ -47,6 +47,7 @@ impl ClusterMap {
         // A disk that was emptied before an earlier restart still proves nothing.
         unconfirmed.unheard.extend(self.unconfirmed.take().into_iter().flat_map(|earlier| earlier.unheard));
         self.unconfirmed = Some(unconfirmed).filter(|_| Guard::DisksConfirmTheMap.holds());
+        self.note_ancestors(0);
         self.leap(self.records().map(shards::latest_epoch).fold(lineage, u64::max));
         let earlier = std::mem::take(&mut self.continued);
         for record in self.shards.iter().map(|shard| &shard.record) {
