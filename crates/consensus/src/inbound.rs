@@ -21,7 +21,10 @@ impl<M: Machine> Quorum<M> {
             return;
         }
         match &message.body {
-            Body::LogSummary { summary, .. } => self.compare_with_commit(summary.applied),
+            Body::LogSummary { summary, .. } => {
+                self.compare_with_commit(summary.applied);
+                self.survey.hear(now, summary.clone());
+            }
             Body::Checkpoint(checkpoint) => self.compare_with_commit(checkpoint.at),
             _ => {}
         }
@@ -33,10 +36,10 @@ impl<M: Machine> Quorum<M> {
             },
             (Body::WhoAreYou, ..) => self.node.tell(from, Body::IAm(self.node.id())),
             (Body::IAm(node), _, Some(leadership)) if member_of(node) == from => leadership.announce(node),
-            (Body::Ask(question), ..) => self.receive_question(from, question),
+            (Body::Ask(question), ..) => self.receive_question(now, from, question),
             (Body::AskForCheckpoint(theirs), ..) => self.give_checkpoint(from, &theirs),
             (Body::Checkpoint(checkpoint), ..) => self.take_checkpoint(now, checkpoint),
-            (Body::LogSummary { nonce, summary }, Some(rejoin), _) => rejoin.hear(now, nonce, summary),
+            (Body::LogSummary { nonce, summary }, Some(rejoin), _) => rejoin.hear(nonce, summary),
             (Body::Vouch { nonce, fresh }, Some(rejoin), _) => rejoin.vouched(nonce, fresh),
             _ => {}
         }
@@ -60,13 +63,16 @@ impl<M: Machine> Quorum<M> {
         }
     }
 
-    fn receive_question(&mut self, from: MemberId, question: Question) {
+    fn receive_question(&mut self, now: Time, from: MemberId, question: Question) {
         // A working leader vouches instead, which spares everyone an election.
         if self.node.leader().is_none() && self.has_log() {
             self.node.raise_term(question.least_term);
         }
         if let Some(leadership) = self.leadership.as_mut().filter(|_| question.wants_vouch) {
             leadership.vouch_for(&mut self.node, from, question.nonce);
+        }
+        if question.wants_vouch {
+            self.ask_in_return(now);
         }
         self.askers.insert(from, question.nonce);
     }

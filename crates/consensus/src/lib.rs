@@ -120,7 +120,7 @@ pub struct Quorum<M: Machine> {
     disk: Option<DiskId>,
     version: u64,
     asked_for_checkpoint: Time,
-    candidacy: Option<unaided::Candidacy<M>>,
+    survey: unaided::Survey<M>,
     /// The write that made it a sole voter.
     founding_write: WriteId,
 }
@@ -171,7 +171,7 @@ impl<M: Machine> Quorum<M> {
             disk: None,
             version: 0,
             asked_for_checkpoint: now,
-            candidacy: None,
+            survey: Default::default(),
             founding_write: 0,
             member,
             random,
@@ -191,7 +191,7 @@ impl<M: Machine> Quorum<M> {
     fn start_over(&mut self, now: Time, state: Record) {
         self.node.start_over(state, Integrity::Whole);
         self.election = Election::at_start(now, &self.node);
-        self.rejoin = None;
+        (self.rejoin, self.survey) = Default::default();
         self.notice_lost_lead();
     }
 
@@ -296,7 +296,7 @@ impl<M: Machine> Quorum<M> {
             return;
         }
         tracing::info!("this node's log is confirmed, so it takes part again");
-        self.rejoin = None;
+        (self.rejoin, self.survey) = Default::default();
         self.node.integrity = Integrity::Whole;
         self.node.write(Vec::new());
         self.confirming_write = self.node.last_write();

@@ -37,8 +37,6 @@ use crate::{Home, Machine};
 
 const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
 const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
-/// A member that hasn't answered for this long may have gone again.
-const REPLY_LASTS: Duration = Duration::from_secs(3);
 const FIRST_WARNING: Duration = Duration::from_secs(3);
 
 pub(crate) struct Rejoin {
@@ -52,7 +50,6 @@ pub(crate) struct Rejoin {
     /// All of the cluster's members, once the host has said who they are.
     members: Option<BTreeSet<MemberId>>,
     replies: BTreeMap<MemberId, LogSummary>,
-    replied_at: BTreeMap<MemberId, Time>,
     highest_term: u64,
     /// Set once the first round is over.
     new_term: Option<u64>,
@@ -79,7 +76,6 @@ impl Rejoin {
             callers: BTreeSet::new(),
             members: None,
             replies: BTreeMap::new(),
-            replied_at: BTreeMap::new(),
             highest_term: own.term,
             new_term: None,
             floor: None,
@@ -121,11 +117,6 @@ impl Rejoin {
 
     pub fn membership(&self) -> &Membership {
         &self.membership
-    }
-
-    pub fn recent_replies(&self, now: Time) -> impl Iterator<Item = (MemberId, &LogSummary)> {
-        let recent = self.replied_at.iter().filter(move |(_, at)| now < **at + REPLY_LASTS);
-        recent.map(|(member, _)| (*member, &self.replies[member]))
     }
 
     /// Learns whom a sole voter must hear from. An orchestrator that has lost its store lists only the members on
@@ -226,7 +217,7 @@ impl Rejoin {
         }
     }
 
-    pub fn hear(&mut self, now: Time, nonce: u64, summary: LogSummary) {
+    pub fn hear(&mut self, nonce: u64, summary: LogSummary) {
         let was_vouched_for = self.floor.is_some() && self.new_term.is_none();
         if nonce != self.nonce || was_vouched_for {
             return;
@@ -245,7 +236,6 @@ impl Rejoin {
         self.highest_term = self.highest_term.max(summary.term);
         self.named_voters.extend(&summary.named_voters);
         self.has_grown |= summary.has_grown;
-        self.replied_at.insert(member_of(summary.node), now);
         self.replies.insert(member_of(summary.node), summary);
         self.conclude();
     }

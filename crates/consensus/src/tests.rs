@@ -33,6 +33,10 @@ impl Machine for Sum {
     fn members(&self) -> BTreeSet<MemberId> {
         self.target.clone().unwrap_or_default()
     }
+
+    fn may_restart_unaided(&self, _: &BTreeMap<MemberId, Respondent>) -> bool {
+        true
+    }
 }
 
 /// Nodes whose network never fails.
@@ -73,8 +77,21 @@ impl Group {
         assert!(self.leader().is_settled() && self.leader().participants() == voters);
     }
 
+    fn reboot(&mut self, id: u32) {
+        let found = Recovered::read(&self.logs[&MemberId(id)], &[]).unwrap();
+        let node = Quorum::new(self.now, MemberId(id), u64::from(id) + 30, found, 100).unwrap();
+        self.nodes.insert(MemberId(id), node);
+    }
+
     fn run(&mut self) {
-        for _ in 0..500 {
+        self.run_until(500, |_| false);
+    }
+
+    fn run_until(&mut self, most_steps: usize, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..most_steps {
+            if is_done(self) {
+                return;
+            }
             self.now += Duration::from_millis(10);
             for from in Vec::from_iter(self.nodes.keys().copied()) {
                 let node = self.nodes.get_mut(&from).unwrap();
@@ -196,4 +213,39 @@ fn a_log_is_confirmed_only_once_the_disk_says_so() {
     let (now, last) = (group.now, group.node(3).node.last_write());
     group.node(3).handle(now, Input::Written(last));
     assert!(group.node(3).is_confirmed());
+}
+
+#[test]
+fn beside_a_dead_voter_the_best_log_restarts_the_quorum_whether_or_not_its_host_rebooted() {
+    for rebooted in [&[1][..], &[2], &[1, 2]] {
+        let mut group = Group::new();
+        group.ask_for([1, 2, 3]);
+        let laggard = group.nodes.remove_entry(&MemberId(2));
+        group.nodes.remove(&MemberId(3));
+        group.leader().propose((100, None));
+        group.run();
+        group.nodes.extend(laggard);
+        rebooted.iter().for_each(|id| group.reboot(*id));
+        group.run_until(1300, |_| false);
+        assert!(group.leader().lineage() > 0);
+        assert_eq!(group.leader().machine().total, 141);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_seating_a_wiped_voter_needs_no_person() {
+    let mut restarts = 0;
+    for steps in 0..40 {
+        let mut group = Group::new();
+        group.ask_for([1, 2, 3]);
+        group.logs.insert(MemberId(3), Vec::new());
+        group.reboot(3);
+        group.run_until(500, |group| !group.nodes[&MemberId(1)].membership().learners.is_empty());
+        group.run_until(steps, |_| false);
+        (1..=3).for_each(|id| group.reboot(id));
+        group.run_until(1500, |_| false);
+        assert!(group.leader().is_settled() && group.leader().machine().total == 41);
+        restarts += usize::from(group.leader().lineage() > 0);
+    }
+    assert!(restarts > 0, "no cut met the joint change");
 }

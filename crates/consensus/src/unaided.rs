@@ -10,33 +10,78 @@ use std::time::Duration;
 use ebb_protocol::{MemberId, Time};
 
 use crate::log::Integrity;
-use crate::membership::{Membership, NodeId, member_of};
-use crate::message::LogSummary;
+use crate::membership::{Membership, NodeId, member_of, members_of};
+use crate::message::{Body, LogSummary, Question};
+use crate::rejoin::Rejoin;
 use crate::{Machine, Quorum, Respondent};
 
 /// Machines that lost power together don't boot together.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The members that don't vote are asked only from then on, since each must start a node to answer.
 const ASK_EVERYONE_AFTER: Duration = Duration::from_secs(8);
+/// A member that hasn't answered for this long may have gone again.
+const REPLY_LASTS: Duration = Duration::from_secs(3);
+/// Longer than an election takes.
+const ASK_IN_RETURN_AFTER: Duration = Duration::from_secs(2);
+
+/// What a node with no leader has lately heard of the others' logs.
+#[derive(Default)]
+pub(crate) struct Survey<M> {
+    replies: BTreeMap<MemberId, (Time, LogSummary)>,
+    candidacy: Option<Candidacy<M>>,
+}
 
 /// This node has had the best of a leaderless majority of logs for a while.
-pub(crate) struct Candidacy<M> {
+struct Candidacy<M> {
     since: Time,
+    /// Those that have answered. One more may be enough for an election, so the wait then begins anew.
+    voters: BTreeSet<NodeId>,
     /// What it would go on from, once everyone is being asked.
     machine: Option<M>,
 }
 
+impl<M: Machine> Survey<M> {
+    pub fn hear(&mut self, now: Time, summary: LogSummary) {
+        self.replies.insert(member_of(summary.node), (now, summary));
+    }
+
+    /// Besides the voters.
+    fn whom_to_ask(&self) -> impl Iterator<Item = MemberId> {
+        self.candidacy.iter().flat_map(|it| &it.machine).flat_map(|machine| machine.homes().into_keys())
+    }
+}
+
 impl<M: Machine> Quorum<M> {
-    pub(crate) fn consider_unaided_restart(&mut self, now: Time) {
-        let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| rejoin.floor().is_none()) else {
-            return self.candidacy = None;
-        };
-        let own = self.summary();
-        let logs = BTreeMap::from_iter(rejoin.recent_replies(now).chain([(self.member, &own)]));
-        if !is_best_of_a_majority(&own, rejoin.membership(), &logs) {
-            return self.candidacy = None;
+    /// When a node that rejoins has asked. The best log may be on a host that never rebooted, whose node has no other
+    /// reason to ask.
+    pub(crate) fn ask_in_return(&mut self, now: Time) {
+        let is_stuck =
+            self.election.leaderless_since().is_some_and(|since| now >= since + ASK_IN_RETURN_AFTER);
+        if is_stuck && self.rejoin.is_none() && self.membership().votes(self.node.id()) {
+            let mut asked = members_of(self.membership().all_voters());
+            asked.extend(self.survey.whom_to_ask());
+            for member in asked.into_iter().filter(|member| *member != self.member) {
+                self.node.tell(member, Body::Ask(Question { nonce: 0, least_term: 0, wants_vouch: false }));
+            }
         }
-        let mut candidacy = self.candidacy.take().unwrap_or(Candidacy { since: now, machine: None });
+    }
+
+    pub(crate) fn consider_unaided_restart(&mut self, now: Time) {
+        let earlier = self.survey.candidacy.take();
+        self.survey.replies.retain(|_, (at, _)| now < *at + REPLY_LASTS);
+        if self.survey.replies.is_empty() || self.rejoin.as_ref().is_some_and(|it| it.floor().is_some()) {
+            return;
+        }
+        let own = self.summary();
+        let membership = self.rejoin.as_ref().map_or(&own.membership, Rejoin::membership);
+        let others = self.survey.replies.iter().map(|(member, (_, log))| (*member, log));
+        let logs = BTreeMap::from_iter(others.chain([(self.member, &own)]));
+        if !is_best_of_a_majority(&own, membership, &logs) {
+            return;
+        }
+        let voters = BTreeSet::from_iter(logs.values().map(|it| it.node).filter(|it| membership.votes(*it)));
+        let earlier = earlier.filter(|it| it.voters.is_superset(&voters));
+        let mut candidacy = earlier.unwrap_or(Candidacy { since: now, voters, machine: None });
         if now >= candidacy.since + ASK_EVERYONE_AFTER {
             let machine = candidacy.machine.get_or_insert_with(|| self.last_machine());
             let respondent =
@@ -48,9 +93,9 @@ impl<M: Machine> Quorum<M> {
                 );
                 return self.restart_by_force(now, 0, M::restart_unaided);
             }
-            self.rejoin.iter_mut().for_each(|rejoin| rejoin.also_ask(machine.homes().into_keys()));
         }
-        self.candidacy = Some(candidacy);
+        self.survey.candidacy = Some(candidacy);
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.also_ask(self.survey.whom_to_ask()));
     }
 }
 
@@ -65,9 +110,10 @@ fn is_best_of_a_majority(
         2 * voters.iter().filter_map(log_of).filter(|it| it.integrity != Integrity::Lost).count()
             > voters.len()
     };
-    // Only a node that rejoins comes here, so it wins a tie.
+    // A node that rejoins has been asking for longer, so it wins a tie.
     let rank = |it: &&&LogSummary| (it.last, it.integrity == Integrity::Unconfirmed, it.node);
-    own.integrity == Integrity::Unconfirmed
+    own.integrity != Integrity::Lost
+        && membership.all_voters().filter_map(log_of).any(|it| it.integrity == Integrity::Unconfirmed)
         && has_majority(&membership.voters)
         && (!membership.is_joint() || has_majority(&membership.outgoing))
         && membership
