@@ -39,6 +39,11 @@ and nothing can check it. The script now undoes none of 100, and goes on to keep
 A first design kept only the range that the clock had skipped. That is forgotten by a later recovery from no log, which then misses a rival. A list of what is known fails the other way: a member that slept through two
 recoveries, the last from no log, can stop the shards needlessly. Two clocks that are both behind the last known lineage would have given both sides the same epoch numbers, so those get a random count.
 
+An independent test, by a model, found two more needless stops, since the list lacked some of the map's own past. It began only at the first restart by force, so a machine that had died
+between two unaided restarts was a rival to a later recovery (`unaided_restart_passes_for_a_rival.py`). And it lacked the eras that `ebb forget` or one shard's recovery begins, so in a cluster that had
+once been recovered, an unaided restart took live members for rivals. Every restart now starts the list, and every leap adds the eras behind it. That test also showed that blanking the map ends no epoch:
+shards that are serving go on until they need a new one.
+
 The other objection stands for any design. A side that was given up, and is started again apart from the rest with enough members to serve, does serve until it meets them. It sees just what it would if its `--switched-off` had been
 false, which [no system can tell](../fencing.md#what-no-system-can-tell-a-false-switched-off).
 

@@ -1,0 +1,22 @@
+# Gaps in the unaided restart
+
+An independent test, by a model, tried the [unaided restart](../one-dead-machine.md) on real processes under checked load. No run lost a write.
+
+**The best log's host had not rebooted. Fixed.** Two voters of three lost power, and one stayed dead. The leader ran on, and so had a few more entries. Only a node that rejoins asked for the
+others' logs, and it gave way to the longer one, so nothing was served 60 s later. Letting the shorter log restart was considered, but a follower's last entries may be committed, so controllers
+would lose a commit with no old disk. A leaderless voter now asks in return, and writes resume after 13 s (`one_coordinator_reboots_beside_a_dead_one.py`). The wait also begins anew when another
+voter answers, so that a restart doesn't race the election which that allows.
+
+**A restart passed for a rival recovery. [Fixed](old-coordinator-wipes-recovered-quorum.md).**
+
+**Two restarts meet. Open.** A candidate goes by answers of up to 3 s old, so one that is cut off just then restarts alone. If the third voter then boots, the other two restart too. Both lineages
+have the same count, so their maps' versions overlap. When the cut healed, every shard waited for `ebb recover` in 4 runs of 4, whichever lineage won (`two_unaided_restarts_meet.py`). Fresher
+answers would only narrow the window. The members would have to promise a lineage before it is founded, so that the next is above it. That wasn't built.
+
+| Also tried | Result |
+|---|---|
+| The third voter boots 8 to 12 s late, at eight moments | Converged each time, five times by a restart |
+| One voter is dead, and another is a snapshot from 2 s earlier | Went on unaided |
+| One zone of three is away through two power cuts | Reads only, and converged when it returned |
+| A home of each release is upgraded, split, cut with a dead voter, and split again before that returns | No alarm, and nothing set aside |
+| Eight power cuts on ext4, in splits, while the logs are being read | No original passed for a copy |
