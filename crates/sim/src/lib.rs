@@ -20,6 +20,7 @@ mod old_quorum;
 mod operator;
 mod orchestrator;
 mod recovery;
+mod roll_call;
 mod rough;
 mod salvage;
 mod scenario;

@@ -12,6 +12,7 @@ use tracing::info;
 use crate::environment::{Clock, Environment, Site, millis, wall_clock};
 use crate::faults::Moment;
 use crate::operator::{Answer, Caller, OperatorInput};
+use crate::roll_call::RollCalls;
 use crate::scenario::CLUSTER;
 use crate::verdict::require;
 use crate::world::{Event, World};
@@ -23,13 +24,19 @@ pub struct Orchestrator {
     pub store: Vec<Vec<Entry>>,
     pub clock: Clock,
     pub clock_error: SignedDuration,
+    pub roll_calls: RollCalls,
 }
 
 impl Orchestrator {
     pub fn new(env: &mut Environment) -> Orchestrator {
         let clock = Clock::starting(env.now);
-        let mut orchestrator =
-            Orchestrator { core: None, store: Vec::new(), clock, clock_error: SignedDuration::ZERO };
+        let mut orchestrator = Orchestrator {
+            core: None,
+            store: Vec::new(),
+            clock,
+            clock_error: SignedDuration::ZERO,
+            roll_calls: RollCalls::default(),
+        };
         orchestrator.start(env);
         orchestrator
     }
@@ -84,9 +91,9 @@ impl World {
         Some(last_look(self.orchestrator.core.as_ref()?.objects(), request)?.1)
     }
 
-    /// Whether a request that came at that time must still wait for a round of pings.
+    /// Whether a request that came at that time must still wait for a roll call.
     pub fn awaits_last_look(&mut self, request: &Request, came_at: Time) -> bool {
-        self.evidence_for(request) == Some(Evidence::RollCall) && self.awaits_pings(came_at)
+        self.evidence_for(request) == Some(Evidence::RollCall) && self.awaits_roll_call(came_at)
     }
 
     /// For any cluster.
@@ -94,7 +101,7 @@ impl World {
         let now = self.orchestrator.now(&self.env);
         let is_users = matches!(request, Request::User { .. });
         let observed = match self.evidence_for(&request) {
-            Some(Evidence::RollCall) => self.checks.reports.last_answer(),
+            Some(Evidence::RollCall) => self.orchestrator.roll_calls.last_answer(),
             None if !is_users => None,
             _ => self.story.fresh_observation(self.env.now),
         };

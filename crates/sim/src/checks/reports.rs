@@ -31,8 +31,6 @@ const PATIENCE: Duration = millis(1300);
 #[derive(Default)]
 pub struct Reports {
     question: Option<Question>,
-    /// When the latest question that has ended was asked, and its answer if one came.
-    last: Option<(Time, Option<Observation>)>,
     last_awake: BTreeMap<MemberId, Time>,
     untrue_since: BTreeMap<&'static str, Time>,
     converged_at: Option<Time>,
@@ -40,10 +38,6 @@ pub struct Reports {
 }
 
 impl Reports {
-    pub fn last_answer(&self) -> Option<&Observation> {
-        self.last.as_ref()?.1.as_ref()
-    }
-
     pub fn was_awake_since(&self, member: MemberId, since: Time) -> bool {
         self.last_awake.get(&member).is_some_and(|at| *at >= since)
     }
@@ -95,9 +89,7 @@ impl World {
         }
         let caller = Caller::orchestrator(self.env.new_id());
         let leader = self.find_leader(Site::Orchestrator, 0);
-        let unanswered = self.checks.reports.question.take().map(|open| open.asked_at);
-        if let Some(asked_at) = leader.is_none().then_some(now).or(unanswered) {
-            self.checks.reports.last = Some((asked_at, None));
+        if self.checks.reports.question.take().is_some() || leader.is_none() {
             self.check_lagging_claims(None);
         }
         let Some(((leader, _), _)) = leader else { return };
@@ -117,15 +109,6 @@ impl World {
         Vec::from_iter(self.members.keys().copied()).into_iter().for_each(|id| self.note_truth(id));
         let event = Event::Member(leader, None, Input::Admin(caller, AdminRequest::Ping));
         self.env.send_in_order(Site::Orchestrator, Site::Member(leader), (caller.call, true), event);
-    }
-
-    /// Asks, unless a question that was asked since then has ended, and returns whether none has.
-    pub fn awaits_pings(&mut self, since: Time) -> bool {
-        let is_open = self.checks.reports.last.as_ref().is_none_or(|(asked_at, _)| *asked_at < since);
-        if is_open {
-            self.check_status();
-        }
-        is_open
     }
 
     /// After each step of a member.
@@ -159,8 +142,8 @@ impl World {
     pub fn check_answer(&mut self, leader: MemberId, caller: Caller, seen: &Observation) {
         self.check_coordinator(leader);
         self.note_truth(leader);
+        self.orchestrator.roll_calls.take_answer(caller, seen);
         if let Some(truth) = self.checks.reports.question.take_if(|open| open.caller == caller) {
-            self.checks.reports.last = Some((truth.asked_at, Some(seen.clone())));
             self.check_fresh_claims(&truth, seen);
             self.check_hosts_in_maintenance(&truth, seen);
             self.check_lagging_claims(Some(seen));
