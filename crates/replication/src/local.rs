@@ -213,7 +213,10 @@ impl<S: Store, Reply> Local<S, Reply> {
             return kept;
         }
         let is_base = index == self.log(shard).base.index;
+        // An unknown checksum passes every comparison, so this waits for the disk. A stream does so only as it begins.
+        let blocked = self.store.set_blocking(true);
         let entries = self.store.entries(shard, index + u64::from(is_base), 1).unwrap_or_default();
+        self.store.set_blocking(blocked);
         entries.first().map(if is_base { Entry::previous } else { Entry::checksum }).unwrap_or_default()
     }
 

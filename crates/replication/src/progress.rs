@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::log::{Checksum, Entry, Position};
 use ebb_protocol::store::{HELD_LOG_BYTES, Store, held_log_room};
 use ebb_protocol::{BootId, MemberId, Time};
 
@@ -51,6 +51,8 @@ pub(crate) struct Progress {
     in_flight_bytes: usize,
     sent_round: u64,
     sent_committed: u64,
+    /// The end of the last message, whose entry may be only in a file.
+    sent_checksum: Option<(Position, Checksum)>,
     /// The log's end when the stream first reached it.
     caught_up_at: Option<u64>,
     copy_called: Option<Time>,
@@ -83,6 +85,7 @@ impl Progress {
             in_flight_bytes: 0,
             sent_round: 0,
             sent_committed: 0,
+            sent_checksum: None,
             caught_up_at: None,
             copy_called: None,
             backlog_before_copy: None,
@@ -297,11 +300,17 @@ impl Progress {
         let committed = local.committed(self.term.shard);
         (self.stream, self.sent_round) = (Stream::Flowing { sent, may_start_log: false }, round);
         self.sent_committed = committed;
+        let checksum = checksums
+            .at(sent.index)
+            .or_else(|| entries.last().map(Entry::checksum))
+            .or(self.sent_checksum.and_then(|(at, checksum)| (at == sent).then_some(checksum)))
+            .unwrap_or_else(|| local.checksum(self.term.shard, sent.index));
+        self.sent_checksum = Some((sent, checksum));
         let append = Append {
             boot: self.boot,
             previous,
             entries,
-            checksum: checksums.at(sent.index).unwrap_or_else(|| local.checksum(self.term.shard, sent.index)),
+            checksum,
             leads_since: checksums.leads_since,
             committed,
             round,

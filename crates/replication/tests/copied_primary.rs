@@ -161,3 +161,25 @@ fn the_maps_record_of_commits_exposes_a_copy_that_is_the_only_witness() {
     assert!(cluster.activate());
     assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
 }
+
+#[test]
+fn it_is_found_out_by_a_stand_in_whose_log_is_all_in_files() {
+    let (mut cluster, mut copy) = (Cluster::new(), Cluster::new());
+    for cluster in [&mut cluster, &mut copy] {
+        assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(1)));
+        cluster.wait_seconds(1);
+        cluster.store(1).flush(SHARD);
+        assert!(cluster.change_epoch(&[1, 2, 4]) && cluster.state(4).log_only);
+    }
+    assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(2)));
+    [&mut cluster, &mut copy].into_iter().for_each(|cluster| cluster.wait_seconds(1));
+    cluster.store(4).spill_committed_entries();
+    cluster.swap_process(1, &mut copy);
+    cluster.cut_links.extend([(1, 2), (1, 4)]);
+    let ticket = cluster.send(1, Op::Bulk(1));
+    cluster.cut_links.clear();
+    cluster.cut_off.insert(2);
+    assert!(cluster.change_epoch(&[1, 4, 5]));
+    assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(2)), "the increment is lost");
+    assert!(!matches!(cluster.reply(ticket), Some(Outcome::Done(_))));
+}

@@ -409,13 +409,18 @@ impl Store for MemoryStore {
 
     fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {
         assert!(from > self.state(shard).log.base.index, "entries are read above the log's base");
+        if from <= self.state(shard).committed {
+            self.misses.check_spill((from, max_bytes))?;
+        }
         let replica = self.visible.replicas.entry(shard).or_default();
         let entries = replica.entries.iter().skip(replica.offset(from - 1));
         Ok(rules::take_bytes(entries.cloned(), max_bytes, Entry::size))
     }
 
     fn kept_checksum(&self, shard: ShardId, index: u64) -> Checksum {
-        let is_kept = |it: &&Replica| [it.state.log.base.index, it.state.committed].contains(&index);
+        let is_kept = |it: &&Replica| {
+            index == it.state.log.base.index || index == it.state.committed && !it.state.log_only
+        };
         self.visible
             .replicas
             .get(&shard)
@@ -457,6 +462,10 @@ impl Store for MemoryStore {
     fn next_deadline(&self, shard: ShardId) -> Option<u64> {
         let replica = self.visible.replicas.get(&shard)?;
         replica.tree.deadlines.next_from(replica.millis())
+    }
+
+    fn set_blocking(&mut self, blocks: bool) -> bool {
+        std::mem::replace(&mut self.misses.blocks, blocks)
     }
 
     fn take_pending_reads(&mut self) -> Vec<PendingRead> {
