@@ -40,8 +40,18 @@ of a fleet, so threads now start one after another.
 
 That pipeline's test now passes in 13 s with its setup, on a busy machine, where its last pass took 56 s.
 
+## What a second look found
+
+- **A write starved on a busy slot.** It took up its claim at the slot's fence, went back to wait for its read, and was overtaken again. A value too large for the cache is read anew for each copy, so a `DEL` of 8 MiB got no reply in 21 s
+  (`cold_write_starves_on_a_busy_slot`). The claim now stands through that wait, and the slowest of 20 took 0.14 s. Other gateways' writes on the slot wait meanwhile, for the claim's second at most.
+- **A pending checksum passed for an unknown one,** which matches any. So a stand-in whose entries were all in files didn't expose a copied primary, and in the test the members never came to rest. That read now waits, and a stream remembers its last checksum.
+  Retrying each of the dozen comparisons later was the other way. The simulator's entries are never pending, so it could not have found this.
+
+On ext4, with the kernel's cache emptied five times a second, 36,000 commands of pipelines, transactions, `ONCE` and `WATCH`, and four scans, all matched a model through a shrink and a deletion of every pod.
+
 ## What still waits
 
+- A comparison of two logs reads one entry from a file, if it has left memory.
 - `ebb recover` sets a replica aside, or rebuilds one from its log, on the loop.
 - A member that has missed more than three doublings of a shard flushes it on the loop.
 - Lines of the member's own log are written there, to the kernel's cache.

@@ -268,7 +268,10 @@ impl Leader {
         self.overlay.tokens.window = local.once_window;
         let mut view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
         let mut reply = match request.operation.run_once(&mut view) {
-            Err(ReadError::Pending) => return deferred.push(self.defer(local, request)),
+            Err(ReadError::Pending) => {
+                view.postpone();
+                return deferred.push(self.defer(local, request));
+            }
             reply => reply.ok(),
         };
         if let Some(reason) = view.lacks_the_time {

@@ -105,6 +105,7 @@ pub(crate) struct View<'a, S, R> {
     pub is_rehearsal: bool,
     instant: Option<Instant>,
     needs_record: bool,
+    has_met_fence: bool,
     /// Why the operation failed, if that was for want of the time, and not for damage.
     pub lacks_the_time: Option<&'static str>,
 }
@@ -130,6 +131,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             is_rehearsal: false,
             instant: None,
             needs_record: false,
+            has_met_fence: false,
             lacks_the_time: None,
         }
     }
@@ -145,6 +147,13 @@ impl<'a, S: Store, R> View<'a, S, R> {
         let record =
             record.map(|it| self.overlay.clock.record(self.local, (self.shard, &self.epoch.replicas), it));
         (effects, self.receipts, self.observed, record)
+    }
+
+    /// The operation is to run again, once the disk has given what it lacks.
+    pub fn postpone(self) {
+        if self.has_met_fence {
+            self.overlay.fences.restore_claim();
+        }
     }
 
     fn look_up(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
@@ -210,6 +219,7 @@ impl<S: Store, R> operation::Receipts for View<'_, S, R> {
     }
 
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced> {
+        self.has_met_fence = true;
         self.overlay.fences.pass(stamp, copy, serial, self.local.now)
     }
 

@@ -24,6 +24,8 @@ pub(super) struct Fences {
     /// Whatever ran in earlier epochs had arrived by then.
     since: Option<u64>,
     slots: FxHashMap<u16, Fence>,
+    /// By the last copy, with its slot.
+    taken_up: Option<(u16, Claim)>,
 }
 
 #[derive(Default)]
@@ -46,7 +48,9 @@ impl Fences {
     pub fn pass(&mut self, stamp: &Stamp, copy: Serials, serial: u64, now: Time) -> Result<(), Fenced> {
         let (session, since) = (stamp.session.id, *self.since.get_or_insert(serial));
         let Fence { last, last_of_others, claims } = self.slots.entry(stamp.slot).or_default();
-        claims.retain(|claim| now < claim.ends && (claim.session != session || copy.wanted < claim.serial));
+        claims.retain(|claim| now < claim.ends);
+        let own = claims.iter().position(|claim| claim.session == session && claim.serial <= copy.wanted);
+        self.taken_up = own.map(|place| (stamp.slot, claims.remove(place)));
         if claims.iter().any(|claim| claim.session != session && claim.serial < copy.arrived) {
             return Err(Fenced::Waits);
         }
@@ -61,6 +65,13 @@ impl Fences {
         }
         *last = (*last).max((copy.arrived, session));
         Ok(())
+    }
+
+    /// The copy that has just passed must wait for the disk, and would be overtaken again meanwhile.
+    pub fn restore_claim(&mut self) {
+        if let Some((slot, claim)) = self.taken_up.take() {
+            self.slots.entry(slot).or_default().claims.push(claim);
+        }
     }
 }
 
@@ -143,6 +154,19 @@ mod tests {
             assert_eq!(primary.take(id, 7, Serials { wanted, ..copy }), Ok(()));
         }
         assert_eq!(primary.write(1), Ok(()));
+    }
+
+    #[test]
+    fn a_claim_outlasts_its_copys_wait_for_the_disk() {
+        let mut primary = Primary::serving();
+        let first = primary.send();
+        primary.write(1).unwrap();
+        assert_eq!(primary.take(2, 7, first), Err(Fenced::Overtaken));
+        let second = Serials { wanted: primary.next(), ..first };
+        primary.take(2, 7, second).unwrap();
+        primary.fences.restore_claim();
+        assert_eq!(primary.write(1), Err(Fenced::Waits));
+        assert_eq!([primary.take(2, 7, second), primary.write(1)], [Ok(()); 2]);
     }
 
     #[test]
