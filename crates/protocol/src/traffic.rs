@@ -111,3 +111,20 @@ pub fn escaped(bytes: &[u8]) -> String {
     let text = bytes[..bytes.len().min(SHOWN_BYTES)].escape_ascii().to_string().replace(' ', "\\x20");
     if bytes.len() > SHOWN_BYTES { text + "..." } else { text }
 }
+
+/// A client's or library's name as it was given, since tools compare it, unless it isn't printable.
+pub fn shown_name(name: &[u8]) -> String {
+    if name.iter().all(u8::is_ascii_graphic) { String::from_utf8_lossy(name).into() } else { escaped(name) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_name_that_is_not_printable_is_changed() {
+        let name = r"CORP\o'neil".repeat(20);
+        assert_eq!(shown_name(name.as_bytes()), name);
+        assert_eq!(shown_name(b"a b\x1b"), r"a\x20b\x1b");
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ebb_protocol::traffic::{ClientInfo, Findings, Inquiry, SlowRequest, escaped};
+use ebb_protocol::traffic::{ClientInfo, Findings, Inquiry, SlowRequest, shown_name};
 
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
@@ -84,7 +84,7 @@ fn filters(mut words: &[Bytes], asker: u64, mut skips_asker: bool) -> Result<Vec
     let mut filters = Vec::new();
     while let [option, rest @ ..] = words {
         let (option, value) = (excerpt(option).to_ascii_lowercase(), rest.first().ok_or(SYNTAX_ERROR)?);
-        let (text, mut used) = (|field| Filter::Text(field, escaped(value)), 1);
+        let (text, mut used) = (|field| Filter::Text(field, shown_name(value)), 1);
         let filter = match option.strip_prefix("not-").unwrap_or(&option) {
             "skipme" if option == "skipme" && (is(value, "yes") || is(value, "no")) => {
                 (skips_asker, words) = (is(value, "yes"), &rest[1..]);
@@ -103,7 +103,7 @@ fn filters(mut words: &[Bytes], asker: u64, mut skips_asker: bool) -> Result<Vec
                     .iter()
                     .any(|it| is(value, it)) =>
             {
-                Filter::Text(|_| "normal".into(), escaped(value).to_lowercase())
+                Filter::Text(|_| "normal".into(), shown_name(value).to_lowercase())
             }
             "type" => return Err(Reply::error(format!("ERR Unknown client type '{}'", excerpt(value)))),
             "user" if matches!(&value[..], b"default" | b"proxy") => text(|it| it.user.clone()),

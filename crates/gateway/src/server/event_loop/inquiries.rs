@@ -5,7 +5,9 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use ebb_protocol::metrics::RequestTimes;
 use ebb_protocol::operation::Operation;
-use ebb_protocol::traffic::{ClientInfo, Findings, Grouping, Inquiry, SlowRequest, Traffic, escaped};
+use ebb_protocol::traffic::{
+    ClientInfo, Findings, Grouping, Inquiry, SlowRequest, Traffic, escaped, shown_name,
+};
 use ebb_protocol::{ShardId, Time};
 use ebb_resp::Request;
 
@@ -80,8 +82,8 @@ fn describe(Client { connection, charge, .. }: &Client, now: Time) -> Option<Cli
         address: connection.socket.peer_addr().ok()?,
         gateway: connection.socket.local_addr().ok()?,
         user: if session.is_proxied() { "proxy" } else { "default" }.into(),
-        name: session.name().map(escaped),
-        library: session.library().filter(|name| !name.is_empty()).map(escaped),
+        name: session.name().map(shown_name),
+        library: session.library().filter(|name| !name.is_empty()).map(shown_name),
         resp: if session.speaks_resp3() { 3 } else { 2 },
         age_seconds: now.saturating_sub(connection.opened).as_secs(),
         idle_seconds: now.saturating_sub(connection.last_heard()).as_secs(),
@@ -119,7 +121,7 @@ pub(super) fn record(
         command: request.name().to_uppercase(),
         key: key(),
         client: address(),
-        client_name: client.connection.session().name().map(escaped),
+        client_name: client.connection.session().name().map(shown_name),
         primary: map.primary(request.slot()),
         is_served: matches!(reply, Reply::Done(_)),
         times,
