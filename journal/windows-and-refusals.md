@@ -55,7 +55,16 @@ An earlier run gave 14%. It lacked the refusal of what had piled up, and its con
 
 A shrink of 15 members to 9 on two processors, at twice the peak and with every pod deleted, took 21 and 17 s and lost nothing (`shrink_ends_under_overload.py`).
 
+## Slow links
+
+A floor of 64 KiB is 200 KB/s when a write takes 300 ms. So with every link 150 ms slower, a steady 3,000 requests a second of 2 KB were resent 115,111 times, while the members idled (`slow_links_pass_for_an_overload`).
+The floor now carries one and a half times the usual demand, at the present delay up to a second, and nothing was resent. It doesn't rise in a surge, an overload or a held bulk load, where load may be the delay's cause.
+The table above was not measured again. A bulk load on such links is still held to 64 KiB a window.
+
 ## What is missed
+
+**A shrink on two processors at half the peak refuses some requests,** in two runs of three (876 and 1,106 resent; `shrink_ends_under_overload --control`). In the one that we traced, a member served 230 KB/s of the 370 asked for a second,
+and its window had no credit from the deletion of every pod. We don't know why not.
 
 **Where gateways are the bottleneck, or share its processors, small writes miss the four fifths.** With all on two processors, that gave 59%, and was normal within 2 s. Almost nothing was refused: 15,000 requests a second timed out, probably while their new connections waited to be accepted, and the
 pool had no connection for most of the rest. Refusing more wouldn't help. A refusal is a read and a write on a socket, and at an estimated 20 µs against a write's 150, refusing four in five would leave 38%.

@@ -288,10 +288,7 @@ impl Window {
 
     /// Load is not the cause of its silence.
     fn is_stalled(&self, now: Time) -> bool {
-        let (silence, [recent, usual]) = (self.silence(now), &self.demand);
-        self.is_silent(now)
-            && now - silence >= self.overloaded_until
-            && recent.rate(now) <= SURGE * usual.rate(now)
+        self.is_silent(now) && now - self.silence(now) >= self.overloaded_until && !self.is_surging(now)
     }
 
     fn enter(&mut self, id: WindowId, claim: &mut Claim, now: Time) {
@@ -340,13 +337,26 @@ impl Window {
         let reassurance = Duration::from_micros(REASSURANCE.as_micros() as u64 * cost as u64 / load as u64);
         self.slowest_until = self.slowest_until.saturating_sub(reassurance).max(counts_until);
         let scaled = |time: Duration| (load as f32 * TARGET.div_duration_f32(time)) as usize;
-        let by_queue = scaled((2 * queued).max(TARGET / 2)).min(USUAL_LIMIT);
+        let by_queue = scaled((2 * queued).max(TARGET / 2)).min(self.floor(took, now));
         let fitting = scaled(took.max(TARGET / MOST_GROWTH)).max(by_queue).max(1);
         if fitting >= load {
             self.limit = self.limit.max(if is_slowest { fitting } else { 0 });
         } else if !is_retry || 2 * queued > TARGET {
             self.limit = self.limit.min(fitting);
         }
+    }
+
+    /// How far slow answers may narrow it, if they didn't queue. A steady load did not make them slow, so it keeps its rate.
+    fn floor(&self, took: Duration, now: Time) -> usize {
+        if took < TARGET / 2 || now < self.overloaded_until || !self.bulk.is_empty() || self.is_surging(now) {
+            return USUAL_LIMIT;
+        }
+        USUAL_LIMIT.max((SURGE * self.demand[1].rate(now) * took.min(LONGEST_WAIT).as_secs_f32()) as usize)
+    }
+
+    fn is_surging(&self, now: Time) -> bool {
+        let [recent, usual] = &self.demand;
+        recent.rate(now) > SURGE * usual.rate(now)
     }
 
     fn refuses(&mut self, now: Time) -> bool {
