@@ -95,7 +95,7 @@ An installation that never upgrades pays one hash of its program in `ebb up`, a 
 - A late death that is no panic, such as a segmentation fault, looks like a kill, so that machine doesn't fall back. Once the upgrade is at rest, nothing but systemd restarts an agent or a controller.
 - Nothing judges a new gateway by its answers. One that is slow goes to every zone.
 - Every machine fetches from the controllers. For 3,600 machines and 35 MB that is 126 GB, or about 100 s at 10 Gbit/s.
-- A hand-over that begins while a cluster's members restart failed an open scan of node-redis in 3 of 12 tries, and in 1 of 6 with no upgrade. It wasn't traced.
+- A hand-over that begins while a cluster's members restart failed an open scan of node-redis in 3 of 12 tries, and in 1 of 6 with no upgrade. With three scans at once and no restart, 11 failed in 12 hand-overs. Neither was traced.
 - An `ebb rebalance` that comes during a succession moves none of that gateway's clients.
 - By reading: while requests wait for a cluster that is down, the succession lasts, and the gateway's other clusters pass no barrier either.
 - Clients on a member's own port lose their connections with the member.
