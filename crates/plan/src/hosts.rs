@@ -43,8 +43,10 @@ impl<'a> HostNeeds<'a> {
         {
             let name = snapshot.cluster.name();
             let mut world = World::new(&snapshot, pinged.get(name), now);
+            let has_all_copies = world.observation.is_some_and(|seen| seen.short_shards.is_empty());
             for member in world.members.values_mut() {
-                let is_replaced = member.view.is_some_and(|view| !view.up && view.replicas == 0);
+                let is_replaced =
+                    has_all_copies && member.view.is_some_and(|view| !view.up && view.replicas == 0);
                 member.in_maintenance |= member.host.is_some_and(|host| may_stop(host, now)) && !is_replaced;
             }
             let problem = maintenance::problem(&world).filter(|_| Guard::HostsAreSparedTogether.holds());

@@ -29,6 +29,11 @@ fn no_write_is_lost_when_two_coordinators_come_back_on_old_logs() {
 }
 
 #[test]
+fn a_host_is_not_spared_while_shards_lack_its_member_that_is_down() {
+    assert_eq!(ebb_sim::run(4101170).err(), None);
+}
+
+#[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
     for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
         (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
