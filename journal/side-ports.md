@@ -21,10 +21,20 @@ Other gateways must know those ports. A field in the map would have gone through
 
 ## Telling clients at one address apart
 
-The ports are there three times, and the endpoint deals new clients into the three groups. A client's map names only its group's ports, so every node knows the group, and ranks gateways by it too.
+The ports are there three times, and the endpoint at first dealt new clients into the three groups. A client's map names only its group's ports, so every node knows the group, and ranks gateways by it too.
 That works only for a library that forgets its seed, so the others still share one gateway for each address. redis-py with `dynamic_startup_nodes=False` changes its ports with each map.
 
 Dealing only as many groups as the cluster then used seemed tidier. But clients that connected to 5 members were all in one, and the new hosts took 0 of 19,530 requests.
+
+**Dealing was withdrawn, since it gave wrong answers.** With `dynamic_startup_nodes=False`, a map that another thread loaded sent the end of a pipeline to another port: 10 of 40 pipelines lost their order, with a load
+each 20 ms (`static_seed_splits_a_pipeline`). A scan that was open failed too. Remembering the group for each connection was built, and gained nothing: the blocking client connects anew for each map, and so looks exactly like a new client.
+Every client that starts at a main port is now in the first group, so `ebb rebalance` again can't part the clients at one address. The other twenty ports are still bound, and should go or be given a use.
+
+## Scans in a hand-over
+
+redis-py takes its pages from the ten ports in turn, and asks only for the first again if it fails. A sealed gateway closed each connection that had been unused for a second, which became ten times as easy. The asyncio client
+notices that only when its loop runs, so a busy one sent its next page into a closed connection (`seal_closes_a_scans_connections`). A pool's connections now stay open while any from their address has had a page within 5 s.
+A scan that outlasts the seal still fails when the host goes off.
 
 ## Results and costs
 
@@ -33,7 +43,7 @@ One run each, with debug builds on a busy machine.
 | | Before | After |
 | --- | --- | --- |
 | 300 reads at once | Fail beyond 100 | None fails |
-| Requests at new hosts after `ebb rebalance`, from four clients at one address | None | 784 of 1,737 |
+| Requests at new hosts after `ebb rebalance`, from four clients at one address | None | 784 of 1,737, while clients were dealt |
 | An idle client's next call after its sealed gateway lost power, blocking and asyncio | 5.1 s | 10.1 and 25.3 s with one standby for each port; 5.1 and 5.3 s with three (kept) |
 
 redis-py asks its nodes for a map in random order, and each port of a dead machine costs it 5 s. With three standbys, 9 of the 39 that it may ask are dead, so about one such client in four still waits longer than before.

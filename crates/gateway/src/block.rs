@@ -4,7 +4,7 @@
 //! with a fixed part of the slots. Such a *side port* carries any key, as the main port does, but scans and counts only its own slots.
 //! All ten are one process, so a pipeline that is split between them still meets a fault as a whole.
 //!
-//! A block has them three times over, once for each *group*. The endpoint deals new clients into groups, and a client's map
+//! A block has them three times over, once for each *group*. A client's group is that of the port that it starts from, and its map
 //! names only its group's ports. So any node that it asks knows its group, and the groups at one address can have different gateways.
 //!
 //! A gateway has a block exactly if its main port is a multiple of [`BLOCK_PORTS`].

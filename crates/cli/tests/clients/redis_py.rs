@@ -108,7 +108,10 @@ fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
             let nodes = crate::gateways::first_range(&mut redis_py, &[1, 10]);
             // Its main port, or the first side port of a group.
             let ports = [0, 1, 11, 21].map(|offset| endpoint.port() + offset);
-            nodes[1..].iter().any(|node| ports.contains(&node.port())).then_some(())
+            nodes[1..]
+                .iter()
+                .any(|node| node.ip() == endpoint.ip() && ports.contains(&node.port()))
+                .then_some(())
         });
         assert!(!map_at(&mut log_in(address, &url)).contains(&endpoint));
     }

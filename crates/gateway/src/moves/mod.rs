@@ -23,7 +23,6 @@ use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun};
 use self::predecessors::Predecessors;
 pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
-use crate::block::GROUPS;
 use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
@@ -49,7 +48,6 @@ pub struct Moves {
     is_handing_over: bool,
     /// Another process has some of this gateway's connections, so no barrier is passed. Its asker repeats it.
     pub(crate) is_divided: bool,
-    next_group: u8,
 }
 
 /// What is to be done now. The barriers are for this gateway's connections.
@@ -72,7 +70,6 @@ impl Moves {
             introduce_at: None,
             is_handing_over: false,
             is_divided: false,
-            next_group: 0,
         }
     }
 
@@ -111,15 +108,6 @@ impl Moves {
 
     pub fn is_being_handed_over(&self, client: Source, now: Time) -> bool {
         self.predecessors(client, now).values().any(|tie| matches!(tie, Tie::Notifying | Tie::Redirecting))
-    }
-
-    /// The [group](crate::block) for a client that has none. One that always asks its seed may be loading the map that a
-    /// hand-over has told it to, and must then go where it is awaited.
-    pub fn deal(&mut self, client: Source, now: Time) -> u8 {
-        let moving = (0..GROUPS).find(|&group| self.is_being_handed_over(Source { group, ..client }, now));
-        let group = moving.unwrap_or(self.next_group % GROUPS);
-        self.next_group = group + 1;
-        group
     }
 
     /// The gateways that may have earlier requests of the client. If a connection `is_new` and belongs elsewhere, it may

@@ -17,12 +17,12 @@ use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
+use super::Entrance;
 use super::contacts::Contacts;
 use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
 use super::view::{KeyCount, Outlook};
-use super::{Entrance, Role};
-use crate::block::{SidePort, begins_a_block};
+use crate::block::SidePort;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
 use crate::ranking::Source;
@@ -195,11 +195,7 @@ impl Server for Front<'_> {
     }
 
     fn topology(&self) -> Topology {
-        let (Service { contacts, map, .. }, mut viewer) = (self.service, self.viewer);
-        let is_new = viewer.side_port.is_none() && contacts.role == Role::Endpoint;
-        if is_new && viewer.is_shown_side_ports() && begins_a_block(contacts.address.port()) {
-            viewer.source.group = contacts.post.moves(|moves, now| moves.deal(viewer.source, now));
-        }
+        let (Service { contacts, map, .. }, viewer) = (self.service, self.viewer);
         map.gateway_for(viewer.source).inspect(|gateway| contacts.sightings.note_named(*gateway));
         let spares = viewer
             .may_know_spare_nodes()

@@ -51,7 +51,7 @@ impl Viewer {
         Self { source, side_port, fallback }
     }
 
-    /// No other library needs several nodes. And one that asks its seed again would be dealt into another group.
+    /// No other library needs several nodes.
     pub fn is_shown_side_ports(self) -> bool {
         self.fallback == Fallback::StandbyAndEndpoint
     }
