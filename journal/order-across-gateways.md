@@ -26,13 +26,13 @@ those requests, and answers. A client is an address and a library's name, which 
 | Those that say that they serve an address which belongs elsewhere | Right, except while a change is still spreading |
 | **Those, and for 3 s after a change the address's former gateway** | Kept. Where all clients are at their own gateways, nothing is sent |
 
-A connection asks at its first request, after half a second of silence, and for each read during a hand-over, since ioredis then moves one slot at a time. A request that is still behind at the end of its
+A connection asks at its first request, after half a second of silence, and for each read during a hand-over, since a client may then move one slot at a time. A request that is still behind at the end of its
 patience gets `UNCERTAIN not run`. A gateway counts as dead if it refuses a connection, or has said nothing for 5 s.
 
 ## Redirect only one send
 
 The barrier can't help a request that was redirected, since that reaches the new gateway behind a later one. So the hand-over now makes the client move by itself: it redirects one send, the *pilot*, at which the client loads a map.
-The new gateway knows the pilot by its digests, and runs it at once. The old one then runs everything else that it is sent. That the pilot came also proves that it was no part of a longer pipeline. If it doesn't come within a second, the rest is redirected, as before.
+The new gateway knows the pilot by its digests, and runs it at once. The old one then runs everything else that it is sent. That the pilot came also proves that it was no part of a longer pipeline. If a long one doesn't come within a second, the rest is redirected, as before.
 
 | Option | Verdict |
 | --- | --- |
@@ -62,15 +62,39 @@ All three were rejected on paper. redis-rs needed one new fact about a library: 
 | node-redis | 0 | 19, all scans |
 | valkey-glide | 0 | About 7, which were timeouts where they were looked at |
 
-In the one case, a single write ran after the next 16 of its key, and the other seven keys were right. That client was taking about 20 ms for each turn of its event loop. No trace was being kept, and the cause isn't known.
+In the one case, a single write ran after the next 16 of its key, and the other seven keys were right. That client was taking about 20 ms for each turn of its event loop. No trace was being kept, but [stalls](#stalls) give the same pattern every time.
 
 Five other runs ended early, because ioredis's stream took over 20 s for its 1,000 writes. Three of the four above therefore waited up to 120 s for it, and it always went on.
+
+## Stalls
+
+A write that is sent after the pilot, and before the client has read the pilot's `MOVED`, is alone at the old gateway. ioredis keeps one array for a range's slots, so that `MOVED` moves all of them at once. Any timer that then
+had the straggler redirected put it behind everything since. `stalls_reorder_a_moving_stream` stops one process at that moment. The table counts replies out of order in one run of each, of about 1,000.
+
+| Who is stopped | The timer that ran out | Before | After |
+| --- | --- | --- | --- |
+| Nobody | | 0 | 0 |
+| The client for 2 s, before its pilot | 1 s until an unused connection is closed | 3 | 0 |
+| The client for 0.45 s, then the old gateway for 0.3 s | 300 ms of silence, taken to mean that it had moved | 7 | 0 |
+| The same for 1.2 s | 1 s for the pilot to come | 8 | 0 |
+| The old gateway, or the new one, for 1.3 s | The same | 35, 29 | 0 |
+| Those for 3.8 and 3.5 s | Also the cut-off at 3.25 s | 98, 28 | 0, and one `UNCERTAIN not run` |
+
+The first guess was that stragglers came while the client loaded its map. A test built on that passed without any fix, which led to the shared array.
+
+**The rule now: a connection that has had its pilot gets no second redirect while its client may be moving.** Its requests run at the old gateway until the cut-off, and are refused after it. Silence ends nothing. Only a client that has
+gone on sending for 1.5 s, with each pause counted as 50 ms at most, is taken to be loading no map. That is for ioredis, node-redis and redis-rs, which are known to load one at a redirect. Others keep the short timers, since they might
+never move, and would get errors. The price: a host with a busy ioredis client is safe to stop only after the cut-off, at about 3.6 s where it was 2.1 to 2.5 s. A read outside a hand-over costs one more branch.
 
 ## What is left
 
 - A pipeline that takes over 2 s to split looks exactly like an idle client, which no seal can wait for.
 - A request that is still in the network, or in a gateway that has been frozen for over 5 s, can be overtaken. To the new gateway that looks exactly like a client which sent nothing, or a gateway which died.
-- A client that takes over a second to follow its pilot gets plain redirects.
+- A pilot of over 64 requests that doesn't come within a second, with another long send behind it. In one history those are a pipeline that the network cut between two requests, whose client resends nothing until it has every redirect.
+  In the other they are two bursts, and somebody stood still. The bytes are the same, and the rest is redirected unless the connection was seen to be a stream. Refusing it would keep the order, and fail healthy pipelines.
+  The same goes for a send of redis-rs with several requests, after 300 ms. Neither was provoked.
+- A client that stands still from before its pilot until the cut-off looks like an idle one, and its connection is closed.
+- By the source, a client that loads a map on a timer while its pilot is on the way can overtake that. It wasn't provoked.
 - node-redis ties a scan to its node, and fails it when that node leaves its map. No reply avoids that but a false last page, which would make another library miss keys silently.
 
 ## Cost

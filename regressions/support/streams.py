@@ -1,4 +1,6 @@
-"""Shared by the scenarios in which default redis-rs clients, which await no write, are handed over to their standby."""
+"""Shared by the scenarios in which default clients, which await no write, are handed over to their standby."""
+
+import re
 
 from harness import *
 from stock_clients import PROGRAMS
@@ -15,6 +17,11 @@ class Streams:
             for path in lab.home.glob("hosts/*/gateway/served.json")
         }
         self.host, self.standby = (hosts[node[1]] for node in self.ask("SLOTS")[0][2:])
+        self.ports = {host: port for port, host in hosts.items()}
+
+    def pid(self, host: str) -> int:
+        """Of its gateway."""
+        return int(re.findall(r"pid=(\d+)", subprocess.getoutput(f"ss -Hltnp sport = {self.ports[host]}"))[0])
 
     def ask(self, what: str) -> list:
         client = Client(self.url)

@@ -118,6 +118,7 @@ pub struct Introduction {
 struct Progress {
     stage: Stage,
     next_map: Choice,
+    has_just_scanned: bool,
     /// When it was last introduced, and as what.
     introduced: (Time, Tie),
 }
@@ -169,8 +170,12 @@ impl HandOver {
             to,
             detour,
             is_seal,
+            spares_pools: false,
         };
-        let of_client = |progress: &Progress| order(progress.stage, progress.next_map);
+        let of_client = |progress: &Progress| Order {
+            spares_pools: progress.has_just_scanned,
+            ..order(progress.stage, progress.next_map)
+        };
         Plan {
             orders: self.clients.iter().map(|(client, progress)| (*client, of_client(progress))).collect(),
             others: (is_seal && self.has_begun).then(|| order(Stage::Drain, Choice::default())),
@@ -243,7 +248,15 @@ impl HandOver {
         let known =
             self.clients.get(&client).filter(|known| known.next_map == next_map).map(|it| it.introduced);
         let current = known.filter(|&(at, was)| was == tie && now < at + INTRODUCE_EVERY);
-        self.clients.insert(client, Progress { stage, next_map, introduced: current.unwrap_or((now, tie)) });
+        self.clients.insert(
+            client,
+            Progress {
+                stage,
+                next_map,
+                has_just_scanned: outstanding.has_just_scanned,
+                introduced: current.unwrap_or((now, tie)),
+            },
+        );
         let nodes = next_map.nodes().into_iter().chain([from]).filter(|_| current.is_none());
         let letters = nodes.map(|to| Letter { from, to, message: Message::Introduction { client, tie } });
         letters.map(|letter| Introduction { letter, is_first: known.is_none() }).collect()

@@ -84,7 +84,7 @@ async def work(client, way, worker):
             try:
                 got = await client.count(way, keys) if keys else [len(set(await client.scan()))]
             except Exception as error:
-                report(worker=worker, error=repr(error)[:200], calls=calls)
+                report(worker=worker, error=f"{type(error).__name__}: {error}"[:200], calls=calls)
                 break
             if got != (wanted or [int(scanned)]):
                 report(worker=worker, got=got[:8], wanted=wanted[:8], calls=calls)

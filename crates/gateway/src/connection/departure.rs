@@ -17,8 +17,14 @@ use super::{Connection, Socket};
 const HAS_FOLLOWED: Duration = Duration::from_millis(300);
 /// Some clients ask for notices and ignore them.
 const IGNORES_ITS_NOTICE: Duration = Duration::from_secs(1);
-/// A client that still sends requests this long after its pilot has loaded no map.
+/// A client that goes on sending for this long after its pilot is loading no map.
 const TO_LOAD_A_MAP: Duration = Duration::from_millis(500);
+/// The same for a library that is known to load one. ioredis may first wait a second for a node that doesn't answer.
+const TO_LOAD_A_SURE_MAP: Duration = Duration::from_millis(1500);
+/// The rest of a longer pause doesn't count towards those, since the client or the gateway may have stood still.
+const LONGEST_COUNTED_PAUSE: Duration = Duration::from_millis(50);
+/// Less than any segment, so the network has not cut it from something longer.
+pub const WHOLE_SEND_BYTES: usize = 512;
 /// A notice ends some clients' scans, so it waits this long for one to finish.
 const TO_END_A_SCAN: Duration = Duration::from_millis(650);
 /// A scan that asks for no page for this long has stopped, or goes on over another connection.
@@ -34,6 +40,8 @@ const MOST_KEPT_BYTES: usize = 128 << 10;
 const TO_READ_REPLIES: Duration = Duration::from_millis(100);
 /// A sealed connection is closed after this long unused. Left open, it would hang once the machine is off.
 const KEPT_IDLE: Duration = Duration::from_secs(1);
+const MAY_STAND_STILL: Duration = Duration::from_secs(3);
+const KEPT_FOR_A_SCAN: Duration = Duration::from_secs(5);
 
 /// How far the hand-over of one client address has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +68,8 @@ pub struct Order {
     pub detour: Option<SocketAddr>,
     /// The gateway is being sealed, and so its machine may go off.
     pub is_seal: bool,
+    /// The next page of a scan may come over any connection of a pool, and isn't asked for again if that fails.
+    pub spares_pools: bool,
 }
 
 /// What a hand-over may still have to wait for, of one connection or of any among several.
@@ -75,6 +85,7 @@ pub struct Outstanding {
     pub is_unsettled: bool,
     /// It is still scanning or following a redirect, or it has had none and may not know that the gateway is going.
     pub is_lingering: bool,
+    pub has_just_scanned: bool,
 }
 
 impl Outstanding {
@@ -84,6 +95,7 @@ impl Outstanding {
         self.may_write |= other.may_write;
         self.is_unsettled |= other.is_unsettled;
         self.is_lingering |= other.is_lingering;
+        self.has_just_scanned |= other.has_just_scanned;
     }
 }
 
@@ -94,8 +106,8 @@ pub(super) enum State {
     Draining(Time),
     /// Its [pilot](crate::moves) is on its way, and later requests wait.
     Piloting,
-    /// Its pilot ended then. Requests run, until the client has loaded a map.
-    Following(Time),
+    /// Its pilot has ended. Requests run, until the client has loaded a map.
+    Following,
     /// Part of its pipeline may have run, and the rest can't.
     Refusing,
     Sealed,
@@ -112,6 +124,11 @@ pub(super) struct Pilot {
     pub is_cut_short: bool,
     /// Its number, and when it was announced.
     pub sent: Option<(u64, Time)>,
+    pub is_before_a_short_send: bool,
+    /// It never came, and its client may await the replies that follow, so the rest is redirected too.
+    pub began_a_pipeline: bool,
+    /// How long the client has gone on sending since it ended.
+    busy_for: Duration,
 }
 
 pub(super) struct Departure {
@@ -190,7 +207,7 @@ impl<S: Socket> Connection<S> {
             departure.state = if departure.was_served { State::Draining(now) } else { State::Sealed };
         }
         departure.state = match departure.state {
-            State::Following(since) if now >= since + TO_LOAD_A_MAP || stage == Stage::CutOff => {
+            State::Following if self.loads_no_map(&departure) || stage == Stage::CutOff => {
                 State::Draining(now)
             }
             State::Piloting if stage == Stage::CutOff && self.has_no_backlog() => State::Sealed,
@@ -209,7 +226,7 @@ impl<S: Socket> Connection<S> {
             && self.replies.output.is_empty()
         {
             departure.delivered_at.get_or_insert(now);
-        } else if matches!(departure.state, State::Following(_)) {
+        } else if departure.state == State::Following {
             departure.delivered_at = None;
         }
         self.departure = Some(departure);
@@ -239,7 +256,12 @@ impl<S: Socket> Connection<S> {
                 Duration::ZERO
             }
             State::Draining(_) => self.pauses.closing_silence(),
-            State::Piloting | State::Following(_) => self.pauses.closing_silence().max(HAS_FOLLOWED),
+            // Silence can't tell a client that has moved from one that stands still, and will send more here.
+            State::Piloting | State::Following if self.is_loading_a_map(departure) && !self.is_ending => {
+                return None;
+            }
+            State::Refusing if self.is_loading_a_map(departure) && self.may_be_a_stream() => Duration::ZERO,
+            State::Piloting | State::Following => self.pauses.closing_silence().max(HAS_FOLLOWED),
             State::Refusing => self.pauses.closing_silence().max(LONGEST_QUIET),
         };
         if self.is_readable && !self.is_ending || !self.has_no_backlog() {
@@ -290,6 +312,29 @@ impl<S> Connection<S> {
     /// The libraries that never time out share one connection to a node, so a redirect makes them close no other.
     pub(super) fn is_its_clients_only(&self) -> bool {
         self.session.library().is_some() && !self.library.times_out
+    }
+
+    fn loads_no_map(&self, departure: &Departure) -> bool {
+        departure.pilot.busy_for
+            >= if self.is_its_clients_only() { TO_LOAD_A_SURE_MAP } else { TO_LOAD_A_MAP }
+    }
+
+    /// Its next request may go to the successor at any moment, and would overtake one that is redirected now.
+    pub(super) fn is_loading_a_map(&self, departure: &Departure) -> bool {
+        let Pilot { sent, began_a_pipeline, .. } = departure.pilot;
+        self.is_its_clients_only() && sent.is_some() && !began_a_pipeline && !self.loads_no_map(departure)
+    }
+
+    /// Due before `count` bytes are added to those that have been read.
+    pub(super) fn note_read_in_departure(&mut self, count: usize, now: Time) {
+        let Some(Departure { pilot, state, .. }) = self.departure.as_deref_mut() else { return };
+        let pause = now.saturating_sub(self.last_read);
+        if pilot.end == Some(self.bytes_read) {
+            pilot.is_before_a_short_send = count <= WHOLE_SEND_BYTES && self.pauses.show_a_stream();
+        }
+        if pilot.sent.is_some() && *state != State::Piloting {
+            pilot.busy_for += pause.min(LONGEST_COUNTED_PAUSE);
+        }
     }
 
     /// No more of its requests can start.
@@ -352,6 +397,7 @@ impl<S> Connection<S> {
             may_write,
             is_unsettled: !is_settled && !is_redirected,
             is_lingering: self.is_scanning(now) || !(is_settled && is_redirected),
+            has_just_scanned: self.replies.open_scan.is_some_and(|(_, at)| now < at + KEPT_FOR_A_SCAN),
         }
     }
 
@@ -364,8 +410,13 @@ impl<S> Connection<S> {
             let is_unused = self.is_idle() && !self.is_readable && now >= self.last_heard() + kept;
             let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
             // A client that has moved may keep it for its standby, and would find it closed only in its next hand-over.
-            let is_spare = departure.is_redirected && !departure.order.is_seal;
-            departure.state == State::Sealed && is_due && is_unused && !is_spare
+            let is_spare = departure.is_redirected && !departure.order.is_seal
+                || departure.order.spares_pools && self.library.is_pooled;
+            // A busy client may only be standing still. It would resend on a closed connection, behind its later requests.
+            let may_wake = self.is_its_clients_only()
+                && self.may_send_a_pilot(departure)
+                && self.last_read + MAY_STAND_STILL > departure.ordered_at;
+            departure.state == State::Sealed && is_due && is_unused && !is_spare && !may_wake
         })
     }
 }

@@ -10,7 +10,7 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
 use super::arrival::{Standing, digest};
-use super::departure::{Departure, Order, Pilot, STREAM_AFTER, Stage, State};
+use super::departure::{Departure, Order, Pilot, STREAM_AFTER, Stage, State, WHOLE_SEND_BYTES};
 use super::{Backend, Connection};
 use crate::moves::PilotIs;
 
@@ -20,11 +20,17 @@ const NO_SUCCESSOR: &[u8] =
     b"-UNCERTAIN not run: this gateway's host is retired or in maintenance, or its network is failing; `ebb endpoint` names another\r\n";
 const OUT_OF_TURN: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: another gateway may still have earlier requests from this client\r\n";
-/// Less than any segment, so the network has not cut it from something longer.
-const WHOLE_SEND_BYTES: usize = 512;
+const TOO_LATE: &[u8] =
+    b"-UNCERTAIN not run, though later requests may have: the gateway was sealed before this client had loaded its next map\r\n";
+/// The network seldom cuts a pipeline between two requests, and hardly ever after so few.
+const SHORT_PILOT: usize = 64;
 const LONGEST_PILOT: usize = 4096;
 /// A lone pilot that hasn't been sent again by then is part of a pipeline.
 const TO_RESEND: Duration = Duration::from_millis(300);
+/// A client that hasn't sent its pilot again by then may follow no redirects, or await more replies first.
+const TO_FOLLOW: Duration = Duration::from_secs(1);
+/// One that is sure to send it is waited for to the end of the hand-over.
+const TO_FOLLOW_SURELY: Duration = Duration::from_millis(3500);
 const LOOKS: std::ops::Range<Duration> = Duration::from_millis(1)..Duration::from_millis(10);
 /// The end of a client's patience, which is kept for a reply to reach it.
 const TO_REPLY: Duration = Duration::from_millis(300);
@@ -124,7 +130,11 @@ impl<S> Connection<S> {
             return gate;
         }
         match departure.state {
-            State::Serving | State::Following(_) | State::Draining(_) => Gate::Open,
+            State::Serving | State::Following | State::Draining(_) => Gate::Open,
+            State::Sealed if self.is_loading_a_map(departure) => {
+                backend.metrics().cluster_down += 1;
+                Gate::SendAway(Bytes::from_static(TOO_LATE))
+            }
             State::Refusing => {
                 backend.metrics().cluster_down += 1;
                 Gate::Refuse
@@ -143,18 +153,22 @@ impl<S> Connection<S> {
         backend: &mut impl Backend,
         now: Time,
     ) -> Option<Gate> {
-        let Departure { pilot, order, state, .. } = departure;
+        let Departure { pilot, order, state, is_a_stream, .. } = departure;
+        let is_whole = *is_a_stream || pilot.digests.len() <= SHORT_PILOT || pilot.is_before_a_short_send;
+        let may_have_a_rest = !is_whole || pilot.digests.len() >= LONGEST_PILOT;
         if let Some((number, sent_at)) = pilot.sent.filter(|_| !pilot.is_open) {
             match backend.moves(|moves, _| moves.pilots.state(number)) {
                 PilotIs::Awaited if pilot.is_cut_short && now >= sent_at + TO_RESEND => {}
+                PilotIs::Awaited if may_have_a_rest && now >= sent_at + TO_FOLLOW => {
+                    backend.moves(|moves, _| moves.pilots.give_up(number));
+                    return Some(Gate::Wait);
+                }
                 PilotIs::Awaited | PilotIs::Running => return Some(Gate::Wait),
                 fate => {
                     // A client that has closed the connection sends the rest again too.
-                    *state = if fate == PilotIs::Ended && !self.has_hung_up {
-                        State::Following(now)
-                    } else {
-                        State::Sealed
-                    };
+                    let has_come = fate == PilotIs::Ended && !self.has_hung_up;
+                    pilot.began_a_pipeline = !has_come && may_have_a_rest;
+                    *state = if has_come { State::Following } else { State::Sealed };
                     return None;
                 }
             }
@@ -163,7 +177,7 @@ impl<S> Connection<S> {
         let is_alone = self.library.resends_in_any_order && pilot.digests.len() == 1;
         let parsed = Some(self.parsed_bytes());
         if parsed > pilot.end {
-            pilot.end = Some(self.bytes_read);
+            (pilot.end, pilot.is_before_a_short_send) = (Some(self.bytes_read), false);
         }
         (pilot.is_open, pilot.is_cut_short) = (true, is_alone && parsed < pilot.end);
         let to = self.pilots_goal(*order);
@@ -195,7 +209,9 @@ impl<S> Connection<S> {
         let Pilot { digests, sent, is_open, .. } = pilot;
         let (caller, shorter) = (self.caller(backend.source()), sent.map(|(number, _)| number));
         let to = self.pilots_goal(*order).unwrap_or(order.from);
-        let number = backend.moves(|moves, now| moves.pilots.send(shorter, caller, digests.clone(), to, now));
+        let patience = if self.is_its_clients_only() { TO_FOLLOW_SURELY } else { TO_FOLLOW };
+        let number = backend
+            .moves(|moves, now| moves.pilots.send(shorter, caller, digests.clone(), to, patience, now));
         (*sent, *is_open) = (Some((number, now)), false);
     }
 

@@ -14,8 +14,10 @@ use ebb_protocol::Time;
 use super::barriers::REPEAT_EVERY;
 use super::letter::{Caller, Message};
 
-/// A client that hasn't sent its pilot again by then doesn't follow redirects, or awaits more replies first.
-const TO_FOLLOW: Duration = Duration::from_secs(1);
+/// A pilot is announced again and again for as long as it is awaited.
+const EXPECTED_FOR: Duration = Duration::from_secs(1);
+/// One that has come must not be expected anew when its gateway has stood still.
+const REMEMBERED_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PilotIs {
@@ -43,6 +45,8 @@ struct Sent {
     state: PilotIs,
     heard_at: Time,
     announce_at: Time,
+    /// It is lost once nothing has been heard of it for this long.
+    patience: Duration,
 }
 
 impl Sent {
@@ -80,15 +84,20 @@ impl Pilots {
         caller: Caller,
         digests: Vec<u64>,
         to: SocketAddr,
+        patience: Duration,
         now: Time,
     ) -> u64 {
         self.last_number += 1;
         let number = shorter.unwrap_or(self.last_number);
         self.sent.insert(
             number,
-            Sent { caller, digests, to, state: PilotIs::Awaited, heard_at: now, announce_at: now },
+            Sent { caller, digests, to, state: PilotIs::Awaited, heard_at: now, announce_at: now, patience },
         );
         number
+    }
+
+    pub fn give_up(&mut self, number: u64) {
+        self.sent.entry(number).and_modify(|pilot| pilot.patience = Duration::ZERO);
     }
 
     pub fn state(&self, number: u64) -> PilotIs {
@@ -146,11 +155,15 @@ impl Pilots {
     }
 
     pub fn step(&mut self, send: &mut impl FnMut(SocketAddr, Message), now: Time) {
-        for (_, old) in Vec::from_iter(self.sent.extract_if(.., |_, pilot| now >= pilot.heard_at + TO_FOLLOW))
+        for (_, old) in
+            Vec::from_iter(self.sent.extract_if(.., |_, pilot| now >= pilot.heard_at + pilot.patience))
         {
             self.sent.retain(|_, other| old.state == PilotIs::Ended || !other.is_like(&old));
         }
-        self.expected.retain(|_, pilot| now < pilot.heard_at + TO_FOLLOW);
+        self.expected.retain(|_, pilot| {
+            now < pilot.heard_at
+                + if pilot.started == pilot.digests.len() { REMEMBERED_FOR } else { EXPECTED_FOR }
+        });
         for (&number, pilot) in &mut self.sent {
             if pilot.state != PilotIs::Ended && now >= pilot.announce_at {
                 pilot.announce_at = now + REPEAT_EVERY;
