@@ -36,6 +36,9 @@ redis-py takes its pages from the ten ports in turn, and asks only for the first
 notices that only when its loop runs, so a busy one sent its next page into a closed connection (`seal_closes_a_scans_connections`). A pool's connections now stay open while any from their address has had a page within 5 s.
 A scan that outlasts the seal still fails when the host goes off.
 
+Of 40 clusters on four hosts of one machine, one gateway got no block. It redirected redis-py to its successor's main port, which the client added to that gateway's ten, and then it scanned and counted every key twice.
+Such a redirect now names the slot's side port (`redirect_adds_a_main_port`).
+
 ## Results and costs
 
 One run each, with debug builds on a busy machine.

@@ -39,6 +39,11 @@ impl SidePort {
         Some(Self { group: place / PARTS, part: place % PARTS })
     }
 
+    /// That of the first group.
+    pub fn with_slot(slot: u16) -> Option<Self> {
+        (0..PARTS).map(|part| Self { group: 0, part }).find(|side| side.slots().contains(&slot))
+    }
+
     /// Its like at that gateway, or the main port of one that has no block.
     pub fn at(self, gateway: SocketAddr) -> SocketAddr {
         let port = ports_from(gateway.port()).nth(usize::from(1 + self.group * PARTS + self.part));

@@ -12,6 +12,7 @@ use ebb_resp::Request;
 use super::arrival::{Standing, digest};
 use super::departure::{Departure, Order, Pilot, STREAM_AFTER, Stage, State, WHOLE_SEND_BYTES};
 use super::{Backend, Connection};
+use crate::block::SidePort;
 use crate::moves::PilotIs;
 
 pub const CUT_OFF: &str =
@@ -140,9 +141,17 @@ impl<S> Connection<S> {
                 Gate::Refuse
             }
             State::Piloting | State::Sealed => {
-                redirect(request, departure.order.to.filter(|_| self.follows_redirects()), backend)
+                let to = departure.order.to.filter(|_| self.follows_redirects());
+                redirect(request, to.map(|to| self.node_in_its_map(to, request.slot())), backend)
             }
         }
+    }
+
+    /// redis-py would add a main port to the side ports of its map, and then scan and count every key twice.
+    fn node_in_its_map(&self, gateway: SocketAddr, slot: u16) -> SocketAddr {
+        let is_redis_py = self.session.library().is_some_and(|name| name.starts_with(b"redis-py"));
+        let side = SidePort::with_slot(slot).filter(|_| is_redis_py && self.side_port.is_none());
+        side.map_or(gateway, |side| side.at(gateway))
     }
 
     /// `None` once the pilot's fate is known.
