@@ -17,6 +17,6 @@ answers would only narrow the window. The members would have to promise a lineag
 |---|---|
 | The third voter boots 8 to 12 s late, at eight moments | Converged each time, five times by a restart |
 | One voter is dead, and another is a snapshot from 2 s earlier | Went on unaided |
-| One zone of three is away through two power cuts | Reads only, and converged when it returned |
+| One zone of three is away through two power cuts | Converged when it returned |
 | A home of each release is upgraded, split, cut with a dead voter, and split again before that returns | No alarm, and nothing set aside |
 | Eight power cuts on ext4, in splits, while the logs are being read | No original passed for a copy |

@@ -53,7 +53,8 @@ def play(lab):
     time.sleep(1)
     pids = {name: pod["pid"] for name, pod in lab.get("pods").items()}
     volume = next(it["path"] for it in lab.get("volumes").values() if it["member"] == p)
-    written = lambda: {file.name: file.stat().st_mtime_ns for file in pathlib.Path(volume, "data").iterdir()}
+    files = lambda: (file for file in pathlib.Path(volume, "data").iterdir() if not file.name.startswith("stamp"))
+    written = lambda: {file.name: file.stat().st_mtime_ns for file in files()}
 
     if not CONTROL:
         lab.ebb("chaos", "partition", p, "--from", a)
