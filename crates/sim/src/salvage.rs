@@ -67,11 +67,19 @@ impl World {
     /// In every tree that the logs carry furthest, on the members that are awake or awaited. An older tree may have an older
     /// value, which is no substitute.
     pub fn unreadable(&self) -> Vec<Range<Place>> {
+        self.unreadable_from(1)
+    }
+
+    /// A copy with no commit counts only if `least_committed` allows it, and no other has one.
+    fn unreadable_from(&self, least_committed: u64) -> Vec<Range<Place>> {
         let counts = |id| self.members[&id].awake().is_some() || !self.story.person.has_given_up(id);
         let bad = |shard| {
             let mut copies = self.copies_of(shard, counts);
             let logs = Vec::from_iter(copies.iter().map(|&(disk, own)| &disk.state(own).log));
-            copies.retain(|&(disk, own)| !disk.state(own).log_only && disk.state(own).committed > 0);
+            copies.retain(|&(disk, own)| !disk.state(own).log_only && disk.state(own).log.last().index > 0);
+            let has_commits = copies.iter().any(|&(disk, own)| disk.state(own).committed > 0);
+            copies
+                .retain(|&(disk, own)| disk.state(own).committed >= least_committed.max(has_commits.into()));
             let reach = |&(disk, own): &(&MemoryDisk, ShardId)| reach_of(disk.state(own), logs.clone());
             let Some(furthest) = copies.iter().map(reach).max() else { return Vec::new() };
             copies.retain(|copy| reach(copy) == furthest);
@@ -105,7 +113,7 @@ impl World {
 
     /// A decision that gives up these ranks is about to be sent.
     pub fn check_salvage<'a>(&mut self, shown: impl Iterator<Item = &'a Range<u64>>) {
-        let lost = Ranks::from_iter(self.unreadable().iter().map(|it| it.start.0..end_rank(&it.end)));
+        let lost = Ranks::from_iter(self.unreadable_from(0).iter().map(|it| it.start.0..end_rank(&it.end)));
         let shown = Ranks::from_iter(shown.cloned());
         if !shown.is_empty() {
             self.describe_damage();
