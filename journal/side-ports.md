@@ -34,7 +34,7 @@ Every client that starts at a main port is now in the first group, so `ebb rebal
 
 redis-py takes its pages from the ten ports in turn, and asks only for the first again if it fails. A sealed gateway closed each connection that had been unused for a second, which became ten times as easy. The asyncio client
 notices that only when its loop runs, so a busy one sent its next page into a closed connection (`seal_closes_a_scans_connections`). A pool's connections now stay open while any from their address has had a page within 5 s.
-A scan that outlasts the seal still fails when the host goes off.
+A scan that outlasts the seal still fails when the host goes off. A rebalance closes them as before: with them spared, one run of two left the old host with the most connections.
 
 Of 40 clusters on four hosts of one machine, one gateway got no block. It redirected redis-py to its successor's main port, which the client added to that gateway's ten, and then it scanned and counted every key twice.
 Such a redirect now names the slot's side port (`redirect_adds_a_main_port`).

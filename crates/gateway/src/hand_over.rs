@@ -173,7 +173,8 @@ impl HandOver {
             spares_pools: false,
         };
         let of_client = |progress: &Progress| Order {
-            spares_pools: progress.has_just_scanned,
+            // A spread would be over before it could close them.
+            spares_pools: is_seal && progress.has_just_scanned,
             ..order(progress.stage, progress.next_map)
         };
         Plan {
