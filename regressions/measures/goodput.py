@@ -27,16 +27,9 @@ ALL_CORES = os.sched_getaffinity(0)
 
 def flood(*stages: tuple[float, int], is_closed_loop: bool = False) -> list[dict]:
     """A stage is a rate or a number of clients, and its seconds. Counts are summed, and times are the worst."""
-    urls = [
-        urllib.parse.urlparse(url)
-        for url in lab.json("endpoint", "db", "--all")["urls"]
-    ]
+    urls = [urllib.parse.urlparse(url) for url in lab.json("endpoint", "db", "--all")["urls"]]
     is_shared = "SHARED" in os.environ and not is_closed_loop
-    connections = (
-        f"s{int(os.environ['SHARED']) // PROCESSES}"
-        if is_shared
-        else 18000 // PROCESSES
-    )
+    connections = f"s{int(os.environ['SHARED']) // PROCESSES}" if is_shared else 18000 // PROCESSES
     command = [
         "taskset",
         "-c",
@@ -52,25 +45,16 @@ def flood(*stages: tuple[float, int], is_closed_loop: bool = False) -> list[dict
     ]
     command += [
         connections,
-        *(
-            f"{'x' * is_closed_loop}{load / PROCESSES:.0f}:{seconds}"
-            for load, seconds in stages
-        ),
+        *(f"{'x' * is_closed_loop}{load / PROCESSES:.0f}:{seconds}" for load, seconds in stages),
     ]
     floods = [
-        subprocess.Popen(
-            map(str, command), stdout=subprocess.PIPE, start_new_session=True
-        )
-        for _ in range(PROCESSES)
+        subprocess.Popen(map(str, command), stdout=subprocess.PIPE, start_new_session=True) for _ in range(PROCESSES)
     ]
     lab.children += floods
     seconds = []
     for parts in zip(*(map(json.loads, one.stdout) for one in floods)):
         seconds.append(
-            {
-                key: (sum if type(value) is int else max)(it[key] for it in parts)
-                for key, value in parts[0].items()
-            }
+            {key: (sum if type(value) is int else max)(it[key] for it in parts) for key, value in parts[0].items()}
         )
         print(json.dumps(seconds[-1]), flush=True)
     return seconds
@@ -90,18 +74,12 @@ with Lab() as lab:
     else:
         lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=1,e=1")
         lab.create(members=10)
-    for pid in filter(
-        str.isdigit, os.listdir("/proc") if "APART" in os.environ else []
-    ):
+    for pid in filter(str.isdigit, os.listdir("/proc") if "APART" in os.environ else []):
         with contextlib.suppress(OSError):
             words = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-            if {"gateway", "endpoint"} & set(words) and words[-2].startswith(
-                str(lab.home)
-            ):
+            if {"gateway", "endpoint"} & set(words) and words[-2].startswith(str(lab.home)):
                 for thread in os.listdir(f"/proc/{pid}/task"):
-                    os.sched_setaffinity(
-                        int(thread), ALL_CORES - os.sched_getaffinity(0)
-                    )
+                    os.sched_setaffinity(int(thread), ALL_CORES - os.sched_getaffinity(0))
     lab.url = lab.json("endpoint", "db")["url"]
     lab.fill(*{"cold": (600, "base", 3072), "scan": (16, "base", 64)}.get(KIND, (0,)))
     keys = len(lab.filled) or (5000 if KIND == "large" else 1_000_000)
@@ -117,11 +95,7 @@ with Lab() as lab:
         (peak / 2, 5),
     )
     during, after = seconds[-17:-5], seconds[-5:]
-    troubled = [
-        at + 1
-        for at, it in enumerate(after)
-        if it["late"] + it["refused"] + it["unsent"] > peak / 200
-    ]
+    troubled = [at + 1 for at, it in enumerate(after) if it["late"] + it["refused"] + it["unsent"] > peak / 200]
     lab.figure = (
         f"peak {peak:.0f}/s; at {TIMES:g}x, {mean(during, 'served') / peak:.0%} of it in time, "
         f"{mean(during, 'late') / peak / TIMES:.0%} late, refused in {statistics.median(it['refusalP50'] for it in during):.0f} ms; "

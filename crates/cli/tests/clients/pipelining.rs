@@ -79,7 +79,12 @@ fn a_long_pipeline_of_redis_py_keeps_its_order_across_an_outage_of_any_length() 
     let url = ebb.endpoint("db");
     let mut client = redis_py(&url, "3");
     for seconds in [1, 4, 6] {
-        let (coordinators, shards) = (ebb.status("db")["coordinators"].clone(), ebb.list("shards db"));
+        let coordinators = ebb.status("db")["coordinators"].clone();
+        // After a thaw, the coordinators may lead every shard for a moment.
+        let shards = eventually("a primary that is no coordinator", || {
+            let shards = ebb.list("shards db");
+            shards.iter().any(|it| !items(&coordinators).contains(&it["primary"])).then_some(shards)
+        });
         let primary_of = |key: &str| &support::shard_of(&shards, key)["primary"];
         let mut keys = (0..).map(|number| format!("{seconds}:{number}"));
         let key = keys.find(|key| !items(&coordinators).contains(primary_of(key))).unwrap();
