@@ -12,6 +12,9 @@ MEMBERS = 100 if "--control" in sys.argv else 10000
 with Lab() as lab:
     lab.start("--hosts", "a=1,b=1,c=1,d=1,e=1", mib=1, members=5)
     lab.create("other", members=5)
+    # The last event of a creation comes up to a second after `wait` returns.
+    settled = "other is converged, and its safety is safe"
+    assert lab.until(lambda: any(event["message"] == settled for event in lab.json("events")), 10)
     operator, known = lab.get("pods")["ebb-operator"]["pid"], len(lab.json("events"))
     began = time.monotonic()
     done = lab.ebb("scale", "--all", "--members", MEMBERS, "--dry-run", check=False)
