@@ -32,3 +32,8 @@ As the default it would hang every command that reboots only when needed. Withou
 **`ebb rebalance`** is a replacement whose successors' hosts are claimed in advance. A move needs a difference of two members between two hosts of a zone, so a second run moves nothing. Clients are spread when it ends, because a new host has no gateway until it has a member.
 
 **Cost.** Nothing on the write path. A list of hosts pings only clusters in maintenance.
+
+## Two seeds that called a host safe
+
+Seed 4101170 had three zones, and a member that was down when its maintenance ran out. It had no replicas, so it counted as replaced, though nobody had taken them over. It now counts so only while no shard is short.
+Of the 50,000 seeds from 5,000,000, on 87a70618, only 5036270 broke a promise, with the same message. That one is open.

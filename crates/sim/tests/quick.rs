@@ -34,6 +34,12 @@ fn a_host_is_not_spared_while_shards_lack_its_member_that_is_down() {
 }
 
 #[test]
+#[ignore = "expected to fail"]
+fn a_host_is_spared_only_if_three_zones_are_left() {
+    assert_eq!(ebb_sim::run(5036270).err(), None);
+}
+
+#[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
     for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
         (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
