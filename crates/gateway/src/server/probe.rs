@@ -3,6 +3,9 @@
 //! A member that is down may have crashed beside a sound gateway, whose clients must stay, or have lost power with it.
 //! Without the coordinators, nothing says even that much. Nor does a member know whether its gateway's port can be
 //! reached from elsewhere. An idle and healthy cluster is never probed.
+//!
+//! Members go down together when machines are short of processor time, and a dial takes more of it. So the dials of a
+//! round don't grow with the cluster, and only the gateways that clients know keep their verdicts fresh.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -18,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Role;
 use super::contacts::Contacts;
-use super::view::{CLIENT_GATEWAYS, MemberView, Presence, View};
+use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, Presence, View};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
@@ -27,6 +30,8 @@ const LONGEST_ANSWER: u64 = 256;
 /// After an outage, gateways don't all find the coordinators at the same moment. And one that restarts has no port.
 const GRACE: Duration = Duration::from_secs(2);
 const ISOLATED_AFTER: Duration = Duration::from_secs(4);
+/// A verdict on which no client's map rests yet is kept for this long.
+const VERDICT_LASTS: Duration = Duration::from_secs(10);
 
 /// What the rest of a service has seen since the last round.
 #[derive(Default)]
@@ -50,19 +55,92 @@ impl Sightings {
     }
 }
 
+/// Whose maps a service's verdicts go into.
+#[derive(Clone, Copy, PartialEq)]
+enum Audience {
+    /// It has had no client, and none is sent to it.
+    Nobody,
+    Clients,
+    /// The endpoint, which also lists every gateway.
+    NewClients,
+}
+
+/// The doubtful gateways' last answers, with when they came.
+#[derive(Default)]
+struct Verdicts(BTreeMap<SocketAddr, (Option<Readiness>, Instant)>);
+
+impl Verdicts {
+    /// Forgets those that are no longer in doubt, and returns whom to ask now.
+    fn due(&mut self, doubts: &Doubts, audience: Audience, now: Instant) -> BTreeSet<SocketAddr> {
+        let Doubts { doubtful, ranked } = doubts;
+        self.0.retain(|address, _| doubtful.contains(address));
+        let (mut due, unhurried, turns) = match audience {
+            Audience::Nobody => (BTreeSet::new(), doubtful & ranked, 1),
+            Audience::Clients => (doubtful & ranked, doubtful - ranked, 1),
+            Audience::NewClients => (doubtful & ranked, doubtful - ranked, PROBED_AT_ONCE),
+        };
+        let asked_at = |address| (self.0.get(&address).map(|(_, at)| *at), address);
+        let is_old = |(at, _): &(Option<Instant>, _)| at.is_none_or(|at| now >= at + VERDICT_LASTS);
+        let oldest_first = BTreeSet::from_iter(unhurried.into_iter().map(asked_at).filter(is_old));
+        due.extend(oldest_first.into_iter().take(turns).map(|(_, address)| address));
+        due
+    }
+
+    fn gone(&self) -> impl Iterator<Item = SocketAddr> {
+        let gone = self.0.iter().filter(|(_, (answer, _))| matches!(answer, None | Some(Readiness::Leaving)));
+        gone.map(|(address, _)| *address)
+    }
+}
+
+#[derive(Default)]
+struct Doubts {
+    /// The gateways for which no member vouches. A stale view doesn't vouch for those that have clients.
+    doubtful: BTreeSet<SocketAddr>,
+    /// Those to which clients are sent, if they are fit.
+    ranked: BTreeSet<SocketAddr>,
+}
+
+impl Doubts {
+    fn of(outlook: &Outlook, myself: SocketAddr) -> Doubts {
+        let view = &outlook.view;
+        if !outlook.is_cut_off && view.members.iter().all(|member| member.is_up) {
+            return Doubts::default();
+        }
+        let seniors = view.by_seniority().into_iter().take(CLIENT_GATEWAYS).filter_map(gateway);
+        let (mut ranked, mut doubtful) =
+            (BTreeSet::from_iter(seniors), BTreeSet::from_iter(gateways(view, false)));
+        gateways(view, true).for_each(|vouched| _ = doubtful.remove(&vouched));
+        doubtful.extend(ranked.iter().filter(|_| outlook.is_cut_off));
+        ranked.extend(outlook.ranking(myself).candidates.iter().map(|it| it.gateway));
+        Doubts { doubtful, ranked }
+    }
+}
+
 pub async fn run(contacts: &Contacts) {
-    let (mut suspects, mut alone_since) = (BTreeMap::<SocketAddr, Instant>::new(), None);
+    let (mut suspects, mut alone_since) = (BTreeMap::<SocketAddr, Instant>::new(), None::<Instant>);
+    let (mut verdicts, mut has_had_clients) = (Verdicts::default(), false);
     loop {
         sleep(PAUSE).await;
-        let (doubtful, vouched, is_cut_off) = {
-            let outlook = contacts.outlook.borrow();
-            (doubtful(&outlook.view, outlook.is_cut_off), gateways(&outlook.view, true), outlook.is_cut_off)
-        };
         let mut named = std::mem::take(&mut *contacts.sightings.named());
+        has_had_clients = has_had_clients || !named.is_empty() || contacts.loops.metrics().requests > 0;
         named.extend(suspects.keys());
-        named.retain(|it| vouched.contains(it) && !doubtful.contains(it) && *it != contacts.address);
+        let (doubts, is_cut_off) = {
+            let outlook = contacts.outlook.borrow();
+            named.retain(|it| gateways(&outlook.view, true).any(|vouched| vouched == *it));
+            (Doubts::of(&outlook, contacts.address), outlook.is_cut_off)
+        };
+        named.retain(|it| !doubts.doubtful.contains(it) && *it != contacts.address);
+        let is_known = has_had_clients || doubts.ranked.contains(&contacts.address) || alone_since.is_some();
+        let audience = match contacts.role {
+            Role::Endpoint => Audience::NewClients,
+            _ if is_known => Audience::Clients,
+            _ => Audience::Nobody,
+        };
+        let mut due = verdicts.due(&doubts, audience, Instant::now());
+        due.extend(suspects.keys().filter(|it| doubts.doubtful.contains(it)));
         let reach = async |address| TcpStream::connect(address).await.ok().map(drop);
-        let (answers, reached) = tokio::join!(try_each(doubtful, ask), try_each(named, reach));
+        let (answers, reached) = tokio::join!(try_each(due, ask), try_each(named, reach));
+        verdicts.0.extend(answers.iter().map(|&(address, answer)| (address, (answer, Instant::now()))));
 
         let lagging = answers.iter().filter(|(_, answer)| *answer == Some(Readiness::CutOff) && !is_cut_off);
         let blocked = reached.iter().filter(|(_, reached)| reached.is_none());
@@ -74,15 +152,15 @@ pub async fn run(contacts: &Contacts) {
         let is_alone = !contacts.sightings.has_reached_another_host.swap(false, Relaxed)
             && is_cut_off
             && contacts.role == Role::Host
+            && is_known
             && others.peek().is_some()
             && others.all(|(_, answer)| *answer != Some(Readiness::CutOff));
         alone_since = is_alone.then(|| alone_since.unwrap_or_else(Instant::now));
         let is_isolated = alone_since.is_some_and(|since| since.elapsed() >= ISOLATED_AFTER);
 
-        let gone = answers.iter().filter(|(_, answer)| matches!(answer, None | Some(Readiness::Leaving)));
         let lasting = suspects.iter().filter(|(_, since)| since.elapsed() >= GRACE);
         let unfit =
-            BTreeSet::from_iter(gone.map(|it| it.0).chain(lasting.map(|it| *it.0)).filter(|_| !is_isolated));
+            BTreeSet::from_iter(verdicts.gone().chain(lasting.map(|it| *it.0)).filter(|_| !is_isolated));
         if unfit != contacts.outlook.borrow().unfit {
             contacts.revise(|outlook| outlook.unfit = unfit);
         }
@@ -104,14 +182,8 @@ fn gateway(member: &MemberView) -> Option<SocketAddr> {
     if let Presence::At(gateway) = member.gateway { Some(gateway) } else { None }
 }
 
-fn gateways(view: &View, is_up: bool) -> BTreeSet<SocketAddr> {
-    view.members.iter().filter(|it| it.is_up == is_up).filter_map(gateway).collect()
-}
-
-/// The gateways for which no member vouches. A stale view doesn't vouch for those that have clients.
-fn doubtful(view: &View, is_stale: bool) -> BTreeSet<SocketAddr> {
-    let chosen = is_stale.then(|| view.by_seniority()).into_iter().flatten().take(CLIENT_GATEWAYS);
-    (&gateways(view, false) - &gateways(view, true)).into_iter().chain(chosen.filter_map(gateway)).collect()
+fn gateways(view: &View, is_up: bool) -> impl Iterator<Item = SocketAddr> {
+    view.members.iter().filter(move |it| it.is_up == is_up).filter_map(gateway)
 }
 
 /// It doesn't log in, since the port may have passed to another program.
@@ -120,4 +192,50 @@ async fn ask(address: SocketAddr) -> Option<Readiness> {
     stream.write_all(b"PING\r\n").await.ok()?;
     BufReader::new(stream.take(LONGEST_ANSWER)).read_line(&mut refusal).await.ok()?;
     Readiness::of_refusal(refusal.strip_prefix('-')?.trim_end())
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::MemberId;
+
+    use super::*;
+
+    fn address(member: u16) -> SocketAddr {
+        ([10, 0, 0, 1], member).into()
+    }
+
+    /// Whom each of 20 rounds asks, while one zone of five is down.
+    fn rounds(members: u16, audience: Audience) -> (Vec<BTreeSet<SocketAddr>>, Verdicts) {
+        let member = |id: u16| MemberView {
+            id: MemberId(id.into()),
+            address: None,
+            zone: Some((id % 5).into()),
+            is_up: id % 5 != 1,
+            is_leaving: false,
+            gateway: Presence::At(address(id)),
+        };
+        let view = View { members: (1..=members).map(member).collect(), ..View::default() };
+        let doubts = Doubts::of(&Outlook { view, ..Outlook::default() }, address(2));
+        let (mut verdicts, start) = (Verdicts::default(), Instant::now());
+        let round = |number| {
+            let due = verdicts.due(&doubts, audience, start + PAUSE * number);
+            verdicts.0.extend(due.iter().map(|it| (*it, (None, start + PAUSE * number))));
+            due
+        };
+        ((0..20).map(round).collect(), verdicts)
+    }
+
+    #[test]
+    fn every_gateway_finds_the_dead_ones_in_its_maps_with_dials_that_do_not_grow_with_the_cluster() {
+        let in_maps = BTreeSet::from([1, 6, 11].map(address));
+        for (audience, most) in [(Audience::Nobody, 3), (Audience::Clients, 80)] {
+            for members in [90, 1000] {
+                let (rounds, verdicts) = rounds(members, audience);
+                assert!(rounds.iter().map(BTreeSet::len).sum::<usize>() <= most);
+                assert!(BTreeSet::from_iter(verdicts.gone()).is_superset(&in_maps));
+                assert!(audience == Audience::Nobody || rounds.iter().all(|it| it.is_superset(&in_maps)));
+            }
+        }
+        assert_eq!(rounds(1000, Audience::NewClients).1.gone().count(), 200);
+    }
 }
