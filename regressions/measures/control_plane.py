@@ -33,9 +33,13 @@ def counters() -> collections.Counter:
                 # The children that an agent has lost were nearly all members.
                 counts["member"] += 10 * (int(stat[13]) + int(stat[14]))
                 counts["threads"] += int(stat[17])
-    labels, values = [line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:")]
+    labels, values = [
+        line.split() for line in pathlib.Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")
+    ]
     counts["dials"] = int(values[labels.index("ActiveOpens")])
-    loopback = next(line.split() for line in open("/proc/net/dev") if line.split()[0] == "lo:")
+    loopback = next(
+        line.split() for line in pathlib.Path("/proc/net/dev").read_text().splitlines() if line.split()[0] == "lo:"
+    )
     counts["bytes"], counts["packets"] = int(loopback[1]), int(loopback[2])
     return counts
 

@@ -3,13 +3,15 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Method, RequestBuilder};
+use reqwest::{ClientBuilder, Method, RequestBuilder};
 
 use crate::{Credentials, Error, ErrorKind, Result, SERVER_NAME};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends a long poll soon after the controller's machine has rebooted, which closes no connection.
 const KEEPALIVE: Duration = Duration::from_secs(1);
+const PING_AFTER: Duration = Duration::from_secs(3);
+const PONG_WITHIN: Duration = Duration::from_secs(10);
 
 /// Where a controller listens.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,15 +60,22 @@ pub struct Link {
 }
 
 impl Link {
+    /// Each call has a connection to itself, so that a relayed reply that nobody reads can't hold up a vote.
     pub fn to(address: SocketAddr, credentials: &Credentials) -> Result<Self> {
-        Link::new(address.into(), credentials)
+        Link::with(ClientBuilder::new().http1_only(), address.into(), credentials)
     }
 
+    /// All calls share one connection. A call that times out doesn't close it, so pings must find it dead.
     pub(super) fn new(location: Location, credentials: &Credentials) -> Result<Self> {
+        let http =
+            ClientBuilder::new().http2_keep_alive_interval(PING_AFTER).http2_keep_alive_timeout(PONG_WITHIN);
+        Link::with(http, location, credentials)
+    }
+
+    fn with(http: ClientBuilder, location: Location, credentials: &Credentials) -> Result<Self> {
         let location = Arc::new(location);
         let build = || {
-            reqwest::Client::builder()
-                .use_rustls_tls()
+            http.use_rustls_tls()
                 .add_root_certificate(reqwest::Certificate::from_pem(credentials.ca_pem.as_bytes())?)
                 .dns_resolver(location.clone())
                 .no_proxy()

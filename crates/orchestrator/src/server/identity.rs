@@ -94,9 +94,10 @@ fn issue_certificate(token: &str, ca_pem: &str) -> Result<Option<String>> {
 
 #[allow(deprecated, reason = "the other provider needs cmake to build")]
 fn acceptor(pem: &[u8]) -> Result<TlsAcceptor> {
-    let config = ServerConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
+    let mut config = ServerConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(vec![CertificateDer::from_pem_slice(pem)?], PrivateKeyDer::from_pem_slice(pem)?)?;
+    config.alpn_protocols = vec![super::listen::HTTP2.into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())
 }

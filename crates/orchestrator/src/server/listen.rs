@@ -11,9 +11,9 @@ use anyhow::{Context, Result};
 use axum::{Extension, Router, middleware::map_response};
 use ebb_api::CHOSEN_PORTS;
 use ebb_net::{Place, Unauthenticated, open_file_limit};
-use hyper::server::conn::http1;
+use hyper::server::conn::{http1, http2};
 use hyper_util::{
-    rt::{TokioIo, TokioTimer},
+    rt::{TokioExecutor, TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use tokio::{
@@ -27,6 +27,8 @@ use tower_layer::Layer;
 
 use super::unsent::Unsent;
 
+/// Its name in a TLS handshake.
+pub const HTTP2: &[u8] = b"h2";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a client keeps an idle connection, so that no request is sent into a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -113,9 +115,10 @@ pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plai
         tokio::spawn(async move {
             let serve = async {
                 if is_plain_and_local(&stream).await {
-                    converse(stream, plain, &caller, unsent).await;
+                    converse(stream, false, plain, &caller, unsent).await;
                 } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                    converse(stream, secure, &caller, unsent).await;
+                    let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2);
+                    converse(stream, is_http2, secure, &caller, unsent).await;
                 }
             };
             caller.place.hold(serve).await;
@@ -135,21 +138,31 @@ async fn is_plain_and_local(stream: &TcpStream) -> bool {
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    is_http2: bool,
     router: Router,
     caller: &Arc<Caller>,
     unsent: Arc<Unsent>,
 ) {
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_HEAD);
     let close = Arc::new(Notify::new());
     let count = {
         let close = close.clone();
         map_response(move |response| std::future::ready(unsent.clone().count(response, close.clone())))
     };
     let service = TowerToHyperService::new(count.layer(Extension(caller.clone()).layer(router)));
+    let serve = async {
+        if is_http2 {
+            let mut http = http2::Builder::new(TokioExecutor::new());
+            http.timer(TokioTimer::new()).keep_alive_interval(IDLE_TIMEOUT);
+            http.serve_connection(TokioIo::new(stream), service).await
+        } else {
+            let mut http = http1::Builder::new();
+            http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_HEAD);
+            http.serve_connection(TokioIo::new(stream), service).await
+        }
+    };
     tokio::select! {
         // A connection that breaks is its client's business.
-        _ = http.serve_connection(TokioIo::new(stream), service) => {}
+        _ = serve => {}
         () = close.notified() => {}
     }
 }
