@@ -38,6 +38,8 @@ pub enum ControllerCall {
     Inspect,
     /// The receiver goes on alone from whatever it has stored, in a lineage above this one. It refuses if it has a leader.
     Recover { highest: Lineage },
+    /// From a controller that doesn't lead, about one of its callers. Answered with a [`crate::Grant`].
+    Admit(crate::Caller, crate::Need),
 }
 
 /// What one controller has to go on from. The greatest is the best.

@@ -246,6 +246,10 @@ impl Credentials {
     }
 
     pub fn write(&self, path: &Path) -> io::Result<()> {
-        ebb_files::replace(path, format!("{TOKEN_PREFIX}{}\n{}", self.token, self.ca_pem).as_bytes())
+        ebb_files::replace(path, self.text().as_bytes())
+    }
+
+    pub fn text(&self) -> String {
+        format!("{TOKEN_PREFIX}{}\n{}", self.token, self.ca_pem)
     }
 }

@@ -4,6 +4,7 @@
 //! - An agent sends a [`Join`], follows a [`Watch`] of its host, and sends [`Report`]s.
 //! - The operator takes the [`Lease`], plans from a [`Snapshot`], and sends a [`Batch`] of [`Write`]s.
 
+mod access;
 mod client;
 mod controller;
 mod diagnosis;
@@ -23,6 +24,7 @@ mod spec;
 mod upgrade;
 pub mod words;
 
+pub use access::*;
 pub use client::{Client, Link, Touched, Watch};
 pub use controller::*;
 pub use diagnosis::{ClientRow, Gathered, SlowRow, TopRow};

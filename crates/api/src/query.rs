@@ -69,7 +69,6 @@ pub enum Query {
     Recover {
         cluster: String,
         request: crate::RecoveryRequest,
-        by: String,
     },
     Log {
         pod: String,
@@ -84,6 +83,10 @@ pub enum Query {
         chunk: Result<LogChunk, String>,
     },
     UiLink,
+    Tokens,
+    Audit {
+        since: Option<Duration>,
+    },
     /// Of the controllers' machines, each of which serves every endpoint.
     EndpointIps,
     /// From the operator.

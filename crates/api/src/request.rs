@@ -19,7 +19,7 @@ use crate::{
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// From a person. `by` goes into the ledger. With `dry_run` the reply is the same, and nothing is stored.
+    /// From a person. The server sets `by` to their token's name. With `dry_run` the reply is the same, and nothing is stored.
     User {
         by: String,
         dry_run: bool,
@@ -77,6 +77,14 @@ pub enum Request {
         cluster: String,
         moved: crate::Moved,
     },
+    /// From the orchestrator itself, for a call that no transaction of its own records.
+    Audit {
+        who: String,
+        need: crate::Need,
+        outcome: crate::AuditOutcome,
+    },
+    /// From the orchestrator itself. Fails while hosts may know of a request that the store lacks.
+    CheckRecords,
     TakeTicket {
         lease: u64,
         cluster: String,
@@ -203,6 +211,7 @@ pub enum Command {
         pace: crate::RolloutPace,
     },
     Upgrade(crate::UpgradeCommand),
+    Token(crate::TokenCommand),
     /// Without the checks for likely mistakes: undoing a scale, and maintenance in too many zones.
     Forced(Box<Command>),
 }
@@ -275,6 +284,9 @@ pub struct Outcome {
     /// Why the request may not outlive the store, though it has taken effect. The command then fails.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved: Option<String>,
+    /// A new token, or a URL with a new password.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret: Option<String>,
     /// What the keepers must save before it is acknowledged. `None` if the store may have missed a request.
     #[serde(skip)]
     pub serial: Option<Serial>,

@@ -44,6 +44,8 @@ pub enum Action {
     Read(Read),
     #[command(flatten)]
     Diagnose(crate::diagnose::Diagnose),
+    #[command(flatten)]
+    Access(crate::access::Access),
     /// Put load on a cluster, check every answer, and read back every acknowledged write
     Bench(crate::bench::Options),
     /// Print the JSON Schema of a spec, for editors
@@ -331,6 +333,8 @@ pub enum Kind {
     Controllers,
     #[value(alias = "rollout")]
     Rollouts,
+    #[value(alias = "token")]
+    Tokens,
 }
 
 pub fn value_size(text: &str) -> Result<usize, String> {

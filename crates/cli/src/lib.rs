@@ -2,6 +2,7 @@
 //!
 //! The public modules are those that the benchmarks in `ebb-measure` share with the demo.
 
+mod access;
 mod args;
 mod bench;
 mod change;
@@ -48,6 +49,7 @@ pub fn main() -> ExitCode {
         Action::Diagnose(action) => {
             home().and_then(|home| block_on(diagnose::run(&Client::for_home(&home)?, action, format)))
         }
+        Action::Access(action) => home().and_then(|home| block_on(access::run(&home, action, format))),
         Action::Bench(options) => {
             home().and_then(|home| block_on(bench::run(&Client::for_home(&home)?, options, format)))
         }

@@ -83,6 +83,7 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
         Read::Get { kind: Kind::Controllers } => {
             format.print(&client.controllers().await?[..], lists::controllers)
         }
+        Read::Get { kind: Kind::Tokens } => format.print(&client.tokens().await?[..], view::access::tokens),
         Read::Get { kind: Kind::Rollouts } => {
             format.print(&client.rollouts().await?[..], view::rollout::list)
         }

@@ -34,6 +34,26 @@ const FOR_THE_TOKEN: [(&str, &str); 17] = [
     ("GET", "/apis/ebb/v1/clusters/db"),
     ("GET", "/apis/ebb/v1/clusters/db/scale"),
 ];
+/// The rest, each with the first of [`ROLES`] that may use it. They name nothing that exists.
+const FOR_SOME_ROLES: [(&str, &str, &str); 16] = [
+    ("DELETE", "/api/v1/namespaces/default/pods/no-1", "operator"),
+    ("POST", "/api/v1/namespaces/default/pods/no-1/eviction", "operator"),
+    ("DELETE", "/apis/ebb/v1/volumes/no-1", "operator"),
+    ("PUT", "/api/v1/nodes/no", "operator"),
+    ("PATCH", "/api/v1/nodes/no", "operator"),
+    ("DELETE", "/api/v1/nodes/no", "operator"),
+    ("POST", "/apis/ebb/v1/clusters", "operator"),
+    ("PUT", "/apis/ebb/v1/clusters/no", "operator"),
+    ("PATCH", "/apis/ebb/v1/clusters/no", "operator"),
+    ("PUT", "/apis/ebb/v1/clusters/no/scale", "operator"),
+    ("PATCH", "/apis/ebb/v1/clusters/no/scale", "operator"),
+    ("DELETE", "/apis/ebb/v1/clusters/no", "admin"),
+    ("POST", "/rpc/v1/programs", "admin"),
+    ("PUT", "/rpc/v1/programs", "admin"),
+    ("GET", "/rpc/v1/programs/0", "none"),
+    ("POST", "/rpc/v1/peer", "none"),
+];
+const ROLES: [&str; 4] = ["join", "viewer", "operator", "admin"];
 const REFUSALS: [u16; 3] = [401, 404, 405];
 
 /// Sends the path byte for byte, which an HTTP library would not.
@@ -77,6 +97,52 @@ fn trusting(ca_pem: &str) -> Arc<ClientConfig> {
             .with_root_certificates(roots)
             .with_no_client_auth(),
     )
+}
+
+#[test]
+fn each_role_opens_its_own_routes_and_a_revoked_token_none() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1 --controllers 3");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 4");
+    let controllers = eventually("the controllers to be ready", || {
+        Some(ebb.list("get controllers")).filter(|rows| rows.iter().all(|row| row["ready"] == true))
+    });
+    let create = |name: &str, role: &str| {
+        fs::write(ebb.home().join("new"), ebb.ok(&format!("token create a-{name} --role {role}"))).unwrap();
+        Credentials::read(&ebb.home().join("new")).unwrap()
+    };
+    let (tokens, revoked) = (ROLES.map(|role| create(role, role)), create("leaver", "admin"));
+    ebb.ok("token revoke a-leaver");
+    let reads = FOR_THE_TOKEN.iter().filter(|(method, _)| *method == "GET").map(|(_, path)| path);
+    let reads = reads.chain(&FOR_VIEWERS).flat_map(|path| ["GET", "HEAD"].map(|it| (it, *path, "viewer")));
+    let routes = Vec::from_iter(reads.chain(FOR_SOME_ROLES));
+    // A handler may answer 403 too, so the audit tells who turned a request away.
+    let denials = || ebb.list("audit").iter().filter(|row| row["outcome"] == "denied").count();
+
+    for row in &controllers {
+        let door = Door { address: text(&row["address"]).into(), tls: Some(trusting(&revoked.ca_pem)) };
+        let mut expected = denials();
+        for &(method, path, least) in &routes {
+            let first = ROLES.iter().position(|role| *role == least).unwrap_or(ROLES.len());
+            for token in tokens[..first].iter().chain([&revoked]) {
+                assert_eq!(door.status(method, path, &token.token, false), 403, "{method} {path} at {row}");
+                expected += 1;
+            }
+            for token in &tokens[first..] {
+                let status = door.status(method, path, &token.token, false);
+                assert!(
+                    status == 200 || least != "viewer" && status != 401,
+                    "{method} {path}: {status} at {row}"
+                );
+            }
+            assert_eq!(denials(), expected, "{method} {path} at {row}");
+        }
+        for (_, path, _) in &routes {
+            for method in &METHODS[2..] {
+                let status = door.status(method, path, &tokens[1].token, false);
+                assert!([403, 405].contains(&status), "a viewer's {method} {path} got {status} at {row}");
+            }
+        }
+    }
 }
 
 #[test]

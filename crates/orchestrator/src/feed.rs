@@ -26,6 +26,8 @@ pub struct Feed {
 pub struct View {
     pub objects: Objects,
     pub events: VecDeque<Event>,
+    /// By their keys in the store.
+    pub audit: std::collections::BTreeMap<String, crate::core::AuditEntry>,
     pub graves: std::collections::BTreeMap<ClusterId, ebb_api::Grave>,
     /// Of all ledgers, each one's in order.
     pages: Vec<Arc<Page>>,
@@ -48,12 +50,14 @@ pub struct Logged {
 }
 
 impl Feed {
-    /// `history` is the stored events, pages and graves, in key order.
+    /// `history` is the stored events, audit, pages and graves, in key order.
     pub fn new(objects: Objects, history: Vec<Entry>, boot: u64, clock: WallClock) -> Self {
         let (mut events, mut pages, mut graves) = (Vec::new(), Vec::new(), std::collections::BTreeMap::new());
+        let mut audit = std::collections::BTreeMap::new();
         for entry in history {
             match entry {
                 Entry::Event(event) => events.push(event),
+                Entry::Audit(entry) => drop(audit.insert(entry.key(), entry)),
                 Entry::Page(page) => pages.push(page.into()),
                 Entry::Grave(grave) => drop(graves.insert(grave.id, grave)),
                 _ => {}
@@ -64,6 +68,7 @@ impl Feed {
         let view = View {
             objects,
             events: events.into(),
+            audit,
             graves,
             pages,
             boot,
@@ -158,6 +163,10 @@ impl View {
                     self.events.pop_front();
                 }
                 self.events.push_back(event);
+            }
+            Entry::Audit(entry) => {
+                tracing::info!("audit: {}", serde_json::json!(entry.row));
+                self.audit.insert(entry.key(), entry);
             }
             Entry::Version(version) => {
                 self.objects.version = version;

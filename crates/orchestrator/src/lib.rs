@@ -5,6 +5,7 @@
 //! shows them to readers, but none that a reply promises until it is stored. The `service` adds what the
 //! coordinators say right now, and the `server` speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
 
+mod access;
 mod clock;
 mod collector;
 mod controller;

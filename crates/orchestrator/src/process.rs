@@ -52,6 +52,7 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
     ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
     let alone = (!is_replicated(home)).then(|| open_store(home)).transpose()?;
     let port = Port::bind(home)?;
+    let settings = Settings { root_key: port.root_key(), ..settings };
     let (controller, running) =
         Controller::start(home, port.place(home), port.credentials(), settings, alone);
     Ok(async move {

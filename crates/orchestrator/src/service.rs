@@ -55,6 +55,7 @@ pub struct Service {
     pub inquiries: Inquiries,
     pub operator: OperatorProgress,
     pub writer: Writer,
+    pub currency: crate::access::Currency,
     pub programs_asked_for: crate::upgrades::AskedFor,
 }
 
@@ -69,6 +70,7 @@ impl Service {
             relay: Relay::default(),
             programs_asked_for: Default::default(),
             operator: OperatorProgress::new(),
+            currency: crate::access::Currency::new(),
             writer,
         }
     }

@@ -29,6 +29,7 @@ pub mod slots;
 pub mod store;
 pub mod token;
 pub mod traffic;
+pub mod users;
 pub mod value;
 pub mod waits;
 

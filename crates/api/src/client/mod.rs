@@ -1,6 +1,7 @@
 //! The async client of the orchestrator. It finds the leading controller, and waits through an election. If no
 //! controller can be reached, that is an error at once. A request that may have taken effect is never sent again.
 
+mod access;
 mod clock;
 mod leader;
 mod link;
@@ -167,9 +168,8 @@ impl Client {
 
 /// For people.
 impl Client {
-    /// Runs a command in the name of the present user and machine.
     pub async fn command(&self, command: Command, dry_run: bool) -> Result<Outcome> {
-        expect!(Reply::Outcome, self.request(Request::User { by: who_am_i(), dry_run, command }).await?)
+        expect!(Reply::Outcome, self.request(Request::User { by: String::new(), dry_run, command }).await?)
     }
 
     /// Without forgotten ones.
@@ -250,7 +250,7 @@ impl Client {
     ) -> Result<Recovery> {
         let mut done = Vec::new();
         loop {
-            let query = Query::Recover { cluster: cluster.into(), request: request.clone(), by: who_am_i() };
+            let query = Query::Recover { cluster: cluster.into(), request: request.clone() };
             let but = |error: Error| {
                 Error::new(error.kind, [&done[..], &[error.to_string()]].concat().join(". But "))
             };
@@ -406,9 +406,4 @@ fn url_of(link: &Link) -> Result<String> {
         Error::new(ErrorKind::Unreachable, format!("the orchestrator has no address ({error}); {advice}"))
     };
     Ok(format!("https://{}", link.location.host_and_port().map_err(never_started)?))
-}
-
-fn who_am_i() -> String {
-    let user = std::env::var("USER").or_else(|_| whoami::username());
-    format!("{}@{}", user.as_deref().unwrap_or("unknown"), whoami::hostname().unwrap_or_default())
 }

@@ -136,7 +136,7 @@ pub struct Asked {
     pub number: u64,
     /// Such as `scale to 54 members`.
     pub what: String,
-    /// Such as `ana@laptop`, as the client gave it.
+    /// The name of the token that asked.
     pub by: String,
     pub at: Timestamp,
 }

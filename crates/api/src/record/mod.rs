@@ -57,6 +57,7 @@ pub enum Subject {
     Roster(ClusterId, Roster),
     Rollout(String, Option<Box<Rollout>>),
     Upgrade(Box<Upgrade>),
+    Token(Box<crate::TokenRecord>),
 }
 
 /// In the order in which a store adopts them.
@@ -71,6 +72,7 @@ pub enum RecordKey {
     Roster(ClusterId),
     Rollout(String),
     Upgrade,
+    Token(String),
 }
 
 impl Subject {
@@ -85,6 +87,7 @@ impl Subject {
             Subject::Roster(cluster, _) => RecordKey::Roster(*cluster),
             Subject::Rollout(name, _) => RecordKey::Rollout(name.clone()),
             Subject::Upgrade(_) => RecordKey::Upgrade,
+            Subject::Token(token) => RecordKey::Token(token.grant.name.clone()),
         }
     }
 

@@ -115,7 +115,10 @@ impl FromStr for Period {
         if text.trim() == "0" {
             return Ok(Period(Duration::ZERO));
         }
-        let parsed = text.trim().to_lowercase().parse::<SignedDuration>().ok();
+        let lower_case = text.trim().to_lowercase();
+        let with_days =
+            || lower_case.parse::<jiff::Span>()?.to_duration(jiff::SpanRelativeTo::days_are_24_hours());
+        let parsed = lower_case.parse::<SignedDuration>().or_else(|_| with_days()).ok();
         let period = parsed.and_then(|duration| Duration::try_from(duration).ok()).map(Period);
         period.ok_or_else(|| format!("{text:?} is not a length of time; write one such as 90s, 5m or 2h"))
     }

@@ -1,5 +1,6 @@
 //! Results as text for people. Nothing here does I/O.
 
+pub mod access;
 pub mod change;
 pub mod ledger;
 pub mod lists;

@@ -36,8 +36,9 @@ impl Term {
     ) -> Result<(Arc<Term>, impl Future<Output = anyhow::Error> + use<>)> {
         let (saved, settings) = (entries_of(rows)?, controller.settings.clone());
         let (clock, boot) = (Clock::start(controller.clock.clone()), rand::random_range(1..u64::MAX));
-        let history =
-            saved.iter().filter(|entry| matches!(entry, Entry::Event(_) | Entry::Page(_) | Entry::Grave(_)));
+        let history = saved.iter().filter(|entry| {
+            matches!(entry, Entry::Event(_) | Entry::Audit(_) | Entry::Page(_) | Entry::Grave(_))
+        });
         let (history, operator_timeout) = (history.cloned().collect(), settings.operator_timeout);
         let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
         let feed = Arc::new(Feed::new(core.objects().clone(), history, boot, controller.clock.clone()));
@@ -50,6 +51,7 @@ impl Term {
             tokio::select! {
                 never = service.move_stalled_operators(operator_timeout) => never,
                 never = service.record_state_changes() => never,
+                never = service.establish_currency() => never,
                 never = service.drive_rollouts() => never,
                 never = service.drive_upgrades(|| controllers.borrow().rows.clone()) => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,

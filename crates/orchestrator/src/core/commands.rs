@@ -80,9 +80,9 @@ impl Transaction<'_> {
         {
             self.check_ready_for_requests()?;
         }
-        let by: String = by.chars().filter(|c| !c.is_control()).take(100).collect();
+        self.audit(by, &command.need(self.objects()), ebb_api::AuditOutcome::Ok);
         let outcome =
-            self.obey(command, dry_run, Asker { by: &by, observed, is_forced: false, is_rollout: false })?;
+            self.obey(command, dry_run, Asker { by, observed, is_forced: false, is_rollout: false })?;
         Ok(Outcome { dry_run, ..outcome })
     }
 
@@ -92,6 +92,7 @@ impl Transaction<'_> {
             Command::Forced(command) => self.obey(*command, dry_run, Asker { is_forced: true, ..asker })?,
             Command::Rollout { command, pace } => self.admit_rollout(*command, pace, asker)?,
             Command::Upgrade(command) => self.obey_upgrade(command, dry_run, asker)?,
+            Command::Token(command) => self.obey_token(command, dry_run, by)?,
             Command::Each { clusters, action } => self.for_each(&clusters, &action, asker)?,
             Command::Apply { manifests, if_generation } => {
                 let applied =

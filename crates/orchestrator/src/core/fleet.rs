@@ -56,7 +56,7 @@ fn rollout_named<'a>(objects: &'a Objects, name: &str) -> Option<&'a Rollout> {
 }
 
 /// A term that isn't understood is an error, since ignoring it would select too much.
-fn matches(selector: &str, labels: &BTreeMap<String, String>) -> Result<bool> {
+pub fn matches(selector: &str, labels: &BTreeMap<String, String>) -> Result<bool> {
     let holds = |term: &str| {
         let (key, value, wanted) = match (term.split_once("!="), term.split_once('='), term.strip_prefix('!'))
         {

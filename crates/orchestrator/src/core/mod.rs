@@ -9,6 +9,7 @@
 mod adoption;
 mod agents;
 mod archive;
+mod audit;
 mod commands;
 mod destroy;
 mod disks;
@@ -31,6 +32,7 @@ mod saved;
 mod shrinks;
 mod specs;
 mod steering;
+mod tokens;
 mod transaction;
 mod upgrade;
 
@@ -41,12 +43,14 @@ use std::{
 
 pub(crate) use agents::not_joined;
 pub use archive::Page;
+pub(crate) use audit::{AuditEntry, clusters_in};
 pub use commands::clusters_to_observe;
 pub use destroy::last_look;
 use ebb_api::{
-    Cluster, Grave, Objects, Release, Reply, Request, Result, Secret, Serial, Uid, highest_serial,
+    Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
 };
 use ebb_protocol::{ClusterId, Time, admin::Observation};
+pub(crate) use fleet::matches;
 pub use fleet::select;
 use jiff::Timestamp;
 use rand::{SeedableRng, rngs::StdRng};
@@ -91,6 +95,7 @@ pub struct Settings {
     pub operator_timeout: Duration,
     /// What this controller runs.
     pub release: Release,
+    pub root_key: RootKey,
 }
 
 impl Default for Settings {
@@ -100,6 +105,7 @@ impl Default for Settings {
             host_timeout: Duration::from_secs(5),
             operator_timeout: Duration::from_secs(4),
             release: Release::of_this_build(String::new()),
+            root_key: RootKey([0; 32]),
         }
     }
 }
@@ -108,6 +114,8 @@ pub struct Core {
     objects: Objects,
     graves: BTreeMap<ClusterId, Grave>,
     last_event: u64,
+    /// How many rows each series of the audit has had.
+    audit_counts: BTreeMap<String, u64>,
     replaces_lost_store: bool,
     settings: Settings,
     random: StdRng,
@@ -163,6 +171,7 @@ impl Core {
             objects: Objects::default(),
             graves: BTreeMap::new(),
             last_event: 0,
+            audit_counts: BTreeMap::new(),
             replaces_lost_store: false,
             settings,
             random: StdRng::seed_from_u64(seed),
@@ -244,6 +253,7 @@ impl Core {
         match entry {
             Entry::Version(version) => self.objects.version = *version,
             Entry::Event(event) => self.last_event = self.last_event.max(event.sequence),
+            Entry::Audit(entry) => self.count_audit_entry(entry),
             Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave.clone())),
             Entry::Page(page) => self.objects.drop_records_before(page.cluster, page.end, &page.destroyed),
             Entry::ReplacesLostStore(it) => self.replaces_lost_store = *it,
@@ -280,6 +290,11 @@ impl Transaction<'_> {
                 self.event(Some(&cluster), warning, STATE_CHANGED, message);
                 None
             }
+            Request::Audit { who, need, outcome } => {
+                self.audit(&who, &need, outcome);
+                None
+            }
+            Request::CheckRecords => self.check_no_revocation_is_missed().map(|()| None)?,
             Request::NoteMoved { cluster, moved } => self.note_moved(cluster, moved).map(|()| None)?,
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
             Request::AdvanceUpgrade(controllers) => Some(Reply::Upgrade(self.advance_upgrade(&controllers)?)),

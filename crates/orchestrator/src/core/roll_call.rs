@@ -94,6 +94,12 @@ impl Transaction<'_> {
             .map_or(Ok(()), |why| Err(Error::conflict(why)))
     }
 
+    /// Before a token is believed. A new installation has nobody to ask.
+    pub(super) fn check_no_revocation_is_missed(&self) -> Result<()> {
+        let is_new = self.objects().hosts.is_empty() && !self.core.replaces_lost_store;
+        if is_new { Ok(()) } else { self.check_no_request_is_missed() }
+    }
+
     /// Before a step that can't be taken back.
     pub(super) fn check_no_request_is_missed(&self) -> Result<()> {
         if self.core.term != Term::Reading || !Guard::HostsRejoinFirst.holds() {

@@ -4,7 +4,7 @@ use ebb_api::{Change, Event, Grave};
 use ebb_protocol::ClusterId;
 use serde::{Deserialize, Serialize};
 
-use super::Page;
+use super::{AuditEntry, Page};
 
 /// How the keys of the record of requests begin.
 pub(crate) const RECORDS: &str = "record/";
@@ -13,6 +13,7 @@ pub(crate) const RECORDS: &str = "record/";
 pub enum Entry {
     Change(Box<Change>),
     Event(Event),
+    Audit(AuditEntry),
     Grave(Grave),
     Page(Page),
     /// Removes the record with this index, which a page now holds.
@@ -33,6 +34,7 @@ impl Entry {
             Entry::Version(_) => "version".into(),
             Entry::ReplacesLostStore(_) => "replaces-lost-store".into(),
             Entry::Event(event) => format!("event/{}", event.sequence % Self::EVENTS_KEPT),
+            Entry::Audit(entry) => entry.key(),
             Entry::Grave(grave) => format!("grave/{}", grave.id),
             Entry::Page(Page { cluster, end, .. }) => format!("archive/{cluster}/{end:012}"),
             Entry::Archived(cluster, index) => record_key(*cluster, *index),

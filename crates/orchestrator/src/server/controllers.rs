@@ -3,29 +3,33 @@
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Extension, Json,
     body::Bytes,
     extract::{DefaultBodyLimit, State, rejection::JsonRejection},
     response::Response,
     routing::post,
 };
-use ebb_api::{CONTROLLER_PATH, ControllerCall, LONG_POLL, PEER_PATH, Result};
+use ebb_api::{CONTROLLER_PATH, Caller, ControllerCall, LONG_POLL, Need, PEER_PATH, Result, Right};
 use tokio::time::timeout;
 
 use super::{
     Front,
+    gate::{Routes, by_body},
+    leader::admit,
     rpc::{failure, json, unreadable},
 };
-use crate::{controller::Standing, replica::Amendment};
+use crate::{access::Access, controller::Standing, replica::Amendment};
 
 /// Room for a checkpoint of the whole store.
 const LARGEST_PEER_BODY: usize = 1 << 30;
 
-pub fn routes(front: Arc<Front>) -> Router {
-    Router::new()
-        .route(CONTROLLER_PATH, post(call))
-        .route(PEER_PATH, post(peer).layer(DefaultBodyLimit::max(LARGEST_PEER_BODY)))
-        .with_state(front)
+pub fn routes(front: &Arc<Front>) -> Routes {
+    let peer = post(peer).layer(DefaultBodyLimit::max(LARGEST_PEER_BODY));
+    Routes::default().route(CONTROLLER_PATH, by_body, post(call).with_state(front.clone())).route(
+        PEER_PATH,
+        |_| Need::new(Right::Controller, "control"),
+        peer.with_state(front.clone()),
+    )
 }
 
 async fn peer(State(front): State<Arc<Front>>, body: Bytes) -> Response {
@@ -34,16 +38,24 @@ async fn peer(State(front): State<Arc<Front>>, body: Bytes) -> Response {
 
 async fn call(
     State(front): State<Arc<Front>>,
+    Extension(caller): Extension<Caller>,
     body: Result<Json<ControllerCall>, JsonRejection>,
 ) -> Response {
-    async { answer(&front, body.map_err(unreadable)?.0).await }.await.unwrap_or_else(failure)
+    async { answer(&front, &caller, body.map_err(unreadable)?.0).await }.await.unwrap_or_else(failure)
 }
 
-async fn answer(front: &Front, call: ControllerCall) -> Result<Response> {
-    let controller = &front.controller;
+async fn answer(front: &Front, caller: &Caller, call: ControllerCall) -> Result<Response> {
+    let (controller, need) = (&front.controller, call.need());
+    if need.is_audited {
+        // A follower would record a call that it then turns away.
+        controller.confirmed_term().await?;
+    }
+    let grant = admit(front, caller, &need).await?;
     Ok(match call {
         ControllerCall::AwaitLead { known, lineage } => {
-            controller.hear_of_lineage(lineage).await;
+            if grant.may_name_controllers() {
+                controller.hear_of_lineage(lineage).await;
+            }
             let has_news =
                 |now: &Standing| now.term.is_some() || now.addresses.iter().any(|it| !known.contains(it));
             let _ = timeout(LONG_POLL, controller.until(has_news)).await;
@@ -56,6 +68,15 @@ async fn answer(front: &Front, call: ControllerCall) -> Result<Response> {
         ControllerCall::Add(place) => json(controller.change(Amendment::Add(place)).await?),
         ControllerCall::Forget(name) => json(controller.change(Amendment::Forget(name)).await?),
         ControllerCall::Inspect => json(controller.log().await?),
-        ControllerCall::Recover { highest } => json(controller.recover(highest).await?),
+        ControllerCall::Recover { highest } => {
+            controller.recover(highest).await?;
+            // Only now is there a leader to record it.
+            let _ = admit(front, caller, &need.audited()).await;
+            json(())
+        }
+        ControllerCall::Admit(caller, need) => {
+            let (service, home_tokens) = (&controller.confirmed_term().await?.service, &front.home_tokens);
+            json(Access { service, home_tokens, caller: &caller }.admit(&need).await?)
+        }
     })
 }

@@ -1,32 +1,91 @@
 //! Lets only a confirmed leader answer. `ebb` finds the leader by itself, so a follower just turns it away. `kubectl`,
-//! browsers and Prometheus know one address, so a follower relays their requests.
+//! browsers and Prometheus know one address, so a follower relays their requests. Only the leader knows which tokens are valid.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
+    Extension,
     body::{Body, Bytes},
     extract::{Request, State},
     http::{HeaderValue, Method, header, request::Parts},
     middleware::Next,
     response::Response,
 };
-use ebb_api::{CONTROLLERS_HEADER, ControllerList, Error, ErrorKind, Result};
+use ebb_api::{CONTROLLERS_HEADER, Caller, ControllerList, Error, ErrorKind, Grant, Need, Result};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::{App, Front, LARGEST_BODY};
 use crate::{
+    access::{Access, check_right},
     controller::{Standing, Term},
     replica::not_leader,
 };
 
 const ELECTION_PATIENCE: Duration = Duration::from_secs(8);
+const RETRY: Duration = Duration::from_millis(100);
+pub const ADMISSIONS_AT_ONCE: usize = 16;
 /// A request is relayed once at most, since two controllers may each take the other for the leader.
 const RELAYED_HEADER: &str = "ebb-relayed";
 
+pub fn is_relayed(head: &Parts) -> bool {
+    head.headers.contains_key(RELAYED_HEADER)
+}
+
+fn no_leader() -> Error {
+    Error::new(ErrorKind::NotLeader, "no controller leads; most of them must be running")
+}
+
+/// Machines need no leader for this, since they must be able to elect and find one.
+pub async fn admit(front: &Front, caller: &Caller, need: &Need) -> Result<Grant> {
+    if let Some(grant) = caller.machine_grant().filter(|it| !need.is_audited && check_right(it, need).is_ok())
+    {
+        return Ok(grant);
+    }
+    let (controller, deadline) = (&front.controller, Instant::now() + ELECTION_PATIENCE);
+    loop {
+        match controller.confirmed_term().await {
+            Ok(term) => {
+                return Access { service: &term.service, home_tokens: &front.home_tokens, caller }
+                    .admit(need)
+                    .await;
+            }
+            Err(error) if error.kind != ErrorKind::NotLeader => return Err(error),
+            Err(_) if Instant::now() >= deadline => return Err(no_leader()),
+            Err(_) => {}
+        }
+        let leader = controller.standing().other_leader;
+        let ask = async {
+            if let Some(leader) = leader {
+                let _turn = front.admissions.acquire().await;
+                let verdict = async { controller.link_to(leader)?.admit(caller, need).await }.await;
+                if !matches!(verdict, Err(Error { kind: ErrorKind::NotLeader | ErrorKind::Unreachable, .. }))
+                {
+                    return Some(verdict);
+                }
+            }
+            tokio::time::sleep(RETRY).await;
+            None
+        };
+        let verdict = tokio::select! {
+            verdict = ask => verdict,
+            () = controller.until(move |now: &Standing| now.other_leader != leader) => None,
+        };
+        if let Some(verdict) = verdict {
+            return verdict;
+        }
+    }
+}
+
 /// Exchanges with the caller what each knows of the controllers.
-pub async fn name_controllers(State(front): State<Arc<Front>>, request: Request, next: Next) -> Response {
+pub async fn name_controllers(
+    State(front): State<Arc<Front>>,
+    Extension(grant): Extension<Grant>,
+    request: Request,
+    next: Next,
+) -> Response {
     let named = request.headers().get(CONTROLLERS_HEADER).and_then(|value| value.to_str().ok());
+    let named = named.filter(|_| grant.may_name_controllers());
     front.controller.hear_of(ControllerList::parse(named.unwrap_or_default())).await;
     let mut response = next.run(request).await;
     if let Ok(value) = HeaderValue::try_from(ControllerList::format(&front.controller.standing().addresses)) {
@@ -44,20 +103,27 @@ pub async fn lead_or_relay(State(front): State<Arc<Front>>, request: Request, ne
     find_leader(&front, request, next).await.unwrap_or_else(super::kube::failure)
 }
 
-async fn answer(front: &Front, term: Arc<Term>, mut request: Request, next: Next) -> Result<Response> {
-    request.extensions_mut().insert(App {
-        service: term.service.clone(),
-        controller: front.controller.clone(),
-        ui_link: front.ui_link.clone(),
-    });
+async fn answer(front: &Arc<Front>, term: Arc<Term>, mut request: Request, next: Next) -> Result<Response> {
+    let admitted = request.extensions().get().cloned().zip(request.extensions().get().cloned());
+    let (caller, grant) = admitted.expect("it has passed the gate");
+    let (service, controller) = (term.service.clone(), front.controller.clone());
+    let app = App { service, controller, front: front.clone(), caller, grant };
+    request.extensions_mut().insert(app.clone());
+    let term_ended = term.ended();
+    let end = async move {
+        tokio::select! {
+            () = term_ended => {}
+            () = async { app.access().until_invalid().await } => {}
+        }
+    };
     tokio::select! {
         biased;
         () = term.ended() => Err(Error::lost_lead()),
-        response = next.run(request) => Ok(cut_off(response, term.ended())),
+        response = next.run(request) => Ok(cut_off(response, end)),
     }
 }
 
-/// A watch must end with its leader, so that its client starts another.
+/// A watch must end with its leader, so that its client starts another, and with its token.
 fn cut_off(response: Response, end: impl Future<Output = ()> + Send + 'static) -> Response {
     if axum::body::HttpBody::size_hint(response.body()).exact().is_some() {
         return response;
@@ -65,13 +131,13 @@ fn cut_off(response: Response, end: impl Future<Output = ()> + Send + 'static) -
     response.map(|body| Body::from_stream(body.into_data_stream().take_until(end)))
 }
 
-async fn find_leader(front: &Front, request: Request, next: Next) -> Result<Response> {
+async fn find_leader(front: &Arc<Front>, request: Request, next: Next) -> Result<Response> {
     let controller = &front.controller;
     if let Ok(term) = controller.confirmed_term().await {
         return answer(front, term, request, next).await;
     }
     let (head, body) = request.into_parts();
-    if head.headers.contains_key(RELAYED_HEADER) {
+    if is_relayed(&head) {
         return Err(not_leader());
     }
     let body = axum::body::to_bytes(body, LARGEST_BODY).await;
@@ -97,12 +163,9 @@ async fn find_leader(front: &Front, request: Request, next: Next) -> Result<Resp
                 Err(_) => {}
             }
         }
-        let pause = deadline.min(Instant::now() + Duration::from_millis(100));
+        let pause = deadline.min(Instant::now() + RETRY);
         if timeout_at(pause, replaced()).await.is_err() && pause == deadline {
-            return Err(Error::new(
-                ErrorKind::NotLeader,
-                "no controller leads; most of them must be running",
-            ));
+            return Err(no_leader());
         }
     }
 }

@@ -1,6 +1,7 @@
 //! HTTP: who may call, and which paths there are.
 
 mod controllers;
+mod gate;
 mod identity;
 mod kube;
 mod leader;
@@ -13,18 +14,18 @@ mod viewer;
 
 use std::sync::Arc;
 
-use axum::{
-    Extension, Router,
-    extract::{DefaultBodyLimit, Request, State},
-    http::{StatusCode, header},
-    middleware::{self, Next},
-    response::Response,
-};
-use ebb_api::{ControllerPlace, Credentials, Error, ErrorKind, Home, SharedIdentity};
+use axum::{extract::DefaultBodyLimit, http::StatusCode, middleware::from_fn_with_state};
+use ebb_api::{Caller, ControllerPlace, Credentials, ErrorKind, Grant, Home, RootKey, SharedIdentity};
+use ebb_protocol::users::Verifier;
+use gate::Routes;
 use identity::Identity;
-use subtle::ConstantTimeEq;
+use tokio::sync::Semaphore;
 
-use crate::{controller::Controller, service::Service};
+use crate::{
+    access::{self, Access, HomeTokens},
+    controller::Controller,
+    service::Service,
+};
 
 const LARGEST_BODY: usize = 16 << 20;
 
@@ -33,14 +34,45 @@ const LARGEST_BODY: usize = 16 << 20;
 struct App {
     service: Arc<Service>,
     controller: Arc<Controller>,
-    /// The address of the web page, with its key.
-    ui_link: Arc<str>,
+    front: Arc<Front>,
+    caller: Caller,
+    grant: Grant,
+}
+
+impl App {
+    fn access(&self) -> Access<'_> {
+        Access { service: &self.service, home_tokens: &self.front.home_tokens, caller: &self.caller }
+    }
+
+    /// Leaves out the rows that concern a cluster which the caller's selector doesn't cover.
+    fn covered<T>(&self, mut rows: Vec<T>, clusters_of: impl Fn(&T) -> Vec<&str>) -> Vec<T> {
+        if self.grant.selector.is_some() {
+            let objects = &self.service.feed.read().objects;
+            rows.retain(|row| clusters_of(row).iter().all(|name| access::covers(&self.grant, name, objects)));
+        }
+        rows
+    }
+
+    async fn fleet(&self) -> Vec<ebb_api::Status> {
+        self.covered(self.service.fleet().await, |status| vec![&status.name])
+    }
+
+    fn rollouts(&self) -> Vec<ebb_api::RolloutRow> {
+        let rows = self.service.feed.read().objects.rollout_rows();
+        self.covered(rows, |row| row.clusters.iter().map(|step| step.name.as_str()).collect())
+    }
 }
 
 struct Front {
     controller: Arc<Controller>,
     shared_identity: SharedIdentity,
-    ui_link: Arc<str>,
+    home_tokens: HomeTokens,
+    /// The home's `token`, by which every machine is known.
+    machines_token: Verifier,
+    /// For questions to the leader, which strangers can cause.
+    admissions: Semaphore,
+    /// Where a browser on this machine finds the web page.
+    page_address: std::net::SocketAddr,
 }
 
 /// The API's port, bound but not yet served.
@@ -68,54 +100,38 @@ impl Port {
         self.identity.credentials.clone()
     }
 
+    pub fn root_key(&self) -> RootKey {
+        RootKey(RootKey([0; 32]).derive(&self.identity.credentials.token))
+    }
+
     pub async fn serve(self, controller: Arc<Controller>) {
         let Port { identity: Identity { credentials, shared, tls }, listener, mut address } = self;
         if address.ip().is_unspecified() {
             address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
         }
-        let (token, viewer_key) = (credentials.token, shared.viewer_key.clone());
-        let ui_link = format!("http://{address}/?key={viewer_key}").into();
-        let front = Arc::new(Front { controller, shared_identity: shared, ui_link });
-        let relayed = |routes: Router| {
-            routes.route_layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_relay))
+        let root_key = controller.settings.root_key.clone();
+        let front = Arc::new(Front {
+            home_tokens: HomeTokens::new(root_key, shared.viewer_key.clone(), None),
+            machines_token: Verifier::of(credentials.token),
+            admissions: Semaphore::new(leader::ADMISSIONS_AT_ONCE),
+            page_address: address,
+            shared_identity: shared,
+            controller,
+        });
+        let relayed = |routes: Routes| {
+            routes.map(|it| it.route_layer(from_fn_with_state(front.clone(), leader::lead_or_relay)))
         };
-        let guarded = |routes: Router, keys: Vec<String>| {
-            routes.layer(middleware::from_fn_with_state(Arc::from(keys), require_key))
-        };
-        let viewer = guarded(viewer::limited(relayed(viewer::routes())), vec![token.clone(), viewer_key]);
+        let viewer = viewer::limited(relayed(viewer::routes())).guarded(&front, rpc::failure);
         let rpc = rpc::routes()
-            .route_layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_refuse))
-            .merge(controllers::routes(front.clone()))
+            .map(|it| it.route_layer(from_fn_with_state(front.clone(), leader::lead_or_refuse)))
+            .merge(controllers::routes(&front))
             .merge(programs::routes(ebb_release::Programs::of(&front.controller.home)))
-            .route_layer(middleware::from_fn_with_state(front.clone(), leader::name_controllers));
-        let api = rpc.merge(relayed(kube::routes())).layer(DefaultBodyLimit::max(LARGEST_BODY));
-        let secure = viewer.clone().reset_fallback().merge(guarded(api, vec![token]));
-        listen::serve(listener, tls, secure, viewer).await
+            .map(|it| it.route_layer(from_fn_with_state(front.clone(), leader::name_controllers)))
+            .guarded(&front, rpc::failure);
+        let kube = relayed(kube::routes()).guarded(&front, kube::failure);
+        let api = rpc.merge(kube).layer(DefaultBodyLimit::max(LARGEST_BODY));
+        listen::serve(listener, tls, viewer.clone().merge(api).fallback(kube::no_such_path), viewer).await
     }
-}
-
-/// Runs before any of the body is read. A link cannot carry a header, so the key may also be the query.
-/// The first of `keys` is the token.
-async fn require_key(
-    State(keys): State<Arc<[String]>>,
-    Extension(caller): Extension<Arc<listen::Caller>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let bearer = request
-        .headers()
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    let given = bearer.or_else(|| request.uri().query()?.as_bytes().strip_prefix(b"key="));
-    if let Some(key) = given.and_then(|given| keys.iter().position(|key| given.ct_eq(key.as_bytes()).into()))
-    {
-        if key == 0 {
-            caller.note_token();
-        }
-        return next.run(request).await;
-    }
-    let advice = "wrong token; use the `token` file in the orchestrator's home, or `ebb ui` for the web page";
-    rpc::failure(Error::new(ErrorKind::Unauthorized, advice))
 }
 
 fn http_status(kind: ErrorKind) -> StatusCode {

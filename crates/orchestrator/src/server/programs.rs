@@ -1,7 +1,6 @@
 //! The paths at which any controller takes programs, and gives them out.
 
 use axum::{
-    Router,
     body::{Body, Bytes},
     extract::{DefaultBodyLimit, Path, State},
     http::Method,
@@ -9,20 +8,23 @@ use axum::{
     routing::{get, put},
 };
 use bytes::BytesMut;
-use ebb_api::{Error, LARGEST_PROGRAM, PROGRAMS_PATH};
+use ebb_api::{Error, LARGEST_PROGRAM, Need, PROGRAMS_PATH, Right};
 use ebb_release::Programs;
 use tokio::io::AsyncReadExt;
 
+use super::gate::Routes;
 use super::rpc::{failure, json};
 
 /// Thousands of machines may be fetching at once.
 const CHUNK_BYTES: usize = 32 << 10;
 
-pub fn routes(programs: Programs) -> Router {
-    Router::new()
-        .route(PROGRAMS_PATH, put(take).post(take).layer(DefaultBodyLimit::max(LARGEST_PROGRAM)))
-        .route(&format!("{PROGRAMS_PATH}/{{hash}}"), get(give))
-        .with_state(programs)
+pub fn routes(programs: Programs) -> Routes {
+    let take =
+        put(take).post(take).layer(DefaultBodyLimit::max(LARGEST_PROGRAM)).with_state(programs.clone());
+    let (one, give) = (format!("{PROGRAMS_PATH}/{{hash}}"), get(give).with_state(programs));
+    Routes::default()
+        .route(PROGRAMS_PATH, |_| Need::new(Right::Entrust, "upgrade").of("a program").audited(), take)
+        .route(&one, |_| Need::new(Right::AnyHost, "fetch a program"), give)
 }
 
 /// A `POST` only checks it.

@@ -3,26 +3,32 @@
 use std::time::Instant;
 
 use axum::{
-    Extension, Json, Router,
+    Extension, Json,
     extract::{DefaultBodyLimit, rejection::JsonRejection},
     response::{IntoResponse, Response},
     routing::post,
 };
-use ebb_api::{ClusterRow, Error, QUERY_PATH, Query, REQUEST_PATH, Request, Result, VolumeRow};
+use ebb_api::{
+    Change, ClusterRow, Error, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right, Status,
+    VolumeRow,
+};
 use serde::Serialize;
 
+use super::gate::{Routes, by_body};
 use super::{App, http_status};
 use crate::lookup::in_member_order;
 
 /// Enough for a gateway's list of 60,000 clients.
 const MOST_QUERY_BYTES: usize = 16 << 20;
 
-pub fn routes() -> Router {
+pub fn routes() -> Routes {
     // A join is as large as the labels on its host's disk, and a host that is refused could never shrink them.
     let request = post(request).layer(DefaultBodyLimit::disable());
-    Router::new()
-        .route(REQUEST_PATH, request)
-        .route(QUERY_PATH, post(query).layer(DefaultBodyLimit::max(MOST_QUERY_BYTES)))
+    Routes::default().route(REQUEST_PATH, by_body, request).route(
+        QUERY_PATH,
+        by_body,
+        post(query).layer(DefaultBodyLimit::max(MOST_QUERY_BYTES)),
+    )
 }
 
 pub fn failure(error: Error) -> Response {
@@ -38,26 +44,58 @@ pub fn json(value: impl Serialize) -> Response {
 }
 
 async fn request(Extension(app): Extension<App>, body: Result<Json<Request>, JsonRejection>) -> Response {
-    let reply = async { app.service.request(body.map_err(unreadable)?.0).await };
+    let reply = async {
+        match body.map_err(unreadable)?.0 {
+            Request::User { dry_run, command, .. } => {
+                app.access().command(command, dry_run).await.map(Reply::Outcome)
+            }
+            request => {
+                let need = request.need(&app.service.feed.read().objects);
+                app.access().perform(need, app.service.request(request)).await
+            }
+        }
+    };
     reply.await.map_or_else(failure, json)
 }
 
 async fn query(Extension(app): Extension<App>, body: Result<Json<Query>, JsonRejection>) -> Response {
-    async { answer(&app, body.map_err(unreadable)?.0).await }.await.unwrap_or_else(failure)
+    let response = async {
+        let query = body.map_err(unreadable)?.0;
+        app.access().perform(query.need(), answer(&app, query)).await
+    };
+    response.await.unwrap_or_else(failure)
 }
 
 async fn answer(app: &App, query: Query) -> Result<Response> {
     let service = &app.service;
     let view = || service.feed.read();
+    let warned = |mut status: Status| {
+        status.warnings.extend(app.access().shared_token_warning());
+        status
+    };
     Ok(match query {
         Query::Ping => json(std::process::id()),
         Query::Hosts => json(service.hosts().await),
-        Query::Pods => json(service.pods().await),
-        Query::Volumes => rows::<_, VolumeRow>(in_member_order(&view().objects.volumes)),
-        Query::Clusters => rows::<_, ClusterRow>(
-            view().objects.clusters.values().filter(|cluster| !cluster.requests.deleted),
-        ),
-        Query::Rollouts => json(view().objects.rollout_rows()),
+        Query::Pods => json(app.covered(service.pods().await, |it| Vec::from_iter(it.cluster.as_deref()))),
+        Query::Volumes => {
+            let rows = in_member_order(&view().objects.volumes).map(VolumeRow::from).collect();
+            json(app.covered(rows, |it| vec![&it.cluster]))
+        }
+        Query::Clusters => {
+            let rows = view()
+                .objects
+                .clusters
+                .values()
+                .filter(|it| !it.requests.deleted)
+                .map(ClusterRow::from)
+                .collect();
+            json(app.covered(rows, |it| vec![&it.name]))
+        }
+        Query::Rollouts => json(app.rollouts()),
+        Query::Tokens => json(app.access().tokens()),
+        Query::Audit { since } => {
+            json(app.covered(service.audit_rows(since), |it| vec![it.cluster.as_deref().unwrap_or_default()]))
+        }
         Query::Upgrade => json(service.advance_upgrade(app.controller.rows()).await?),
         Query::CheckVersion(version) => json(crate::core::check_host_version(
             &view().objects,
@@ -65,7 +103,10 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             &version,
         )?),
         Query::WantsProgram(hash) => json(service.wants_program(&app.controller.home, hash).await),
-        Query::Select(clusters) => json(crate::select(&view().objects, &clusters)?),
+        Query::Select(clusters) => {
+            let names = crate::select(&view().objects, &clusters)?;
+            json(app.covered(names, |name| vec![name]))
+        }
         Query::Destroyed(mut clusters) => {
             clusters.retain(|id| view().graves.contains_key(id));
             json(clusters)
@@ -74,16 +115,27 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             let id = view().last_cluster_named(&cluster)?;
             json(service.feed.ledger(id)?)
         }
-        Query::Changes { filter, after, wait } => json(service.changes(&filter, after, wait).await?),
-        Query::Status { cluster } => json(service.prompt_status(&cluster).await?),
+        Query::Changes { filter, after, wait } => {
+            let mut delta = service.changes(&filter, after, wait).await?;
+            if !app.grant.has(&Right::AnyHost) {
+                delta.changes.retain(|change| !matches!(change, Change::Secret(..) | Change::Request(..)));
+            }
+            json(delta)
+        }
+        Query::Status { cluster } => json(warned(service.prompt_status(&cluster).await?)),
         Query::NextStatus { cluster, after, patience } => {
             json(service.next_status(&cluster, after, patience).await?)
         }
-        Query::Fleet => json(service.fleet().await),
+        Query::Fleet => json(Vec::from_iter(app.fleet().await.into_iter().map(warned))),
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
-        Query::Events { cluster, after } => json(service.events(cluster.as_deref(), after)?),
+        Query::Events { cluster, after } => {
+            let events = service.events(cluster.as_deref(), after)?;
+            json(app.covered(events, |it| vec![it.cluster.as_deref().unwrap_or_default()]))
+        }
         Query::Endpoint { cluster } => json(service.endpoint(&cluster).await?),
-        Query::Recover { cluster, request, by } => json(service.recover(&cluster, request, &by).await?),
+        Query::Recover { cluster, request } => {
+            json(service.recover(&cluster, request, &app.grant.name).await?)
+        }
         Query::Log { pod, from } => json(service.log(&pod, from).await?),
         Query::LogRequests { host } => json(service.relay.collect_log_requests(&host).await),
         Query::LogAnswer { id, chunk } => {
@@ -110,12 +162,14 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Top { cluster, by } => json(service.top(&cluster, by).await?),
         Query::Clients { cluster } => json(service.clients(&cluster).await?),
         Query::KillClient { cluster, id } => json(service.kill_client(&cluster, &id).await?),
-        Query::Slowlog { cluster } => json(service.slowlog(&cluster).await?),
+        Query::Slowlog { cluster } => {
+            let mut slowlog = service.slowlog(&cluster).await?;
+            if !app.grant.has(&Right::Operate) {
+                slowlog.rows.iter_mut().for_each(|row| row.key = None);
+            }
+            json(slowlog)
+        }
         Query::EndpointIps => json(app.controller.standing().endpoint_ips),
-        Query::UiLink => json(&*app.ui_link),
+        Query::UiLink => json(format!("http://{}/?key={}", app.front.page_address, app.access().page_key()?)),
     })
-}
-
-fn rows<T, Row: From<T> + Serialize>(objects: impl Iterator<Item = T>) -> Response {
-    json(objects.map(Row::from).collect::<Vec<_>>())
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Extension, Json, Router,
+    Extension, Json,
     body::Body,
     extract::{Path, Request, State},
     http::{StatusCode, header},
@@ -11,11 +11,11 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::get,
 };
-use ebb_api::Error;
+use ebb_api::{Error, Need, Right};
 use serde_json::json;
 use tokio::sync::Semaphore;
 
-use super::{App, metrics, rpc::failure};
+use super::{App, gate::Routes, metrics, rpc::failure};
 
 const PAGE: &str = concat!(
     include_str!("../../ui/page.html"),
@@ -31,23 +31,25 @@ const EVENTS_SHOWN: usize = 12;
 /// Each may ask every member of the fleet, and gather megabytes.
 const MOST_AT_ONCE: usize = 16;
 
-pub fn routes() -> Router {
+pub fn routes() -> Routes {
     // The address holds the key, so it is neither passed on nor cached.
     let headers = [
         (header::CONTENT_SECURITY_POLICY, POLICY),
         (header::REFERRER_POLICY, "no-referrer"),
         (header::CACHE_CONTROL, "no-store"),
     ];
-    Router::new()
-        .route("/", get((headers, Html(PAGE))))
-        .route("/ui/v1/fleet", get(fleet))
-        .route("/ui/v1/clusters/{name}", get(cluster))
-        .route("/metrics", get(scrape))
+    let page = |_: &str| Need::new(Right::Page, "ui").filtered();
+    Routes::default()
+        .route("/", page, get((headers, Html(PAGE))))
+        .route("/ui/v1/fleet", page, get(fleet))
+        .route("/ui/v1/clusters/{name}", |name| Need::new(Right::Page, "ui").on(name), get(cluster))
+        .route("/metrics", |_| Need::new(Right::Page, "metrics"), get(scrape))
 }
 
 /// Bounds what a viewer can cost a controller, whether that answers or relays.
-pub fn limited(routes: Router) -> Router {
-    routes.route_layer(middleware::from_fn_with_state(Arc::new(Semaphore::new(MOST_AT_ONCE)), take_turn))
+pub fn limited(routes: Routes) -> Routes {
+    let turns = Arc::new(Semaphore::new(MOST_AT_ONCE));
+    routes.map(|it| it.route_layer(middleware::from_fn_with_state(turns.clone(), take_turn)))
 }
 
 async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: Next) -> Response {
@@ -63,11 +65,10 @@ async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: 
 }
 
 async fn fleet(Extension(app): Extension<App>) -> Response {
-    let (mut clusters, hosts) = tokio::join!(app.service.fleet(), app.service.hosts());
+    let (mut clusters, hosts) = tokio::join!(app.fleet(), app.service.hosts());
     clusters.iter_mut().for_each(|status| status.members.clear());
-    let objects = &app.service.feed.read().objects;
     let loads = Vec::from_iter(clusters.iter().flat_map(|status| loads(&app, &status.name)));
-    Json(json!({"clusters": clusters, "hosts": hosts, "loads": loads, "rollouts": objects.rollout_rows()}))
+    Json(json!({"clusters": clusters, "hosts": hosts, "loads": loads, "rollouts": app.rollouts()}))
         .into_response()
 }
 

@@ -1,5 +1,6 @@
 //! The orchestrator's core, driven by hand as agents, an operator and people would.
 
+mod access;
 mod admission;
 mod capacity;
 mod gateways;

@@ -1,11 +1,13 @@
 //! What `kubectl` asks before anything else: which resources there are, and what can be done to them.
 
-use axum::{Json, Router, routing::get};
+use axum::{Json, routing::get};
 use serde_json::{Value, json};
+
+use super::{Routes, view};
 
 const READ: [&str; 3] = ["get", "list", "watch"];
 
-pub fn routes() -> Router {
+pub fn routes() -> Routes {
     // Without `policy`, the `drain` of `kubectl` 1.20 deletes pods instead of evicting them.
     let groups = ["ebb", "policy"].map(|name| {
         let version = json!({"groupVersion": format!("{name}/v1"), "version": "v1"});
@@ -29,8 +31,10 @@ pub fn routes() -> Router {
         ("/openapi/v3", json!({"paths": {"apis/ebb/v1": {"serverRelativeURL": "/openapi/v3/apis/ebb/v1"}}})),
         ("/openapi/v3/apis/ebb/v1", open_api()),
     ];
-    let router = Router::new().route("/openapi/v2", get(open_api_v2()));
-    documents.into_iter().fold(router, |router, (path, document)| router.route(path, get(Json(document))))
+    let router = Routes::default().route("/openapi/v2", view, get(open_api_v2()));
+    documents
+        .into_iter()
+        .fold(router, |router, (path, document)| router.route(path, view, get(Json(document))))
 }
 
 fn resource(name: &str, kind: &str, short_names: &[&str], writes: &[&str]) -> Value {

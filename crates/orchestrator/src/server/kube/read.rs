@@ -65,7 +65,8 @@ impl Selector {
     }
 
     /// Keeps the items that match, complete with their conditions.
-    async fn select<T>(&self, app: &App, mut items: Vec<(T, Rendered)>) -> Vec<(T, Rendered)> {
+    async fn select<T>(&self, app: &App, items: Vec<(T, Rendered)>) -> Vec<(T, Rendered)> {
+        let mut items = app.covered(items, |(_, item)| Vec::from_iter(item.cluster()));
         // Only clusters that may match are worth judging.
         items.retain(|(_, item)| self.matches(item, |pointer| pointer != PHASE));
         conditions::add(app, items.iter_mut().map(|(_, item)| item).collect()).await;

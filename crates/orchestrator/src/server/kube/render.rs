@@ -30,6 +30,12 @@ impl Rendered {
         self.object["metadata"]["name"].as_str().unwrap_or_default()
     }
 
+    /// The one that it is, or belongs to.
+    pub fn cluster(&self) -> Option<&str> {
+        let is_cluster = self.object["kind"] == "Cluster";
+        if is_cluster { Some(self.name()) } else { self.object["metadata"]["labels"][CLUSTER_LABEL].as_str() }
+    }
+
     /// For a cluster.
     pub fn set_phase(&mut self, phase: String) {
         self.object["status"]["phase"] = phase.clone().into();

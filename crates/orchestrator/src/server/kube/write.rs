@@ -28,7 +28,7 @@ impl WriteOptions {
         // These start from the live object, so they can't hold an old value by mistake.
         let is_edit = ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str());
         let command = if self.force || is_edit { Command::Forced(command.into()) } else { command };
-        let outcome = app.service.command(command, "kubectl".into(), self.dry_run.is_some()).await?;
+        let outcome = app.access().command(command, self.dry_run.is_some()).await?;
         outcome.unsaved.map_or(Ok(()), |why| Err(Error::failed(why).into()))
     }
 }

@@ -1,0 +1,263 @@
+//! What each call asks of its caller. No match here has a wildcard, so a new call doesn't compile until it has a line.
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::traffic::Grouping;
+use serde::{Deserialize, Serialize};
+
+use super::Right::{self, *};
+use super::TokenCommand;
+use crate::{
+    Action, ClusterSpec, Command, ControllerCall, Daemon, Filter, GatewayName, Manifest, Objects,
+    PodSelection, Query, Request, Selection, UpgradeCommand, split_member_name,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Need {
+    pub right: Right,
+    /// As the command is typed, such as `token create`.
+    pub action: String,
+    pub detail: String,
+    pub extent: Extent,
+    /// It is in the audit even if it isn't denied: it changes something, or reads a secret.
+    pub is_audited: bool,
+}
+
+/// What a token's selector must cover.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Extent {
+    /// No selector does.
+    Installation,
+    Clusters(Selection),
+    /// These clusters as they are, and with these labels.
+    Specs(Vec<(String, BTreeMap<String, String>)>),
+    /// Nothing, since the answer leaves out the clusters that it doesn't cover.
+    Filtered,
+}
+
+impl Need {
+    pub fn new(right: Right, action: &str) -> Need {
+        let (action, detail) = (action.into(), String::new());
+        Need { right, action, detail, extent: Extent::Installation, is_audited: false }
+    }
+
+    pub fn on(self, cluster: &str) -> Need {
+        self.on_all(&Selection::Named(vec![cluster.into()]))
+    }
+
+    fn on_all(self, clusters: &Selection) -> Need {
+        Need { extent: Extent::Clusters(clusters.clone()), ..self }
+    }
+
+    /// Pods or volumes. The operator's pod is the whole installation's.
+    pub fn on_members(self, names: &[String]) -> Need {
+        let clusters = names.iter().map(|name| Some(split_member_name(name)?.0.into()));
+        let extent = clusters.collect::<Option<_>>().map(Selection::Named).map(Extent::Clusters);
+        Need { extent: extent.unwrap_or(Extent::Installation), ..self.of(names.join(", ")) }
+    }
+
+    pub fn filtered(self) -> Need {
+        Need { extent: Extent::Filtered, ..self }
+    }
+
+    pub fn of(self, detail: impl ToString) -> Need {
+        Need { detail: detail.to_string(), ..self }
+    }
+
+    pub fn audited(self) -> Need {
+        Need { is_audited: true, ..self }
+    }
+}
+
+impl Request {
+    pub fn need(&self, objects: &Objects) -> Need {
+        match self {
+            Request::User { command, .. } => command.need(objects),
+            Request::Join(join) => Need::new(Host(join.host.clone()), "join"),
+            Request::Report(crate::Report { host, .. })
+            | Request::GatewayStatus { host, .. }
+            | Request::MayDelete { host, .. } => Need::new(Host(host.clone()), "report"),
+            Request::Daemon(report) => match &report.daemon {
+                Daemon::Agent(host) | Daemon::Gateway(host) => Need::new(Host(host.clone()), "report"),
+                Daemon::Controller(_) | Daemon::Endpoint(_) => Need::new(Controller, "report"),
+            },
+            Request::AcquireLease { .. }
+            | Request::RaiseLease { .. }
+            | Request::Operate(_)
+            | Request::TakeTicket { .. }
+            | Request::Destroy { .. } => Need::new(OperatorHost, "operate"),
+            Request::SetEndpoint { .. }
+            | Request::AdvanceRollouts
+            | Request::AdvanceUpgrade(_)
+            | Request::NoteState { .. }
+            | Request::NoteMoved { .. }
+            | Request::Audit { .. }
+            | Request::CheckRecords => Need::new(Controller, "control"),
+        }
+    }
+}
+
+impl Command {
+    /// Every command is audited, but for its dry run.
+    pub fn need(&self, objects: &Objects) -> Need {
+        let pause = |paused| Need::new(Operate, if paused { "pause" } else { "resume" });
+        let scale = |size: Option<u32>| {
+            Need::new(Operate, "scale").of(size.map_or(String::new(), |it| format!("to {it} members")))
+        };
+        match self {
+            Command::Forced(command) | Command::Rollout { command, .. } => command.need(objects),
+            Command::Apply { manifests, .. } => need_to_apply(manifests, objects),
+            Command::Relabel { manifest, .. } => need_to_apply(std::slice::from_ref(manifest), objects),
+            Command::Scale { cluster, scale: to } => scale(Some(to.members)).on(cluster),
+            Command::Replace { cluster, members } => {
+                Need::new(Operate, "replace").on(cluster).of(members.join(", "))
+            }
+            Command::Cancel { cluster } => Need::new(Operate, "cancel").on(cluster),
+            Command::Pause { cluster, paused } => pause(*paused).on(cluster),
+            Command::Each { clusters, action } => match action {
+                Action::Scale(resize) if resize.retire.is_some() => scale(resize.size()),
+                Action::Scale(resize) => scale(resize.size()).on_all(clusters),
+                Action::Rebalance => Need::new(Operate, "rebalance").on_all(clusters),
+                Action::Cancel => Need::new(Operate, "cancel").on_all(clusters),
+                Action::Pause | Action::Resume => pause(*action == Action::Pause).on_all(clusters),
+            },
+            Command::SpreadClients { clusters } => Need::new(Operate, "rebalance").on_all(clusters),
+            Command::Retire { hosts, undo } => {
+                Need::new(Operate, if *undo { "retire --undo" } else { "retire" }).of(hosts.join(", "))
+            }
+            Command::Maintenance { hosts, .. } => Need::new(Operate, "maintenance").of(hosts.join(", ")),
+            Command::Cordon { host } => Need::new(Operate, "cordon").of(host),
+            Command::DeletePods { pods, .. } => match pods {
+                PodSelection::All => Need::new(Operate, "delete pods").of("all"),
+                PodSelection::Named(pods) => Need::new(Operate, "delete pods").on_members(pods),
+            },
+            Command::Note { cluster, reason, .. } => Need::new(Operate, "note").on(cluster).of(reason),
+            Command::Forget { hosts } => Need::new(Administer, "forget").of(hosts.join(", ")),
+            Command::KeepVolumes { cluster, .. }
+            | Command::RaiseLineage { cluster, .. }
+            | Command::Recall { cluster, .. } => Need::new(Administer, "recover").on(cluster).of("a step"),
+            Command::DeleteCluster { cluster, destroy_data } => Need::new(Administer, "delete cluster")
+                .on(cluster)
+                .of(if destroy_data.is_some() { "--destroy-data" } else { "" }),
+            Command::Upgrade(command) => match command {
+                UpgradeCommand::To { release, .. } => Need::new(Entrust, "upgrade").of(release),
+                UpgradeCommand::RollBack => Need::new(Entrust, "upgrade --rollback"),
+                UpgradeCommand::Finalize => Need::new(Entrust, "upgrade --finalize"),
+            },
+            Command::Token(command) => match command {
+                TokenCommand::Create { grant, .. } => {
+                    Need::new(Entrust, "token create").of(format!("{}, as {}", grant.name, grant.role))
+                }
+                TokenCommand::Revoke { name } => Need::new(Entrust, "token revoke").of(name),
+            },
+        }
+    }
+}
+
+fn need_to_apply(manifests: &[Manifest], objects: &Objects) -> Need {
+    let right = |Manifest { metadata, spec, .. }: &Manifest| {
+        right_to_change(
+            objects.clusters.get(&metadata.name).map_or(&ClusterSpec::new(0), |it| &it.spec),
+            spec,
+        )
+    };
+    let rights = Vec::from_iter(manifests.iter().map(right));
+    let highest = [Entrust, Administer].into_iter().find(|it| rights.contains(it)).unwrap_or(Operate);
+    let specs = manifests.iter().map(|it| (it.metadata.name.clone(), it.metadata.labels.clone()));
+    Need { extent: Extent::Specs(specs.collect()), ..Need::new(highest, "apply") }
+}
+
+fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
+    let ClusterSpec {
+        deletion_protection,
+        // An operator may change the rest.
+        members: _,
+        zones: _,
+        coordinators: _,
+        coordinator_zones: _,
+        shards: _,
+        min_members: _,
+        volume_size: _,
+        drain_rate: _,
+        replace_after: _,
+        once_window: _,
+        config: _,
+    } = new;
+    if old.deletion_protection && !deletion_protection { Administer } else { Operate }
+}
+
+impl Query {
+    pub fn need(&self) -> Need {
+        match self {
+            Query::Ping | Query::CheckVersion(_) => Need::new(Connect, "connect").filtered(),
+            Query::Hosts
+            | Query::Pods
+            | Query::Volumes
+            | Query::Clusters
+            | Query::Rollouts
+            | Query::Upgrade
+            | Query::Fleet
+            | Query::EndpointIps
+            | Query::Select(Selection::All) => Need::new(View, "get").filtered(),
+            Query::Select(clusters) => Need::new(View, "get").on_all(clusters),
+            Query::Tokens => Need::new(View, "get tokens"),
+            Query::Audit { .. } => Need::new(View, "audit").filtered(),
+            Query::Events { cluster: None, .. } => Need::new(View, "events").filtered(),
+            Query::Events { cluster: Some(cluster), .. } => Need::new(View, "events").on(cluster),
+            Query::Status { cluster } | Query::NextStatus { cluster, .. } => {
+                Need::new(View, "status").on(cluster)
+            }
+            Query::Shards { cluster } => Need::new(View, "shards").on(cluster),
+            Query::Ledger { cluster } => Need::new(View, "ledger").on(cluster),
+            Query::Log { pod, .. } => Need::new(View, "logs").on_members(std::slice::from_ref(pod)),
+            Query::Clients { cluster } => Need::new(View, "clients").on(cluster),
+            // Keys are data, so a viewer gets this without them.
+            Query::Slowlog { cluster } => Need::new(View, "slowlog").on(cluster),
+            Query::Top { cluster, by } => {
+                Need::new(if *by == Grouping::Key { Operate } else { View }, "top").on(cluster)
+            }
+            Query::KillClient { cluster, id } => {
+                Need::new(Operate, "clients --kill").on(cluster).of(id).audited()
+            }
+            Query::UiLink => Need::new(Page, "ui").filtered().audited(),
+            Query::Endpoint { cluster } => Need::new(Administer, "endpoint").on(cluster).audited(),
+            Query::Recover { cluster, request, .. } => {
+                Need { is_audited: !request.dry_run, ..Need::new(Administer, "recover").on(cluster) }
+            }
+            Query::Changes { filter, .. } => match filter {
+                // A token gets it without the secrets.
+                Filter::All => Need::new(View, "watch"),
+                Filter::Host(host) => Need::new(Host(host.clone()), "watch"),
+                Filter::Upgrade => Need::new(AnyHost, "watch"),
+                Filter::Endpoints => Need::new(Controller, "watch"),
+            },
+            Query::LogRequests { host } => Need::new(Host(host.clone()), "report"),
+            Query::GatewayMetrics(report) => match &report.from {
+                GatewayName::Host(host) => Need::new(Host(host.clone()), "report"),
+                GatewayName::Endpoint(_) => Need::new(Controller, "report"),
+            },
+            // An answer's id is random, and only its host was told it.
+            Query::WantsProgram(_)
+            | Query::Destroyed(_)
+            | Query::LogAnswer { .. }
+            | Query::Findings { .. } => Need::new(AnyHost, "report"),
+            Query::Metrics(_) => Need::new(OperatorHost, "operate"),
+        }
+    }
+}
+
+impl ControllerCall {
+    pub fn need(&self) -> Need {
+        match self {
+            ControllerCall::AwaitLead { .. } => Need::new(Connect, "connect").filtered(),
+            ControllerCall::List => Need::new(View, "get").filtered(),
+            ControllerCall::Identity => Need::new(Entrust, "up --join").audited(),
+            ControllerCall::Add(place) => Need::new(Entrust, "up --join").of(place.address).audited(),
+            ControllerCall::Forget(name) => Need::new(Administer, "forget --controller").of(name).audited(),
+            ControllerCall::Inspect | ControllerCall::Recover { .. } => {
+                Need::new(Controller, "up --recover-controllers")
+            }
+            ControllerCall::Admit(..) => Need::new(Controller, "control"),
+        }
+    }
+}

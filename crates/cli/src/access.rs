@@ -1,0 +1,99 @@
+//! `ebb token`, `ebb user` and `ebb audit`.
+
+use anyhow::Result;
+use clap::{Subcommand, ValueEnum};
+use ebb_api::{CallerRole, Client, Command, Credentials, Error, Grant, Home, Outcome, Period, TokenCommand};
+use serde_json::json;
+
+use crate::args::DryRun;
+use crate::output::{self, Format};
+use crate::{change, view};
+
+/// Commands about who may do what.
+#[derive(Subcommand)]
+pub enum Access {
+    /// Make or end a token, for a person, a program or a new host
+    #[command(subcommand)]
+    Token(Token),
+    /// Show who changed what, read a secret or was denied, oldest first
+    Audit {
+        /// Only this far back, such as 12h or 90d [default: all]
+        #[arg(long, value_name = "TIME")]
+        since: Option<Period>,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum Token {
+    /// Print a new token file, for `ebb connect` or `ebb agent`
+    Create {
+        /// What the ledger, events and the audit will call its holder
+        name: String,
+        #[arg(long)]
+        role: Role,
+        /// Only for clusters with these labels, such as tier=silver
+        #[arg(short = 'l', long)]
+        selector: Option<String>,
+        /// How long it lasts, such as 12h or 30d [default: until it is revoked]
+        #[arg(long, value_name = "TIME")]
+        ttl: Option<Period>,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// End a token at once
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Role {
+    /// Reads all but secrets and data
+    Viewer,
+    /// Also resizes, retires, pauses and backs up
+    Operator,
+    /// May do anything
+    Admin,
+    /// Only makes a machine a host
+    Join,
+}
+
+pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
+    let client = Client::for_home(home)?;
+    match action {
+        Access::Audit { since } => {
+            format.print(&client.audit(since.map(|it| it.0)).await?[..], view::access::audit)
+        }
+        Access::Token(Token::Revoke { name, mode }) => change::show(
+            client.command(Command::Token(TokenCommand::Revoke { name }), mode.dry_run).await?,
+            format,
+        ),
+        Access::Token(Token::Create { name, role, selector, ttl, mode }) => {
+            let role = match role {
+                Role::Viewer => CallerRole::Viewer,
+                Role::Operator => CallerRole::Operator,
+                Role::Admin => CallerRole::Admin,
+                Role::Join => CallerRole::Join,
+            };
+            let own = Credentials::read(&home.token_file())?;
+            let create =
+                TokenCommand::Create { grant: Grant { name, role, selector }, ttl: ttl.map(|it| it.0) };
+            let mut outcome = client.command(Command::Token(create), mode.dry_run).await?;
+            outcome.secret = outcome.secret.map(|token| Credentials { token, ..own }.text());
+            show_secret(outcome, "tokenFile", format)
+        }
+    }
+}
+
+/// The text has nothing but the secret, so that it can go to a file. JSON has it as `field`.
+fn show_secret(mut outcome: Outcome, field: &str, format: Format) -> Result<()> {
+    let Some(secret) = outcome.secret.take() else { return change::show(outcome, format) };
+    outcome.warnings.iter().for_each(|warning| output::note(&format!("warning: {warning}")));
+    outcome.messages.iter().filter(|_| format == Format::Text).for_each(|message| output::note(message));
+    let mut shown = json!(outcome);
+    shown[field] = json!(secret);
+    format.print(&shown, |_| format!("{}\n", secret.trim_end()))?;
+    outcome.unsaved.map_or(Ok(()), |why| Err(Error::failed(why).into()))
+}

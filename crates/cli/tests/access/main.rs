@@ -1,0 +1,23 @@
+//! Tokens, users and the audit, as people meet them. `keys.rs` tries the HTTP routes.
+
+#[path = "../support/mod.rs"]
+mod support;
+mod tokens;
+
+use std::path::PathBuf;
+
+use support::Ebb;
+
+const SMALL: &str = "members: 3, coordinators: 3, shards: 4";
+
+fn store(ebb: &Ebb) -> PathBuf {
+    ebb_api::Home::new(ebb.home()).unwrap().store_file()
+}
+
+/// Taken while nothing runs.
+fn copy_of_store(ebb: &Ebb) -> Vec<u8> {
+    ebb.ok("down");
+    let copy = std::fs::read(store(ebb)).unwrap();
+    ebb.ok("up");
+    copy
+}

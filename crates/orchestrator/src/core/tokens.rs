@@ -1,0 +1,93 @@
+//! `ebb token create` and `revoke`. A token is a part of the record of requests, so either outlives the store.
+
+use std::time::Duration;
+
+use ebb_api::{
+    CONTROL_MACHINE, CallerRole, Error, FIRST_TOKEN, Grant, Outcome, Result, SHARED_TOKEN, Subject,
+    TokenCommand, TokenRecord, TokenState, VIEWER_KEY, validate_name,
+};
+use rand::distr::{Alphanumeric, SampleString};
+
+use super::{Transaction, commands::said, matches};
+
+/// Keepers save them all with each request, and a revoked one's name must stay.
+const MOST_NAMES: usize = 2000;
+const LONGEST_SELECTOR: usize = 256;
+const IN_HOMES: [(&str, CallerRole); 3] =
+    [(FIRST_TOKEN, CallerRole::Admin), (SHARED_TOKEN, CallerRole::Shared), (VIEWER_KEY, CallerRole::Page)];
+
+impl Transaction<'_> {
+    pub(super) fn obey_token(&mut self, command: TokenCommand, dry_run: bool, by: &str) -> Result<Outcome> {
+        match command {
+            TokenCommand::Create { grant, ttl } => {
+                let what = format!("the token {}, as {}", grant.name, grant.role);
+                let secret = self.create_token(grant, ttl)?;
+                self.notice(None, "TokenCreated", format!("{what}, by {by}"));
+                let verb = if dry_run { "would create" } else { "created" };
+                Ok(Outcome { secret: (!dry_run).then_some(secret), ..said(format!("{verb} {what}")) })
+            }
+            TokenCommand::Revoke { name } => {
+                self.revoke_token(&name)?;
+                self.notice(None, "TokenRevoked", format!("the token {name}, by {by}"));
+                Ok(said(format!("{} the token {name}", if dry_run { "would revoke" } else { "revoked" })))
+            }
+        }
+    }
+
+    /// It is as hard to guess as the root key, whatever the seed of the random numbers.
+    pub(super) fn new_secret(&mut self) -> String {
+        let nonce = Alphanumeric.sample_string(&mut self.core.random, 32);
+        self.core.settings.root_key.word(&format!("secret {nonce}"))
+    }
+
+    fn create_token(&mut self, grant: Grant, ttl: Option<Duration>) -> Result<String> {
+        let Grant { name, role, selector } = &grant;
+        validate_name("token", name)?;
+        if name == CONTROL_MACHINE || IN_HOMES.iter().any(|(reserved, _)| name == reserved) {
+            return Err(Error::refused(format!("the name {name} is Ebb's own; choose another")));
+        }
+        if !matches!(role, CallerRole::Viewer | CallerRole::Operator | CallerRole::Admin | CallerRole::Join) {
+            return Err(Error::invalid("a token's role is viewer, operator, admin or join"));
+        }
+        if let Some(selector) = selector {
+            matches(selector, &Default::default())?;
+            if *role == CallerRole::Join {
+                return Err(Error::invalid("a host serves every cluster, so a join token takes no selector"));
+            } else if selector.len() > LONGEST_SELECTOR {
+                return Err(Error::invalid(format!("a token's selector may have {LONGEST_SELECTOR} bytes")));
+            }
+        }
+        let end = |ttl: Duration| self.now.wall.checked_add(ttl).ok().filter(|_| !ttl.is_zero());
+        let useless =
+            || Error::invalid("that is no lifetime; without --ttl, a token lasts until it is revoked");
+        let expires = ttl.map(|ttl| end(ttl).ok_or_else(useless)).transpose()?;
+        let (secret, key) = (self.new_secret(), &self.core.settings.root_key);
+        match self.objects().token(name).map(|it| it.state(key, self.now.wall)) {
+            Some(TokenState::Valid) => {
+                return Err(Error::refused(format!("there is a token named {name}; revoke it first")));
+            }
+            None if self.objects().tokens().count() >= MOST_NAMES => {
+                return Err(Error::refused(format!(
+                    "tokens have had {MOST_NAMES} names; use one again whose token has expired or was revoked"
+                )));
+            }
+            _ => {}
+        }
+        self.renumber(Subject::Token(TokenRecord::new(grant, &secret, expires, key).into()));
+        Ok(secret)
+    }
+
+    fn revoke_token(&mut self, name: &str) -> Result<()> {
+        let in_home = || {
+            let (_, role) = IN_HOMES.iter().find(|(reserved, _)| name == *reserved)?;
+            let (grant, (verifier, page_verifier, signature)) = (Grant::new(name, *role), Default::default());
+            Some(TokenRecord { grant, verifier, page_verifier, expires: None, revoked: true, signature })
+        };
+        validate_name("token", name)?;
+        let token = self.objects().token(name).cloned().or_else(in_home).ok_or_else(|| {
+            Error::not_found(format!("there is no token named {name:?}; `ebb get tokens` lists them"))
+        })?;
+        self.renumber(Subject::Token(token.revoke().into()));
+        Ok(())
+    }
+}

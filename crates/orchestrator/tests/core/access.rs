@@ -1,0 +1,44 @@
+//! Tokens, users and the audit.
+
+use super::*;
+
+fn audit(story: &Story) -> Vec<&AuditRow> {
+    story
+        .disk
+        .values()
+        .filter_map(|it| if let Entry::Audit(it) = it { Some(&it.row) } else { None })
+        .collect()
+}
+
+#[test]
+fn endless_denials_neither_fill_the_store_nor_push_out_other_rows() {
+    let mut story = Story::with_cluster();
+    for number in 0..1500 {
+        let need = Need::new(Right::Operate, "apply").on(&format!("made-up-{number}"));
+        story.send(Request::Audit { who: "ana".into(), need, outcome: AuditOutcome::Denied }).unwrap();
+        if number == 1200 {
+            story.restart();
+        }
+    }
+    let clusters = Vec::from_iter(audit(&story).iter().flat_map(|row| row.cluster.clone()));
+    assert_eq!(clusters.len(), 1001);
+    assert!(
+        (500..1500).map(|it| format!("made-up-{it}")).chain(["db".into()]).all(|it| clusters.contains(&it))
+    );
+}
+
+#[test]
+fn a_host_can_neither_raise_a_tokens_role_nor_undo_its_revocation() {
+    let (mut story, key) = (Story::with_hosts(), Settings::default().root_key);
+    let create = TokenCommand::Create { grant: Grant::new("vic", CallerRole::Viewer), ttl: None };
+    let secret = story.command(Command::Token(create)).unwrap().secret.unwrap();
+    assert!(!format!("{:?}", story.disk).contains(&secret));
+    let token = story.objects().token("vic").unwrap().clone();
+    assert_eq!(token.state(&key, story.now.wall), TokenState::Valid);
+
+    story.command(Command::Token(TokenCommand::Revoke { name: "vic".into() })).unwrap();
+    let revived = TokenRecord { revoked: false, ..story.objects().token("vic").unwrap().clone() };
+    for edited in [revived, TokenRecord { grant: Grant::new("vic", CallerRole::Admin), ..token }] {
+        assert_eq!(edited.state(&key, story.now.wall), TokenState::Revoked);
+    }
+}

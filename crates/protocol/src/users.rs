@@ -1,0 +1,57 @@
+//! Who may log in to a cluster's data. Hosts keep this, so it holds no password.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// Whom a client logs in as if it gives only a password.
+pub const DEFAULT_USER: &str = "default";
+/// Asks to be shown a cluster of one node, as the user whose password it gives.
+pub const PROXY_USER: &str = "proxy";
+/// Another gateway, which may only deliver letters.
+pub const GATEWAY_USER: &str = "gateway";
+
+/// The SHA-256 of a password or token. Ebb chooses those at random, so a slow hash would add nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Verifier(String);
+
+impl Verifier {
+    pub fn of(secret: impl AsRef<[u8]>) -> Self {
+        Self(hex::encode(ring::digest::digest(&ring::digest::SHA256, secret.as_ref())))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Users {
+    /// Rises with each change. A gateway takes no lower one, since that comes from an old store.
+    pub version: u64,
+    pub by_name: Arc<BTreeMap<String, User>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct User {
+    pub read_only: bool,
+    pub verifier: Verifier,
+    /// Passwords that were rotated away, each with the Unix second at which the orchestrator is to drop it.
+    pub overlapping: BTreeMap<Verifier, i64>,
+}
+
+impl User {
+    pub fn accepts(&self, password: &Verifier) -> bool {
+        self.verifier == *password || self.overlapping.contains_key(password)
+    }
+}
+
+impl Users {
+    pub fn only_default(password: &str) -> Self {
+        let user = User { verifier: Verifier::of(password), ..User::default() };
+        Self { version: 0, by_name: Arc::new([(DEFAULT_USER.into(), user)].into()) }
+    }
+}
