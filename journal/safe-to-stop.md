@@ -36,4 +36,5 @@ As the default it would hang every command that reboots only when needed. Withou
 ## Two seeds that called a host safe
 
 Seed 4101170 had three zones, and a member that was down when its maintenance ran out. It had no replicas, so it counted as replaced, though nobody had taken them over. It now counts so only while no shard is short.
-Of the 50,000 seeds from 5,000,000, on 87a70618, only 5036270 broke a promise, with the same message. That one is open.
+Of the 50,000 seeds from 5,000,000, on 87a70618, only 5036270 broke a promise, with the same message. Its host had only a destroyed leaver's folder, kept because two zones had frozen as it was to go. The judgement looked at volumes alone, so it asked the cluster nothing.
+Such a folder is kept in case the cluster needs it back, so it now counts like a volume. The check is unchanged.

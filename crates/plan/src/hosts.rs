@@ -28,7 +28,8 @@ pub struct HostNeeds<'a> {
 pub fn clusters_in_maintenance(objects: &Objects, now: Timestamp) -> BTreeSet<String> {
     let rests = |volume: &&Volume| objects.hosts.get(&volume.host).is_some_and(|it| may_stop(it, now));
     let runs = |name: &&String| objects.clusters.get(*name).is_some_and(|it| !it.requests.deleted);
-    objects.volumes.values().filter(rests).map(|volume| &volume.cluster).filter(runs).cloned().collect()
+    let folders = objects.volumes.values().chain(objects.tombstones.values());
+    folders.filter(rests).map(|volume| &volume.cluster).filter(runs).cloned().collect()
 }
 
 fn may_stop(host: &Host, now: Timestamp) -> bool {
@@ -50,8 +51,13 @@ impl<'a> HostNeeds<'a> {
                 member.in_maintenance |= member.host.is_some_and(|host| may_stop(host, now)) && !is_replaced;
             }
             let problem = maintenance::problem(&world).filter(|_| Guard::HostsAreSparedTogether.holds());
+            let problem = problem.map(|problem| format!("{name}: {problem}"));
+            // A leaver's folder is kept while the cluster may yet need it back.
+            for folder in &snapshot.tombstones {
+                needs.unspared.extend(problem.clone().map(|why| (folder.host.clone(), why)));
+            }
             for member in world.members().filter(|member| member.in_maintenance) {
-                let why = problem.as_ref().map(|it| format!("{name}: {it}")).or_else(|| lead(&world, member));
+                let why = problem.clone().or_else(|| lead(&world, member));
                 needs.unspared.extend(why.map(|why| (member.volume.host.clone(), why)));
             }
         }

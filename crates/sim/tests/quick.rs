@@ -34,7 +34,6 @@ fn a_host_is_not_spared_while_shards_lack_its_member_that_is_down() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
 fn a_host_is_spared_only_if_three_zones_are_left() {
     assert_eq!(ebb_sim::run(5036270).err(), None);
 }
