@@ -25,7 +25,22 @@ Two histories can't be told apart: the machines were off for a year, or they res
 Acknowledgements could have carried the followers' clocks. But a delayed one gives only a lower bound, a key that is dated too low goes early once the bound improves, and every write would pay.
 A question each second, between members and not shards, gives both bounds. The primary uses its own exact clock while that lies within them.
 
-But it carries each answer forward on its own uptime for up to 5 s, so a shorter jump of that seems to be shared by all three. A sure fix would count a key as gone only once another machine has said that its time has come.
+But it carries each answer forward on its own uptime for up to 5 s, so a shorter jump of that seemed to be shared by all three, and keys went up to 5 s early. The simulator had only made jumps of 10 s or more.
+
+| Option | Against |
+| --- | --- |
+| Drop the readings after a gap between ticks | One more threshold, and a shorter jump still passes |
+| Followers take no record before its time has come | No cost in the usual case, but they would be replaced as stalled, by stand-ins that take it |
+| Keep a key until the next round of readings confirms its end | A key of 100 ms would live for a second |
+| **The request waits while the primary asks at once** | The shard stands for one round trip, when a request meets a key that ended since the last answer. After 200 ms the key counts as still there |
+
+So a record has two times: the one carried forward, which dates new keys and is safe to overstate, and the one that two machines have themselves shown, by which keys go.
+
+That alone was not enough, since each record paired every machine's uptime with the shard's time anew, and so could credit a follower with the primary's jump. We saw two ways. The time never goes back, so after fresh readings it was paired
+with uptimes that were 4 s behind it. And with one reading from before the jump and one from after, the first moved the time and the second was paired with it. Our first fix widened the recorded bounds. A test of all 64 orders of two followers'
+answers then showed a third way: the jumped clock lay within those wide bounds, and was believed at the next record.
+
+Now a follower keeps its pairing from record to record, and it is a single uptime. It gets a new one only from what two machines have surely counted, less the difference in their readings' ages. All peers are asked in one round, so that is mostly zero.
 
 On real processes, 40,000 keys of 2 KiB with caches of 8 MiB went through a split from 16 to 64 shards, a drain from 8 to 5 members and a deletion of every pod. Of 276,000 reads, none found a key gone early or back again, and the
 latest was 5 ms late. With the kernel's boot id replaced for the members of one, two, four and then five zones, as their pods were deleted, none of 306,000 did. Keys were late only from four zones on, by 1.3 s in all.

@@ -33,6 +33,8 @@ pub struct Now {
 pub struct ClockRecord {
     /// The shard's time, which begins at Unix time. It is later in each record of a log than in the one before.
     pub time: Micros,
+    /// The time that two machines had been heard to reach. `time` is carried forward from that on one machine's clock.
+    pub confirmed: Micros,
     /// As in [`Now`], but leaving out a jump that is in doubt.
     pub unix_offset_millis: i64,
     /// The shard's time at which such a jump was found.
@@ -40,13 +42,13 @@ pub struct ClockRecord {
     pub uptimes: Vec<Uptime>,
 }
 
-/// How long the machine of one replica had been up.
+/// The uptime at which one replica's machine vouches for the record's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Uptime {
     pub member: MemberId,
     /// Changes when the machine restarts.
     pub kernel_boot: u64,
-    pub bounds: Bounds,
+    pub micros: Micros,
 }
 
 /// Another machine's clock is known only to within a round trip.
@@ -59,7 +61,7 @@ pub struct Bounds {
 impl ClockRecord {
     /// Once the record is committed, every key with an earlier deadline is gone for good.
     pub fn millis(&self) -> u64 {
-        self.time.max(0) as u64 / 1000
+        self.confirmed.max(0) as u64 / 1000
     }
 
     pub fn row(&self) -> Effect {
@@ -88,10 +90,6 @@ impl Bounds {
     pub fn plus(self, time: Micros) -> Self {
         Self { least: self.least + time, most: self.most + time }
     }
-
-    pub fn minus(self, other: Self) -> Self {
-        Self { least: self.least - other.most, most: self.most - other.least }
-    }
 }
 
 #[cfg(test)]
@@ -100,10 +98,10 @@ mod tests {
 
     #[test]
     fn a_record_has_the_stored_form() {
-        let uptimes =
-            vec![Uptime { member: MemberId(7), kernel_boot: 8, bounds: Bounds { least: 4, most: 5 } }];
-        let record = ClockRecord { time: 1, unix_offset_millis: -1, jumped_at: Some(3), uptimes };
-        assert_eq!(record.row().value.unwrap().bytes, &b"\x01\x02\x01\x01\x06\x01\x07\x08\x08\x0a"[..]);
+        let uptimes = vec![Uptime { member: MemberId(7), kernel_boot: 8, micros: 4 }];
+        let record =
+            ClockRecord { time: 1, confirmed: 0, unix_offset_millis: -1, jumped_at: Some(3), uptimes };
+        assert_eq!(record.row().value.unwrap().bytes, &b"\x01\x02\x00\x01\x01\x06\x01\x07\x08\x08"[..]);
         assert_eq!(ClockRecord::from_row(&record.row()), Some(record));
     }
 }

@@ -8,6 +8,9 @@
 //! it runs on through failovers and restarts, and no one machine can hurry or stop it. If all those machines have
 //! restarted, nothing tells an outage from a jump of their clocks, and the shard goes on from the record.
 //!
+//! The primary carries the others' readings forward on its own uptime, so a short jump of that seems shared by all. Hence a
+//! key goes only once two machines have themselves shown its time, and a record credits no other machine with such a jump.
+//!
 //! The time of day only translates Unix times in commands, by an offset in the record. That follows the middle one of the
 //! replicas' clocks, except through a large jump, which is reported. Until that has lasted for a day, or is undone, a
 //! Unix time is read by whichever of the two clocks gives the key longer.
@@ -19,10 +22,11 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Effect;
 use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::store::Store;
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{MemberId, ShardId, Time};
 
 pub use self::readings::MachineClock;
 pub(crate) use self::readings::{ClockMessage, Readings};
+use self::readings::{LASTS, Reading, micros};
 use crate::local::{Local, Output};
 use crate::message::Message;
 
@@ -44,6 +48,7 @@ pub(crate) struct ShardClock {
     /// Of that record's entry, or 0 if it was committed before this primary served.
     pub index: u64,
     latest: Micros,
+    has_recorded: bool,
     /// How far the time of day has jumped, in milliseconds, while that is in doubt.
     pub jump: Option<i64>,
 }
@@ -52,6 +57,9 @@ pub(crate) struct ShardClock {
 #[derive(Clone, Copy)]
 pub(crate) struct Instant {
     time: Micros,
+    confirmed: Micros,
+    /// How far `time`, which never goes back, is ahead of the machines' count.
+    lead: Bounds,
     offset_millis: i64,
     /// Since when, and by how many milliseconds.
     jump: Option<(Micros, i64)>,
@@ -60,6 +68,10 @@ pub(crate) struct Instant {
 }
 
 impl Instant {
+    pub fn confirmed_millis(self) -> u64 {
+        self.confirmed as u64 / 1000
+    }
+
     pub fn now(self) -> Now {
         let step_back = self.jump.map_or(0, |(_, millis)| millis.min(0));
         Now { millis: self.time as u64 / 1000, unix_offset_millis: self.offset_millis + step_back }
@@ -89,9 +101,9 @@ impl ShardClock {
         ask_for_readings(local, members().chain(recorded()));
         let (readings, now) = (&local.readings, local.now);
         let is_up = |member| local.routing.peer(member).is_some_and(|peer| peer.up);
-        if members().any(|member| readings.of(member, now).is_none())
-            || recorded().any(|member| readings.is_awaited(member, now) && is_up(member))
-        {
+        let oldest = oldest_reading(local, replicas)?;
+        let reading = |member| readings.of(member, now).filter(|it| member == local.me || it.asked >= oldest);
+        if recorded().any(|it| reading(it).is_none() && readings.is_awaited(it, now) && is_up(it)) {
             return None;
         }
         let unix_times = members().filter_map(|member| Some(readings.of(member, now)?.unix));
@@ -100,6 +112,8 @@ impl ShardClock {
         let Some(record) = &self.record else {
             return Some(Instant {
                 time: unix.max(0),
+                confirmed: 0,
+                lead: Bounds::default(),
                 offset_millis: 0,
                 jump: None,
                 follows_from_record: false,
@@ -107,17 +121,25 @@ impl ShardClock {
         };
 
         let counted_by = |then: &Uptime| {
-            let reading = readings.of(then.member, now).filter(|it| it.kernel_boot == then.kernel_boot)?;
-            Some(reading.uptime.minus(then.bounds))
+            let reading = reading(then.member).filter(|it| it.kernel_boot == then.kernel_boot)?;
+            Some(reading.uptime.plus(-then.micros))
         };
         let counts = || record.uptimes.iter().filter_map(counted_by);
         let own = record.uptimes.iter().find(|then| then.member == local.me).and_then(counted_by);
         let by_time_of_day = unix - record.unix_offset_millis * 1000 - record.time;
-        let elapsed = agreed(own.map(|own| own.least), counts())
-            .or_else(|| Some(counts().next()?.least.min(by_time_of_day)));
+        let counted = agreed(own.map(|own| own.least), counts());
+        let elapsed = counted.or_else(|| Some(counts().next()?.least.min(by_time_of_day)));
         let elapsed = if Guard::ExpiryGoesByUptime.holds() { elapsed } else { Some(by_time_of_day) };
         let time = self.latest.max(record.time + elapsed.unwrap_or(0).max(0));
         self.latest = time;
+        let surely_counted = agreed(None, counts().map(|count| Bounds::exactly(count.least)));
+        let lead_over =
+            |count: Option<Micros>| count.map_or(0, |it| (time - record.time - it).min(2 * micros(LASTS)));
+        let shown_by =
+            |then: &Uptime| Some(readings.shown_uptime(then.member, then.kernel_boot, now)? - then.micros);
+        let shown = agreed(None, record.uptimes.iter().filter_map(shown_by).map(Bounds::exactly));
+        let is_guarded = Guard::TwoClocksAgree.holds() && Guard::ExpiryGoesByUptime.holds();
+        let shown = if is_guarded { shown.map_or(0, |shown| time.min(record.time + shown)) } else { time };
 
         let skew_millis = (unix - time) / 1000 - record.unix_offset_millis;
         let since = record.jumped_at.unwrap_or(time);
@@ -126,6 +148,8 @@ impl ShardClock {
         let correction = if is_in_doubt || skew_millis.abs() <= DRIFT_MILLIS { 0 } else { skew_millis };
         Some(Instant {
             time,
+            confirmed: record.confirmed.max(shown),
+            lead: Bounds { least: lead_over(counted), most: lead_over(surely_counted) },
             offset_millis: record.unix_offset_millis + correction,
             jump: is_in_doubt.then_some((since, skew_millis)),
             follows_from_record: own == Some(Bounds::exactly(time - record.time))
@@ -151,12 +175,28 @@ impl ShardClock {
         (shard, replicas): (ShardId, &[Replica]),
         instant: Instant,
     ) -> Effect {
+        let time = instant.time.max(self.record.as_ref().map_or(0, |last| last.time + 1));
+        let (oldest, is_first) =
+            (oldest_reading(local, replicas), !std::mem::replace(&mut self.has_recorded, true));
         let uptime = |&Replica { member, .. }: &Replica| {
-            let reading = local.readings.of(member, local.now)?;
-            Some(Uptime { member, kernel_boot: reading.kernel_boot, bounds: reading.uptime })
+            let Reading { kernel_boot, uptime, asked, .. } = local.readings.of(member, local.now)?;
+            // No machine may stay ahead of the count by which this primary dates keys.
+            let level = instant.lead.least + if is_first { uptime.most } else { uptime.least };
+            // The count may include a jump that came before this reading, and after an older one.
+            let anew = uptime.most + instant.lead.most + micros(asked.saturating_sub(oldest?));
+            // Pairing anew loses a round trip, which would add up.
+            let carried = self.record.as_ref().and_then(|last| {
+                let then =
+                    last.uptimes.iter().find(|it| (it.member, it.kernel_boot) == (member, kernel_boot))?;
+                Some(then.micros + time - last.time)
+            });
+            let micros =
+                if member == local.me { level } else { level.max(carried.unwrap_or(anew).min(anew)) };
+            Some(Uptime { member, kernel_boot, micros })
         };
         let record = ClockRecord {
-            time: instant.time.max(self.record.as_ref().map_or(0, |last| last.time + 1)),
+            time,
+            confirmed: instant.confirmed,
             unix_offset_millis: instant.offset_millis,
             jumped_at: instant.jump.map(|(since, _)| since),
             uptimes: replicas.iter().filter_map(uptime).collect(),
@@ -193,12 +233,30 @@ pub(crate) fn prepare<S: Store, R>(local: &mut Local<S, R>, shard: ShardId, epoc
 
 fn ask_for_readings<S, R>(local: &mut Local<S, R>, members: impl Iterator<Item = MemberId>) {
     for member in members {
-        let ask = local.readings.ask_if_due(member, local.now);
-        local.outputs.extend(ask.map(|ask| Output::Send(member, Message::about_clocks(ask))));
+        local.readings.due(member, local.now).into_iter().for_each(|member| ask(local, member));
     }
 }
 
-/// A time that two clocks have reached: this machine's if that will do, since it alone is exact. `None` with fewer than two.
+/// For a request that has met a key whose time seems to have come.
+pub(crate) fn ask_to_confirm<S, R>(local: &mut Local<S, R>, replicas: &[Replica]) {
+    for replica in replicas {
+        if local.readings.ask_again(replica.member, local.now) {
+            ask(local, replica.member);
+        }
+    }
+}
+
+fn ask<S, R>(local: &mut Local<S, R>, member: MemberId) {
+    local.outputs.push(Output::Send(member, Message::about_clocks(ClockMessage::Ask(local.now))));
+}
+
+/// When the oldest of the other replicas' readings was asked for. `None` if one is missing.
+fn oldest_reading<S, R>(local: &Local<S, R>, replicas: &[Replica]) -> Option<Time> {
+    let mut others = replicas.iter().filter(|replica| replica.member != local.me);
+    others.try_fold(local.now, |oldest, it| Some(oldest.min(local.readings.of(it.member, local.now)?.asked)))
+}
+
+/// A time that two clocks may have reached: this machine's if that will do, since it alone is exact. `None` with fewer than two.
 fn agreed(own: Option<Micros>, clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Micros> {
     let second_highest = |bound: fn(Bounds) -> Micros| {
         let top_two =
@@ -206,7 +264,7 @@ fn agreed(own: Option<Micros>, clocks: impl Iterator<Item = Bounds> + Clone) -> 
         clocks.clone().map(bound).map(Some).fold((None, None), top_two).1
     };
     let (least, most) = (second_highest(|it| it.least)?, second_highest(|it| it.most)?);
-    Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(least))
+    Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(most))
 }
 
 #[cfg(test)]

@@ -247,6 +247,7 @@ impl Leader {
         self.others.iter_mut().for_each(|other| other.set_copy_source(source_for(other.member)));
     }
 
+    /// Gives the request back if it must wait for the other replicas' clocks.
     pub fn run<S: Store, O: Operation>(
         &mut self,
         local: &mut Local<S, O::Reply>,
@@ -254,28 +255,38 @@ impl Leader {
         deferred: &mut Vec<Deferred<O>>,
         request: Request<O>,
         have_holes_lasted: bool,
-    ) {
+    ) -> Option<Request<O>> {
         assert!(self.serving_since.is_some(), "no request runs before the epoch serves");
         local.await_reads(self.term.shard);
         if deferred.iter().any(|earlier| earlier.operation.slot() == request.operation.slot()) {
-            return deferred.push(self.defer(local, request));
+            deferred.push(self.defer(local, request));
+            return None;
         }
         if local.value_bytes_read > BURST_BYTES
             || (request.operation.may_write() && self.overlay.is_stalled(local.now))
         {
-            return local.reply(request.ticket, Outcome::TryAgain(BUSY));
+            local.reply(request.ticket, Outcome::TryAgain(BUSY));
+            return None;
         }
         self.overlay.tokens.window = local.once_window;
+        let waited = local.since(request.arrived);
         let mut view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
+        view.may_await_clocks = waited < timing::RESEND;
         let mut reply = match request.operation.run_once(&mut view) {
+            Err(ReadError::Pending) if view.awaits_clocks => {
+                view.postpone();
+                return Some(request);
+            }
             Err(ReadError::Pending) => {
                 view.postpone();
-                return deferred.push(self.defer(local, request));
+                deferred.push(self.defer(local, request));
+                return None;
             }
             reply => reply.ok(),
         };
         if let Some(reason) = view.lacks_the_time {
-            return local.reply(request.ticket, Outcome::ClusterDown(reason));
+            local.reply(request.ticket, Outcome::ClusterDown(reason));
+            return None;
         }
         if reply.is_none() && have_holes_lasted {
             // Nothing that it wrote before it failed may take effect.
@@ -283,10 +294,12 @@ impl Leader {
             reply = request.operation.give_up(&mut view);
         }
         let Some(reply) = reply else {
-            return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
+            local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
+            return None;
         };
         if O::is_refusal(&reply) {
-            return local.reply(request.ticket, Outcome::Done(reply));
+            local.reply(request.ticket, Outcome::Done(reply));
+            return None;
         }
         let has_scanned = view.has_scanned;
         let (effects, receipts, observed, record) = view.finish();
@@ -302,6 +315,7 @@ impl Leader {
             self.term.epoch,
             Waiter { request, reply, index, checksum: self.checksums.last(), round, has_scanned },
         );
+        None
     }
 
     fn defer<S: Store, O: Operation>(

@@ -222,6 +222,9 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
         if let Body::Clocks(message) = message.body {
             let answer = self.local.readings.receive(from, boot, message, self.local.now);
+            if answer.is_none() {
+                self.shards.touch_active(Shard::watches_routing, |_| {});
+            }
             return self.local.outputs.extend(answer.map(|it| Output::Send(from, Message::about_clocks(it))));
         }
         match message.body {

@@ -19,7 +19,7 @@ use ebb_protocol::value::Value;
 use ebb_protocol::{ShardId, Time};
 
 use self::fences::Fences;
-use crate::expiry::{Instant, ShardClock};
+use crate::expiry::{self, Instant, ShardClock};
 use crate::local::Local;
 use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
@@ -108,6 +108,9 @@ pub(crate) struct View<'a, S, R> {
     has_met_fence: bool,
     /// Why the operation failed, if that was for want of the time, and not for damage.
     pub lacks_the_time: Option<&'static str>,
+    /// Otherwise a key stays until another machine has confirmed its end.
+    pub may_await_clocks: bool,
+    pub awaits_clocks: bool,
 }
 
 impl<'a, S: Store, R> View<'a, S, R> {
@@ -133,6 +136,8 @@ impl<'a, S: Store, R> View<'a, S, R> {
             needs_record: false,
             has_met_fence: false,
             lacks_the_time: None,
+            may_await_clocks: false,
+            awaits_clocks: false,
         }
     }
 
@@ -149,7 +154,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
         (effects, self.receipts, self.observed, record)
     }
 
-    /// The operation is to run again, once the disk has given what it lacks.
+    /// The operation is to run again, once it has what it lacks.
     pub fn postpone(self) {
         if self.has_met_fence {
             self.overlay.fences.restore_claim();
@@ -182,9 +187,17 @@ impl<'a, S: Store, R> View<'a, S, R> {
             self.observed = self.observed.max(self.overlay.clock.index);
             return Ok(true);
         }
-        let has_passed = deadline.get() < self.now()?.millis;
-        if has_passed && !self.epoch.takes_writes() {
+        if deadline.get() >= self.now()?.millis {
+            return Ok(false);
+        }
+        if !self.epoch.takes_writes() {
             return Err(self.fail(TOO_FEW_ZONES));
+        }
+        let has_passed = self.instant.is_some_and(|instant| deadline.get() < instant.confirmed_millis());
+        if !has_passed && self.may_await_clocks {
+            expiry::ask_to_confirm(self.local, &self.epoch.replicas);
+            self.awaits_clocks = true;
+            return Err(ReadError::Pending);
         }
         self.needs_record |= has_passed && Guard::GoneIsLogged.holds();
         Ok(has_passed)

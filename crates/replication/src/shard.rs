@@ -521,17 +521,18 @@ impl<O: Operation> Shard<O> {
             // While members return, an epoch short of replicas is soon replaced.
             let may_pass = local.since(since) < timing::SILENCE;
             let runnable = self.held.iter().position(|request| may_pass && is_refused(request));
-            for request in self.held.drain(..runnable.unwrap_or(self.held.len())) {
+            for _ in 0..runnable.unwrap_or(self.held.len()) {
+                let request = self.held.pop_front().expect("they were counted");
                 if is_refused(&request) {
                     local.reply(request.ticket, Outcome::ClusterDown(TOO_FEW_ZONES));
-                } else {
-                    leader.run(
-                        local,
-                        &mut self.waiters,
-                        &mut self.deferred,
-                        request,
-                        self.mending.have_holes_lasted(local),
-                    );
+                } else if let Some(waiting) = leader.run(
+                    local,
+                    &mut self.waiters,
+                    &mut self.deferred,
+                    request,
+                    self.mending.have_holes_lasted(local),
+                ) {
+                    return self.held.push_front(waiting);
                 }
             }
             return;

@@ -11,7 +11,7 @@ use crate::timing;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A reading is carried forward on this machine's own clock, which could jump too.
-const LASTS: Duration = Duration::from_secs(5);
+pub(super) const LASTS: Duration = Duration::from_secs(5);
 /// For a member that is no longer a replica.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// About the year 20,000, so that no sum of times overflows.
@@ -38,6 +38,8 @@ pub(super) struct Reading {
     pub kernel_boot: u64,
     pub uptime: Bounds,
     pub unix: Bounds,
+    /// On this member's clock, which has carried the bounds forward since.
+    pub asked: Time,
 }
 
 /// A machine's clocks, as they were at some point between two times on this member's.
@@ -51,8 +53,13 @@ struct Sample {
 #[derive(Default)]
 struct Peer {
     sample: Option<Sample>,
+    /// Its latest answer, also to a question between rounds.
+    shown: MachineClock,
     asked: Option<Time>,
     unanswered_since: Option<Time>,
+    needed_at: Time,
+    /// When it was asked between rounds, until it answers.
+    asked_again: Option<Time>,
 }
 
 pub(crate) struct Readings {
@@ -62,15 +69,18 @@ pub(crate) struct Readings {
     peers: BTreeMap<MemberId, Peer>,
 }
 
+pub(super) fn micros(time: Duration) -> Micros {
+    time.as_micros().min(LATEST) as Micros
+}
+
 impl Sample {
     fn at(self, now: Time) -> Reading {
-        let micros = |time: Duration| time.as_micros().min(LATEST) as Micros;
         let bounds = |shown: Duration| Bounds {
             least: micros(shown.saturating_add(now).saturating_sub(self.answered)),
             most: micros(shown.saturating_add(now).saturating_sub(self.asked)),
         };
         let MachineClock { kernel_boot, uptime, unix } = self.clock;
-        Reading { kernel_boot, uptime: bounds(uptime), unix: bounds(unix) }
+        Reading { kernel_boot, uptime: bounds(uptime), unix: bounds(unix), asked: self.asked }
     }
 }
 
@@ -88,19 +98,44 @@ impl Readings {
         Some(if member == self.me { self.own } else { of_peer() }?.at(now))
     }
 
-    pub(super) fn is_awaited(&self, member: MemberId, now: Time) -> bool {
-        let since = self.peers.get(&member).and_then(|peer| peer.unanswered_since);
-        since.is_some_and(|since| now < since + PATIENCE) && self.of(member, now).is_none()
+    /// The uptime that the machine itself last showed, unless it has restarted.
+    pub(super) fn shown_uptime(&self, member: MemberId, kernel_boot: u64, now: Time) -> Option<Micros> {
+        if member == self.me {
+            return Some(self.of(member, now).filter(|own| own.kernel_boot == kernel_boot)?.uptime.least);
+        }
+        let shown = self.peers.get(&member).filter(|peer| peer.sample.is_some())?.shown;
+        (shown.kernel_boot == kernel_boot).then(|| micros(shown.uptime))
     }
 
-    pub(super) fn ask_if_due(&mut self, member: MemberId, now: Time) -> Option<ClockMessage> {
-        let peer = self.peers.entry(Some(member).filter(|member| *member != self.me)?).or_default();
-        let is_urgent = peer.unanswered_since.is_some_and(|since| now < since + LASTS);
-        let gap = if is_urgent { timing::RESEND } else { ASK_EVERY };
-        peer.asked.is_none_or(|asked| now >= asked + gap).then(|| {
+    pub(super) fn is_awaited(&self, member: MemberId, now: Time) -> bool {
+        let since = self.peers.get(&member).and_then(|peer| peer.unanswered_since);
+        since.is_some_and(|since| now < since + PATIENCE)
+    }
+
+    /// Whom to ask now, for a reading of `member`. All are asked in one round, so that their readings are equally old.
+    pub(super) fn due(&mut self, member: MemberId, now: Time) -> Vec<MemberId> {
+        if member == self.me {
+            return Vec::new();
+        }
+        let peer = self.peers.entry(member).or_default();
+        peer.needed_at = now;
+        let is_resend = peer.unanswered_since.is_some_and(|since| now < since + LASTS);
+        let gap = if is_resend { timing::RESEND } else { ASK_EVERY };
+        if peer.asked.is_some_and(|asked| now < asked + gap) {
+            return Vec::new();
+        }
+        let joins = |peer: &Peer| !is_resend && now < peer.needed_at + ASK_EVERY && peer.asked != Some(now);
+        let round = self.peers.iter_mut().filter(|(id, peer)| **id == member || joins(peer));
+        Vec::from_iter(round.map(|(id, peer)| {
             (peer.asked, peer.unanswered_since) = (Some(now), peer.unanswered_since.or(Some(now)));
-            ClockMessage::Ask(now)
-        })
+            *id
+        }))
+    }
+
+    /// Whether to ask it between rounds, for a request that waits.
+    pub(super) fn ask_again(&mut self, member: MemberId, now: Time) -> bool {
+        let is_free = |peer: &&mut Peer| peer.asked_again.is_none_or(|asked| now >= asked + timing::RESEND);
+        self.peers.get_mut(&member).filter(is_free).map(|peer| peer.asked_again = Some(now)).is_some()
     }
 
     /// Returns the answer, if one is owed. `boot` is the sender's.
@@ -120,7 +155,11 @@ impl Readings {
             }
             ClockMessage::Tell(boot, asked, clock) => {
                 let peer = self.peers.get_mut(&from).filter(|_| boot == self.boot)?;
-                if peer.sample.is_none_or(|last| last.asked < asked) {
+                peer.asked_again.take_if(|again| *again <= asked);
+                if peer.shown.kernel_boot != clock.kernel_boot || peer.shown.uptime < clock.uptime {
+                    peer.shown = clock;
+                }
+                if peer.asked >= Some(asked) && peer.sample.is_none_or(|last| last.asked < asked) {
                     (peer.sample, peer.unanswered_since) =
                         (Some(Sample { clock, asked, answered: now }), None);
                 }

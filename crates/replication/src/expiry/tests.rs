@@ -57,11 +57,28 @@ fn an_outage_counts_only_if_a_machine_has_stayed_up() {
 }
 
 #[test]
-#[ignore = "an open bug: the others' readings are carried forward on the clock that jumped"]
 fn a_short_jump_of_the_primarys_uptime_ages_no_key() {
-    let Primary(local, clock) = &mut Primary::new();
+    const JUMP: u64 = 4;
     let replica = |id| Replica { member: MemberId(id), boot: BootId(1), disk: DiskId(1), full: true };
-    local.now = Time::from_secs(4);
-    let age = clock.read(local, &[0, 1, 2].map(replica)).map(|it| it.now().millis / 1000 - START);
-    assert_eq!(age.unwrap_or(0), 0);
+    let replicas = [0, 1, 2].map(replica);
+    // In each of three rounds, any of the followers answer, and then a record is logged. Both answer in the fourth.
+    for answers in 0b1100_0000..=0b1111_1111_u8 {
+        let Primary(local, clock) = &mut Primary::new();
+        for (round, passed) in [0, 0, 0, 6].into_iter().enumerate() {
+            let passed = Time::from_secs(passed) + Time::from_millis(250) * round as u32;
+            local.now = passed + Time::from_secs(JUMP);
+            clock.read(local, &replicas);
+            let shown =
+                MachineClock { kernel_boot: 0, uptime: passed, unix: Time::from_secs(START) + passed };
+            for id in [1, 2].into_iter().filter(|id| answers >> (2 * round) & id != 0) {
+                let tell = ClockMessage::Tell(BootId(1), local.now, shown);
+                local.readings.receive(MemberId(id.into()), BootId(1), tell, local.now);
+            }
+            let instant = clock.read(local, &replicas).unwrap();
+            clock.record(local, (ShardId(0), &replicas), instant);
+            let age = Time::from_millis(clock.logged_millis().saturating_sub(1000 * START));
+            assert!(age <= passed, "{answers:b}: {age:?} after {passed:?}");
+        }
+        assert!(clock.logged_millis() > 1000 * (START + 2), "{answers:b}: expiry goes on");
+    }
 }

@@ -56,9 +56,10 @@ impl World {
         }
     }
 
-    /// Every clock of one machine jumps far ahead.
+    /// Every clock of one machine jumps ahead, half the time by seconds at most.
     pub(super) fn let_a_clock_run_away(&mut self, member: MemberId) {
         let (clocks, jump) = (&mut self.nemesis.clocks, self.env.between(millis(10_000), millis(600_000)));
+        let jump = if jump.as_millis() % 2 == 0 { jump } else { jump / 100 };
         let host = *clocks.runaway.get_or_insert(self.env.hosts[&member]);
         info!("the clocks of {host} jump by {jump:?}");
         clocks.of_host.entry(host).or_default().gained += jump;

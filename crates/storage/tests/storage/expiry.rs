@@ -27,7 +27,7 @@ fn set(running: &mut Running, number: u64, bytes: usize, deadline: u64) {
 }
 
 fn record(millis: i64) -> ClockRecord {
-    ClockRecord { time: 1000 * millis, ..ClockRecord::default() }
+    ClockRecord { time: 1000 * millis, confirmed: 1000 * millis, ..ClockRecord::default() }
 }
 
 #[test]
