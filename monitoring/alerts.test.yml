@@ -134,6 +134,24 @@ tests:
           - exp_labels: {cluster: db, severity: page}
             exp_annotations: {summary: "The endpoint of db is silent, so new clients may fail to connect. Run: ebb up"}
 
+  - name: a backup is reported if it stays behind, and after a gap
+    interval: 1m
+    input_series:
+      - {series: 'ebb_backup_lag_seconds{cluster="db"}', values: 2+60x9}
+      - {series: 'ebb_backup_lag_seconds{cluster="well"}', values: 2 2 90 2x6}
+      - {series: 'ebb_backup_gap{cluster="well"}', values: 0 0 1 0x6}
+    alert_rule_test:
+      - alertname: EbbBackupLagging
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: db, severity: page}
+            exp_annotations: {summary: "The backup of db is behind. Run: ebb status db"}
+      - alertname: EbbBackupGap
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: well, severity: ticket}
+            exp_annotations: {summary: "The backup of well missed some of the log. `ebb backup list` shows what can be restored."}
+
   - name: a jump of the clocks is reported if it lasts
     interval: 1m
     input_series:

@@ -145,6 +145,19 @@ groups:
         annotations:
           summary: "No agent reports from {{ $labels.host }}. Run there: ebb up"
 
+      - alert: EbbBackupLagging
+        expr: ebb_backup_lag_seconds > 60
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The backup of {{ $labels.cluster }} is behind. Run: ebb status {{ $labels.cluster }}"
+
+      - alert: EbbBackupGap
+        expr: max_over_time(ebb_backup_gap[1h]) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backup of {{ $labels.cluster }} missed some of the log. `ebb backup list` shows what can be restored."
+
       - alert: EbbClockJumped
         expr: ebb_cluster_clock_jumped == 1
         for: 2m

@@ -39,6 +39,9 @@ if command -v micromamba >/dev/null; then
   export PATH="$PATH:$tools/valkey/bin"
   command -v valkey-server >/dev/null ||
     micromamba create --quiet --yes --prefix "$tools/valkey" --channel conda-forge valkey-server=9.1
+  # An S3 server, for the regression scripts of backups.
+  [ -x "$tools/seaweedfs/bin/weed" ] ||
+    micromamba create --quiet --yes --prefix "$tools/seaweedfs" --channel conda-forge seaweedfs=4.18
   need cargo-nextest cargo-nextest -
 elif ! command -v cargo-nextest >/dev/null; then
   cargo install --locked --root "$tools/cargo" cargo-nextest@0.9.143

@@ -5,6 +5,7 @@
 //! - The operator takes the [`Lease`], plans from a [`Snapshot`], and sends a [`Batch`] of [`Write`]s.
 
 mod access;
+mod backup;
 mod client;
 mod controller;
 mod diagnosis;
@@ -25,6 +26,7 @@ mod upgrade;
 pub mod words;
 
 pub use access::*;
+pub use backup::*;
 pub use client::{Client, Link, Touched, Watch};
 pub use controller::*;
 pub use diagnosis::{ClientRow, Gathered, SlowRow, TopRow};

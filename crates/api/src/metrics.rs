@@ -28,6 +28,8 @@ pub struct Passes {
     pub database_errors: u64,
     pub refusals: u64,
     pub durations: Histogram,
+    pub backup: Option<crate::BackupStatus>,
+    pub restore: Option<crate::RestoreStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -66,6 +66,17 @@ pub enum Query {
     Endpoint {
         cluster: String,
     },
+    /// Takes a cut, and gives an id.
+    Export {
+        cluster: String,
+        pattern: Option<String>,
+    },
+    /// Each page in turn, once, from 0.
+    ExportPage {
+        cluster: String,
+        id: u64,
+        page: u64,
+    },
     Recover {
         cluster: String,
         request: crate::RecoveryRequest,

@@ -55,6 +55,10 @@ pub struct Status {
     pub survives_zone_losses: u32,
     pub free_bytes: u64,
     pub load: Load,
+    /// Of the spec's backup.
+    pub backup: Option<crate::BackupStatus>,
+    pub backup_request: Option<crate::BackupRequest>,
+    pub restore: Option<crate::RestoreStatus>,
 }
 
 impl Status {

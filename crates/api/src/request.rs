@@ -200,6 +200,16 @@ pub enum Command {
         cluster: String,
         destroy_data: Option<String>,
     },
+    /// By default to where its spec says.
+    BackUp {
+        cluster: String,
+        to: Option<String>,
+    },
+    /// Creates a cluster, and fills it from a backup.
+    Restore {
+        manifest: Box<Manifest>,
+        restore: crate::Restore,
+    },
     /// For all of the clusters or none.
     Each {
         clusters: crate::Selection,
@@ -430,6 +440,11 @@ pub enum Write {
     Finish,
     /// Every member that the coordinators know has its volume again: clears `requests.adopted`.
     ConfirmAdoption,
+    FinishBackup {
+        number: u64,
+        outcome: crate::BackupOutcome,
+    },
+    FinishRestore,
     /// See [`crate::Volume::is_kept`].
     KeepVolume {
         member: MemberId,

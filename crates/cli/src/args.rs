@@ -46,6 +46,13 @@ pub enum Action {
     Diagnose(crate::diagnose::Diagnose),
     #[command(flatten)]
     Access(crate::access::Access),
+    /// Make, list and check backups
+    #[command(subcommand)]
+    Backup(crate::backup::Backup),
+    /// Make a new cluster from a backup, as of one instant
+    Restore(crate::backup::RestoreOptions),
+    /// Write a cluster's keys, as of one instant, as SET commands
+    Export(crate::export::Options),
     /// Put load on a cluster, check every answer, and read back every acknowledged write
     Bench(crate::bench::Options),
     /// Print the JSON Schema of a spec, for editors

@@ -4,10 +4,12 @@
 
 mod access;
 mod args;
+mod backup;
 mod bench;
 mod change;
 pub mod demo;
 mod diagnose;
+mod export;
 mod install;
 pub mod lab;
 mod maintenance;
@@ -50,6 +52,13 @@ pub fn main() -> ExitCode {
             home().and_then(|home| block_on(diagnose::run(&Client::for_home(&home)?, action, format)))
         }
         Action::Access(action) => home().and_then(|home| block_on(access::run(&home, action, format))),
+        Action::Backup(action) => block_on(backup::run(home, action, format)),
+        Action::Restore(options) => {
+            home().and_then(|home| block_on(backup::restore(&Client::for_home(&home)?, options, format)))
+        }
+        Action::Export(options) => {
+            home().and_then(|home| block_on(export::run(&Client::for_home(&home)?, options)))
+        }
         Action::Bench(options) => {
             home().and_then(|home| block_on(bench::run(&Client::for_home(&home)?, options, format)))
         }

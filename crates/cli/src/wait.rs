@@ -73,7 +73,8 @@ impl Patience {
         let alike = |first| configs.iter().filter(|config| *config == first).count() as u64;
         let stages =
             status.members.iter().filter_map(|member| member.stage).map(|stage| stage as u64 + 1).sum();
-        self.note([status.generation, status.drain.bytes_moved, stages, configs.first().map_or(0, alike)]);
+        let moved = status.drain.bytes_moved + status.restore.as_ref().map_or(0, |it| it.percent.into());
+        self.note([status.generation, moved, stages, configs.first().map_or(0, alike)]);
     }
 
     fn spent(&self) -> String {
@@ -308,6 +309,7 @@ async fn follow(
         let next = match &last {
             _ if patience.left().is_zero() => break,
             Some(status) if status.converged || status.deleted => break,
+            Some(status) if status.restore.as_ref().is_some_and(|it| it.failed) => break,
             Some(status) => {
                 observe(status);
                 let refresh = (started.elapsed() / 10).clamp(FIRST_REFRESH, REFRESH);
@@ -336,6 +338,9 @@ fn verdict(name: &str, last: Option<Status>, patience: &Patience) -> Result<Stat
     };
     if status.deleted {
         bail!("{name} is deleted, so it cannot converge; apply its spec again to bring it back");
+    }
+    if let Some(why) = status.restore.as_ref().filter(|it| it.failed).and_then(|it| it.trouble.as_ref()) {
+        bail!("{name} can't be restored: {why}; put that right, or delete {name} and try another --at");
     }
     if let Some(rollback) = &status.rollback {
         let (generation, reason) = (rollback.from_generation, &rollback.reason);

@@ -314,7 +314,7 @@ impl Front {
             self.sealer.obey(&host.gateway, &self.services);
         }
         let mut has_changed = false;
-        for (name, cluster) in &objects.clusters {
+        for (name, cluster) in objects.clusters.iter().filter(|(_, it)| it.requests.restore.is_none()) {
             let is_touched = touched.everything || touched.clusters.contains(name);
             let Some(served) = is_touched.then(|| self.describe(objects, cluster)).flatten() else {
                 continue;

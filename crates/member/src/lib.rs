@@ -4,6 +4,7 @@
 //! them, so all that arrived together shares one log write and one packet to each peer.
 
 mod allocator;
+mod backup;
 mod batching;
 mod control;
 mod copies;

@@ -19,6 +19,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
+use crate::backup::Backups;
 use crate::batching::Batching;
 use crate::copies::Copies;
 use crate::core::{Identity, Notes, Outputs};
@@ -40,6 +41,7 @@ pub struct Member {
     pub gateways: Gateways,
     pub peers: Peers,
     pub copies: Copies,
+    pub backups: Backups,
     pub space: Arc<Space>,
     pub meter: DiskMeter,
     pub map_feed: MapFeed,
@@ -72,6 +74,7 @@ impl Member {
             gateways: Gateways::default(),
             peers: Peers::default(),
             copies: Copies::default(),
+            backups: Backups::default(),
             space: Space::new(&launch),
             meter: DiskMeter::default(),
             wake,

@@ -1,6 +1,6 @@
 //! Small files that can expose another machine's old disk. A failure to read or write one is no reason to stop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
@@ -60,6 +60,11 @@ pub fn map_version(launch: &MemberLaunch) -> VersionNote {
 /// Whether the map's record of commits may be behind. It is on the volume too.
 pub fn commits_lag(launch: &MemberLaunch) -> Note<bool> {
     Note::at(launch.volume.join("commits-lag"))
+}
+
+/// Where the backups go for which it keeps its logs.
+pub fn backups(launch: &MemberLaunch) -> Note<BTreeSet<String>> {
+    Note::at(launch.volume.join("backups"))
 }
 
 impl<T: Default + Serialize + DeserializeOwned> Note<T> {

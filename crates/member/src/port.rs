@@ -122,6 +122,7 @@ impl Port {
                 }
             }
             Channel::Copy => copies::serve(member, peer, stream).await,
+            Channel::Backup => drop(Box::pin(crate::backup::serve(member, peer, stream)).await),
             Channel::Relay => {
                 let address_of = |target| member.node.borrow().routing().peer(target)?.address;
                 let _ = relay::serve(&member.endpoint, stream, address_of).await;

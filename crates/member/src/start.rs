@@ -87,6 +87,7 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
         let listener = inherited_listener().context("standard input is not a listening socket")?;
         let (control, events) = ControlPlane::start(&launch, boot, store.disk_id());
         let member = Rc::new(Member::new(launch, boot, store, control, wake));
+        crate::backup::resume_keeping(&member);
         spawn_local(control::converse(member.clone(), events));
         spawn_local(map_feed::watch_gateway(member.clone()));
         spawn_local(port::listen(member.clone(), listener));

@@ -53,10 +53,12 @@ pub enum Channel {
     Relay,
     /// `ebb recover` sends the epochs that it revokes. The member says for how long it has kept them.
     Revoke,
+    /// Cuts, uploads and restores.
+    Backup,
 }
 
 impl Channel {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::Shard,
         Self::Copy,
         Self::Session,
@@ -70,6 +72,7 @@ impl Channel {
         Self::Survey,
         Self::Relay,
         Self::Revoke,
+        Self::Backup,
     ];
 }
 

@@ -9,6 +9,8 @@
 //! [`Orchestrator`] and [`Database`], use no timer or task, and may be abandoned at any `await`, which is how a
 //! simulator crashes them. [`pacing`] says when the next pass is due, and [`run`] drives them in the operator's pod.
 
+mod backups;
+mod catch_up;
 mod links;
 mod metrics;
 pub mod pacing;

@@ -14,6 +14,7 @@ use jiff::Timestamp;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::catch_up::CatchUp;
 use crate::metrics::Meter;
 use crate::{Database, Orchestrator};
 
@@ -100,13 +101,14 @@ pub struct DatabaseLink {
     snapshots: Snapshots,
     session: Arc<Session>,
     unanswered_since: Option<Instant>,
+    pub backups: CatchUp,
 }
 
 impl DatabaseLink {
     pub fn new(peer_key: &str, snapshots: Snapshots, session: Arc<Session>) -> Self {
         let cluster = snapshots.borrow().cluster.id;
         let client = AdminClient::new(cluster, peer_key, Directory::default());
-        DatabaseLink { client, snapshots, session, unanswered_since: None }
+        DatabaseLink { client, snapshots, session, unanswered_since: None, backups: CatchUp::default() }
     }
 }
 
@@ -125,10 +127,14 @@ impl Database for DatabaseLink {
             let _ = self.snapshots.changed().await;
             sleep(REDIRECT_AFTER).await;
         };
+        let backed_up = matches!(request, AdminRequest::Prove { .. }).then(|| self.backups.ask());
         let reply = tokio::select! {
             reply = self.client.request(&request) => reply.map_err(|error| error.to_string()),
             () = changed, if request == AdminRequest::Observe => Err("no leader has answered yet".into()),
         };
+        if let (Some(backed_up), Ok(AdminReply::Proved(_))) = (backed_up, &reply) {
+            backed_up.await;
+        }
         self.unanswered_since.take_if(|_| reply.is_ok());
         self.session.meter.set_unanswered(&name, self.unanswered_since);
         match &reply {

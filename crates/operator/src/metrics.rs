@@ -69,6 +69,10 @@ impl Meter {
         } += 1;
     }
 
+    pub fn note_backup(&self, cluster: &str, note: impl FnOnce(&mut ebb_api::Passes)) {
+        self.readings().metrics.clusters.get_mut(cluster).map(note);
+    }
+
     fn report(&self, lease: u64) -> OperatorMetrics {
         let readings = self.readings();
         let late = readings.unanswered.iter().filter(|(_, since)| since.elapsed() >= PROMPT_ANSWER);

@@ -1,4 +1,4 @@
-//! The operator's process: one watch of the orchestrator, and two tasks for each cluster.
+//! The operator's process: one watch of the orchestrator, and three tasks for each cluster.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -89,7 +89,7 @@ struct Fleet {
 
 struct Tended {
     snapshots: watch::Sender<Arc<Snapshot>>,
-    tasks: [AbortHandle; 2],
+    tasks: [AbortHandle; 3],
 }
 
 impl Drop for Tended {
@@ -127,7 +127,9 @@ impl Fleet {
         let (snapshots, receiver) = watch::channel(Arc::new(snapshot));
         let database = DatabaseLink::new(peer_key, receiver.clone(), self.session.clone());
         let orchestrator = OrchestratorLink { session: self.session.clone(), snapshots: receiver };
+        let backups = crate::backups::tend(orchestrator.clone(), peer_key.into(), database.backups.clone());
         let tasks = [
+            self.tasks.spawn(backups.instrument(span.clone())),
             self.tasks.spawn(tend_pods(orchestrator.clone()).instrument(span.clone())),
             self.tasks.spawn(tend_cluster(orchestrator, database).instrument(span)),
         ];

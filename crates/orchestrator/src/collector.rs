@@ -152,6 +152,11 @@ impl Collector {
         (is_up || !self.is_new()).then_some(is_up)
     }
 
+    pub fn operator_on(&self, cluster: &str) -> Option<(Duration, ebb_api::Passes)> {
+        let report = lock(&self.operator);
+        report.as_ref().and_then(|(at, metrics)| Some((at.elapsed(), metrics.clusters.get(cluster)?.clone())))
+    }
+
     /// The last report, and its age.
     pub fn operator(&self) -> Option<(Duration, OperatorMetrics)> {
         lock(&self.operator).clone().map(|(at, metrics)| (at.elapsed(), metrics))

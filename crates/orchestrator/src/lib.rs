@@ -6,10 +6,12 @@
 //! coordinators say right now, and the `server` speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
 
 mod access;
+mod backups;
 mod clock;
 mod collector;
 mod controller;
 mod core;
+mod exports;
 mod feed;
 mod lookup;
 mod observer;

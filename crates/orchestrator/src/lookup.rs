@@ -30,6 +30,17 @@ pub fn running_cluster<'a>(objects: &'a Objects, name: &str) -> Result<&'a Clust
     Ok(cluster)
 }
 
+/// One that runs, and is not being restored.
+pub fn whole_cluster<'a>(objects: &'a Objects, name: &str) -> Result<&'a Cluster> {
+    let cluster = running_cluster(objects, name)?;
+    if cluster.requests.restore.is_some() {
+        return Err(Error::refused(format!(
+            "{name} is still being restored; `ebb wait {name}` follows that"
+        )));
+    }
+    Ok(cluster)
+}
+
 pub fn host<'a>(objects: &'a Objects, name: &str) -> Result<&'a Host> {
     find("host", &objects.hosts, name)
 }

@@ -52,6 +52,7 @@ pub struct Service {
     pub observer: Arc<Observer>,
     pub collector: Collector,
     pub history: History,
+    pub exports: crate::exports::Exports,
     pub inquiries: Inquiries,
     pub operator: OperatorProgress,
     pub writer: Writer,
@@ -66,6 +67,7 @@ impl Service {
             collector: Collector::new(feed.clone()),
             feed,
             history: History::default(),
+            exports: Default::default(),
             inquiries: Inquiries::default(),
             relay: Relay::default(),
             programs_asked_for: Default::default(),
@@ -350,6 +352,12 @@ impl Service {
         let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, self.feed.now());
         self.store_bytes_moved(&snapshot.cluster, &mut status).await;
         status.warnings.extend(crate::upgrades::warning(&self.feed.read().objects));
+        crate::backups::add_to(
+            &mut status,
+            &snapshot.cluster,
+            self.collector.operator_on(name),
+            self.operator.away_for(),
+        );
         let lacking = self.lack_of_keepers();
         if status.converged { &mut status.warnings } else { &mut status.waiting_on }.extend(lacking);
         let silent = snapshot.cluster.endpoint.filter(|it| self.collector.endpoint_is_up(*it) == Some(false));
@@ -456,7 +464,7 @@ impl Service {
     }
 
     pub async fn endpoint(&self, name: &str) -> Result<String> {
-        let known = self.feed.until(|view| match lookup::running_cluster(&view.objects, name) {
+        let known = self.feed.until(|view| match lookup::whole_cluster(&view.objects, name) {
             Ok(cluster) => Some(Ok(format!(
                 "redis://:{}@{}",
                 view.objects.secrets.get(name)?.password,

@@ -117,6 +117,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("replaceAfter", spec.replace_after.to_string()),
             ("deletionProtection", spec.deletion_protection.to_string()),
             ("onceWindow", spec.once_window().to_string()),
+            ("backup", spec.backup.as_ref().map_or("none".into(), ToString::to_string)),
             ("config.logLevel", format!("{:?}", spec.config.log_level).to_lowercase()),
             ("config.cacheSize", spec.config.cache_size.to_string()),
         ]

@@ -83,6 +83,9 @@ pub enum Guard {
     TwoClocksAgree,
     ExpiryGoesByUptime,
     WatchesEndWithTheLead,
+    CutsHoldCommits,
+    CutsAreConfirmed,
+    LateHoldsAreVoid,
     ForgottenSessions,
     Lifetimes,
     WriteFences,
@@ -113,7 +116,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 107] = [
+    pub const ALL: [Guard; 110] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -194,6 +197,9 @@ impl Guard {
         Guard::TwoClocksAgree,
         Guard::ExpiryGoesByUptime,
         Guard::WatchesEndWithTheLead,
+        Guard::CutsHoldCommits,
+        Guard::CutsAreConfirmed,
+        Guard::LateHoldsAreVoid,
         Guard::ForgottenSessions,
         Guard::Lifetimes,
         Guard::WriteFences,

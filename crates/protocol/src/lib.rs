@@ -2,6 +2,7 @@
 //! traits between replication, storage and commands. No I/O happens here.
 
 pub mod admin;
+pub mod backup;
 pub mod capacity;
 pub mod control;
 pub mod copy;

@@ -1,5 +1,6 @@
 //! What replication needs from a disk.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -194,6 +195,12 @@ pub trait Store {
     fn hold_log(&mut self, shard: ShardId, hold: bool);
     /// While capped, a held log keeps no more than [`held_log_room`]. Every shard starts out with no cap.
     fn cap_log(&mut self, shard: ShardId, cap: bool);
+    /// With `Some`, each log keeps its entries after that index as if it were held, and one that isn't listed keeps all.
+    fn keep_for_backup(&mut self, _backed_up: Option<BTreeMap<ShardId, u64>>) {}
+    /// The last entry that no backup needs.
+    fn backed_up(&self, _shard: ShardId) -> u64 {
+        u64::MAX
+    }
 
     /// Says that the replica is kept only in case it is needed again, so its files needn't be cached.
     fn let_cool(&mut self, _shard: ShardId) {}

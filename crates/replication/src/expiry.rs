@@ -90,6 +90,10 @@ impl ShardClock {
         }
     }
 
+    pub fn last_record(&self) -> Option<&ClockRecord> {
+        self.record.as_ref()
+    }
+
     pub fn logged_millis(&self) -> u64 {
         self.record.as_ref().map_or(0, ClockRecord::millis)
     }

@@ -11,6 +11,9 @@
 //! whichever two zones are lost. An epoch with fewer replicas therefore commits nothing of its own. What it inherits stays
 //! in the overlay, where reads see it, until an epoch of 3 commits it.
 
+mod cuts;
+mod restore;
+
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, Entry, EntryId, Position};
@@ -59,6 +62,7 @@ pub(crate) struct Leader {
     /// A follower has entries from another copy of this process.
     is_contradicted: bool,
     proofs: Vec<Proof>,
+    cuts: Vec<cuts::OpenCut>,
     /// How far this member's own log is synced, and how far a sync has been asked for.
     durable: u64,
     syncing: u64,
@@ -102,6 +106,7 @@ impl Leader {
             ),
             is_contradicted: false,
             proofs: Vec::new(),
+            cuts: Vec::new(),
             durable: 0,
             syncing: 0,
             unsynced_since: None,
@@ -466,7 +471,7 @@ impl Leader {
         );
         let limit = self.others.iter().filter_map(|other| other.commit_limit(local.now)).min();
         let durable = self.durable_at(self.voices()).min(limit.unwrap_or(u64::MAX));
-        let committable = self.committable(durable);
+        let committable = self.committable(durable).min(self.held_at());
         let may_commit = self.is_established() || !Guard::FirstEntryFirst.holds();
         if committable > local.committed(self.term.shard) && may_commit {
             local.store.commit(self.term.shard, committable);
@@ -525,6 +530,7 @@ impl Leader {
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, lost: Time) {
+        self.cuts.retain(|cut| local.now < cut.void_at);
         // Under load, the next append carries the commit index anyway.
         self.wants_commit_shared |= self.durable == self.syncing;
         self.unsynced_since = self.unsynced_since.map(|since| local.now.min(since + lost));
@@ -536,6 +542,7 @@ impl Leader {
         let others_are_idle = self.others.iter().all(|other| other.is_idle(self.committable(self.syncing)));
         self.stage == Stage::Active
             && self.proofs.is_empty()
+            && self.cuts.is_empty()
             && self.unsynced_since.is_none()
             && others_are_idle
     }

@@ -1,5 +1,7 @@
 //! One member's part in all of its shards.
 
+mod backup;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ebb_protocol::control::{

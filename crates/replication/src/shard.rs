@@ -30,6 +30,9 @@ const NO_LEASE: &str = "the shard's primary can't reach most of the cluster; see
 /// Any others are asked again.
 const MOST_UNANSWERED: usize = 8;
 
+/// How long a replica that has moved away is kept, while a backup lacks some of its log.
+const KEPT_FOR_A_BACKUP: Time = Time::from_secs(30);
+
 enum Role {
     Bystander,
     Candidate(Box<Candidate>),
@@ -54,6 +57,7 @@ pub(crate) struct Shard<O: Operation> {
     salvage: Option<Box<Salvage>>,
     /// The coordinators may know of damage, from a report or a registration, and not that it has gone.
     was_damaged: bool,
+    awaits_backup_since: Option<Time>,
     /// Requests that haven't run, in arrival order.
     held: VecDeque<Request<O>>,
     waiters: Waiters<O>,
@@ -82,6 +86,7 @@ impl<O: Operation> Shard<O> {
             helping: Helping::default(),
             salvage: None,
             was_damaged: false,
+            awaits_backup_since: None,
             held: VecDeque::new(),
             waiters: Waiters::new(),
             deferred: Vec::new(),
@@ -123,6 +128,18 @@ impl<O: Operation> Shard<O> {
             Role::Leader(leader) if leader.serving_since.is_some() => Some(leader),
             _ => None,
         }
+    }
+
+    /// If it serves.
+    pub fn leader(&mut self) -> Option<&mut Leader> {
+        match &mut self.role {
+            Role::Leader(leader) if leader.serving_since.is_some() => Some(leader),
+            _ => None,
+        }
+    }
+
+    pub fn awaits_backup(&self) -> bool {
+        self.awaits_backup_since.is_some()
     }
 
     pub fn will_lead(&self, me: MemberId) -> bool {
@@ -270,6 +287,7 @@ impl<O: Operation> Shard<O> {
 
     /// Frees the copy once 3 others are full, unless a later epoch has asked for it meanwhile.
     pub fn drop_if_unneeded<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        let unneeded_since = self.awaits_backup_since.take().unwrap_or(local.now);
         let Some(active) = &self.record.active else { return };
         let is_staying = local.routing.peer(local.me).is_some_and(|me| !me.leaving);
         let is_fenced = self.promised > active.epoch.number && Guard::FencedDrop.holds();
@@ -277,7 +295,11 @@ impl<O: Operation> Shard<O> {
         if !self.record.is_settled() || self.record.names(local.me) || is_fenced || !has_data {
             return;
         }
-        if is_staying && local.may_destroy(Term { shard: self.id, epoch: active.epoch.number }) {
+        if local.committed(self.id) > local.store.backed_up(self.id)
+            && local.since(unneeded_since) < KEPT_FOR_A_BACKUP
+        {
+            self.awaits_backup_since = Some(unneeded_since);
+        } else if is_staying && local.may_destroy(Term { shard: self.id, epoch: active.epoch.number }) {
             local.store.discard(self.id);
             (self.role, self.copying) = (Role::Bystander, Copying::new(self.id));
         } else {

@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ebb_protocol::backup::Row;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Effect;
 use ebb_protocol::sharding::Sharding;
@@ -122,6 +123,26 @@ impl Tokens {
         let kept = Kept { written: before + self.clock.at_most(now), reply };
         let noted = Sweep { pass: Pass::HasTokens, ..sweep };
         Ok([Some(kept.row(token)), (noted != sweep).then(|| self.row_of(noted))])
+    }
+
+    /// The same for the tokens among a backup's rows, whose windows begin again.
+    pub fn restored_rows(
+        &mut self,
+        store: &mut impl Store,
+        rows: &[Row],
+        now: Time,
+    ) -> Result<Vec<Effect>, ReadError> {
+        let (mut restored, mut sweep) = (Vec::new(), None);
+        for Row { key, value, .. } in rows.iter().filter(|row| row.is_token) {
+            let mut row = Some(Effect { key: key.clone(), value: None });
+            if let Some((token, kept)) =
+                Token::from_key(key).zip(value.as_ref().and_then(|it| Kept::decode(&it.bytes)))
+            {
+                [row, sweep] = self.rows_for(store, &token, kept.reply, now)?;
+            }
+            restored.extend(row);
+        }
+        Ok(restored.into_iter().chain(sweep).collect())
     }
 
     /// The rows, if any, that delete old tokens and record the time. They must go into the log.

@@ -13,7 +13,7 @@ pub(crate) fn check_size(bytes: usize) -> Result<(), Reply> {
 }
 
 /// Takes at most pattern length times text length steps, whatever the pattern.
-pub(crate) fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
+pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
     // Only the latest star ever needs to take more text.
     let mut last_star: Option<(&[u8], &[u8])> = None;
     while let [byte, later_text @ ..] = text {

@@ -29,10 +29,11 @@ use std::ops::RangeInclusive;
 
 use ebb_protocol::sharding::Sharding;
 
+pub use glob::matches;
 pub use hand_over::migration_notice;
 pub use inspection::Inspection;
 pub use join::Join;
-pub use old_receipts::old_receipt_key;
+pub use old_receipts::{is_old_receipt, old_receipt_key};
 pub use parser::Skimmer;
 pub use readiness::Readiness;
 pub use reply::{Protocol, Reply, command, encode};

@@ -17,6 +17,10 @@ static TAGS: LazyLock<Vec<[u8; 2]>> = LazyLock::new(|| {
     tags
 });
 
+pub fn is_old_receipt(key: &[u8]) -> bool {
+    key.starts_with(PREFIX)
+}
+
 pub fn old_receipt_key(slot: u16, lane: u32) -> Vec<u8> {
     [PREFIX, b"{", &TAGS[usize::from(slot)], b"}", &lane.to_be_bytes()].concat()
 }

@@ -44,6 +44,9 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
             return crate::old_quorum(seed);
         }
+        Guard::CutsHoldCommits | Guard::CutsAreConfirmed | Guard::LateHoldsAreVoid => {
+            return crate::cuts::play(stormy(faults_for(guard), seed));
+        }
         Guard::DisksConfirmTheMap => return crate::dead_machine(seed),
         Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => return tokens(seed),
         Guard::GoneIsLogged
@@ -113,6 +116,11 @@ pub fn expiry(seed: u64) -> Result<Summary, Broken> {
     salvage::play(scenario)
 }
 
+/// An ordinary seed, in which a backup takes cuts.
+pub fn cuts(seed: u64) -> Result<Summary, Broken> {
+    crate::cuts::play(Scenario::random(seed))
+}
+
 fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {
     salvage::play(stormy(faults, seed))
 }
@@ -135,6 +143,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses), Fault::Scheme(Scheme::OldSoleWitness)]
         }
         Guard::BootIds | Guard::ConfirmingRound => vec![Fault::Scheme(Scheme::DeposedPrimary)],
+        Guard::CutsHoldCommits | Guard::CutsAreConfirmed | Guard::LateHoldsAreVoid => {
+            vec![Fault::Scheme(Scheme::DeposedPrimary)]
+        }
         Guard::FirstEntryFirst => vec![Fault::Scheme(Scheme::SupersededEpoch)],
         Guard::FencedDrop => vec![Fault::Scheme(Scheme::LateMap)],
         Guard::Receipts | Guard::LateCopies | Guard::DoubtIsNoRefusal | Guard::ReadsBeforeWrites => {

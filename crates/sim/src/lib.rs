@@ -10,6 +10,7 @@ mod checks;
 mod clients;
 pub mod connections;
 pub mod controllers;
+mod cuts;
 mod dead_machine;
 mod environment;
 mod faults;

@@ -113,6 +113,16 @@ impl Command {
                 Need::new(Operate, "replace").on(cluster).of(members.join(", "))
             }
             Command::Cancel { cluster } => Need::new(Operate, "cancel").on(cluster),
+            Command::BackUp { cluster, to: None } => Need::new(Operate, "backup create").on(cluster),
+            Command::BackUp { cluster, to: Some(to) } => {
+                Need::new(Entrust, "backup create").on(cluster).of(shown(to))
+            }
+            // It reads any cluster's backup, with the hosts' credentials.
+            Command::Restore { manifest, restore } => Need::new(Entrust, "restore").of(format!(
+                "{} from {}",
+                manifest.metadata.name,
+                shown(&restore.from)
+            )),
             Command::Pause { cluster, paused } => pause(*paused).on(cluster),
             Command::Each { clusters, action } => match action {
                 Action::Scale(resize) if resize.retire.is_some() => scale(resize.size()),
@@ -154,6 +164,11 @@ impl Command {
     }
 }
 
+/// One that will be refused may have a secret in it.
+fn shown(url: &str) -> &str {
+    ebb_protocol::backup::Location::parse(url).map_or("a malformed URL", |_| url)
+}
+
 fn need_to_apply(manifests: &[Manifest], objects: &Objects) -> Need {
     let right = |Manifest { metadata, spec, .. }: &Manifest| {
         right_to_change(
@@ -170,6 +185,7 @@ fn need_to_apply(manifests: &[Manifest], objects: &Objects) -> Need {
 fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
     let ClusterSpec {
         deletion_protection,
+        backup,
         // An operator may change the rest.
         members: _,
         zones: _,
@@ -183,7 +199,14 @@ fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
         once_window: _,
         config: _,
     } = new;
-    if old.deletion_protection && !deletion_protection { Administer } else { Operate }
+    let [was, is] = [&old.backup, backup].map(|it| it.as_ref().map(|it| (&it.to, it.keep)).unzip());
+    if was.0 != is.0 {
+        Entrust
+    } else if is.1 < was.1 || (old.deletion_protection && !deletion_protection) {
+        Administer
+    } else {
+        Operate
+    }
 }
 
 impl Query {
@@ -221,6 +244,8 @@ impl Query {
             }
             Query::UiLink => Need::new(Page, "ui").filtered().audited(),
             Query::Endpoint { cluster } => Need::new(Administer, "endpoint").on(cluster).audited(),
+            Query::Export { cluster, .. } => Need::new(Administer, "export").on(cluster).audited(),
+            Query::ExportPage { cluster, .. } => Need::new(Administer, "export").on(cluster),
             Query::Recover { cluster, request, .. } => {
                 Need { is_audited: !request.dry_run, ..Need::new(Administer, "recover").on(cluster) }
             }

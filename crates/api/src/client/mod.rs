@@ -240,6 +240,15 @@ impl Client {
         self.query(Query::Endpoint { cluster: cluster.into() }).await
     }
 
+    pub async fn begin_export(&self, cluster: &str, pattern: Option<String>) -> Result<u64> {
+        self.query(Query::Export { cluster: cluster.into(), pattern }).await
+    }
+
+    /// A backup's rows, in base64. `None` after the last.
+    pub async fn export_page(&self, cluster: &str, id: u64, page: u64) -> Result<Option<String>> {
+        self.query(Query::ExportPage { cluster: cluster.into(), id, page }).await
+    }
+
     /// Lists the shards that too few disks survive for, and unless `dry_run` goes on from their best copies.
     /// While it waits out a lease, `progress` is told each second how many are left.
     pub async fn recover(

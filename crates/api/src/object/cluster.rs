@@ -113,6 +113,12 @@ pub struct Requests {
     /// A person has brought it back from a backup after destroying it, so no later cluster of its name displaces it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub restored: bool,
+    /// The latest `ebb backup create`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backup: Option<crate::BackupRequest>,
+    /// Until this is loaded, the cluster takes no clients.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore: Option<crate::Restore>,
     /// See [`Requests::number`].
     pub count: u64,
 }

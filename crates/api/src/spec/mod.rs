@@ -106,6 +106,9 @@ pub struct ClusterSpec {
     /// How long a token of `ONCE` is remembered, counting only time in which its shard serves. Default: 30m.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub once_window: Option<Period>,
+    /// Backs the cluster up all the time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup: Option<crate::BackupSpec>,
     /// What every member must be running with.
     #[serde(default, deserialize_with = "default_if_empty")]
     pub config: Config,
@@ -210,6 +213,7 @@ impl ClusterSpec {
             drain_rate: DrainRate::Auto,
             replace_after: default_replace_after(),
             once_window: None,
+            backup: None,
             deletion_protection: false,
             config: Config::default(),
         }
@@ -243,6 +247,8 @@ impl ClusterSpec {
             problem("shards", format!("shards is {shards}; use 1 to {MOST_SHARDS}, or auto"))
         } else if self.once_window().0.as_secs() == 0 {
             problem("onceWindow", format!("onceWindow is {}; give at least 1s", self.once_window()))
+        } else if let Some((key, message)) = self.backup.as_ref().and_then(|it| it.problem()) {
+            problem(key, message)
         } else if self.volume_size.0 == 0 {
             problem("volumeSize", "volumeSize is 0; give a member's capacity, such as 256GiB".into())
         } else {

@@ -70,9 +70,17 @@ pub fn progress(status: &Status) -> String {
 }
 
 /// What `wait` prints now and then in a pipe.
+fn backup(backup: &ebb_api::BackupStatus) -> String {
+    match backup.latest {
+        Some(_) => format!("{} behind, to {}", seconds(backup.lag_seconds), backup.to),
+        None => format!("none known yet, to {}", backup.to),
+    }
+}
+
 pub fn line(status: &Status) -> String {
     let mut parts = vec![format!("{} members up", members_up(status))];
     parts.extend((status.drain.bytes_left > 0).then(|| amount_left(&status.drain)));
+    parts.extend(status.restore.iter().map(|it| format!("{}% restored", it.percent)));
     parts.extend(status.foremost_wait().map(|first| format!("waiting on: {first}")));
     format!("{}: {}", status.name, parts.join("; "))
 }
@@ -127,6 +135,8 @@ fn three_answers(status: &Status) -> Facts {
             if operation.finished_at.is_some() { ("Last change", "took") } else { ("Doing", "running for") };
         facts.add(label, format!("{}, asked for by {}; {verb} {elapsed}", operation.what, operation.by));
     }
+    facts.add_all("Restoring", status.restore.iter().map(|it| format!("{}%", it.percent)));
+    facts.add_all("Backup", status.backup.iter().map(backup));
     facts.add_all("Rollout", status.rollout.iter().flat_map(rollout::turn));
     let drain = &status.drain;
     let is_repair = status.operation.as_ref().is_some_and(|operation| operation.finished_at.is_some());

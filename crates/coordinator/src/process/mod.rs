@@ -140,6 +140,7 @@ impl ControlPlane {
             | Channel::Map
             | Channel::Relay
             | Channel::Revoke
+            | Channel::Backup
             | Channel::Survey => {
                 unreachable!("these channels belong to the member")
             }

@@ -314,6 +314,10 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.node.store_mut().keep_compact(tight);
     }
 
+    pub fn room(&self, shard: ShardId) -> Option<Room> {
+        self.admission.rooms.of(shard)
+    }
+
     pub fn pace(&mut self) -> &mut Pace {
         &mut self.pace
     }

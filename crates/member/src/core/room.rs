@@ -23,6 +23,10 @@ impl Rooms {
         self.shards = shards;
     }
 
+    pub fn of(&self, shard: ShardId) -> Option<Room> {
+        self.shards.get(&shard).copied()
+    }
+
     pub fn is_full(&self, shard: ShardId) -> bool {
         self.shards.get(&shard) >= Some(&Room::Outsized)
     }

@@ -107,6 +107,8 @@ impl Transaction<'_> {
                 judged(vec![self.scale(&cluster, &scale.into(), asker)?])
             }
             Command::Replace { cluster, members } => judged(vec![self.replace(&cluster, &members, asker)?]),
+            Command::BackUp { cluster, to } => self.back_up(&cluster, to, by)?,
+            Command::Restore { manifest, restore } => self.restore(*manifest, restore, asker)?,
             Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,

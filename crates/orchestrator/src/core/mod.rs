@@ -10,6 +10,7 @@ mod adoption;
 mod agents;
 mod archive;
 mod audit;
+mod backups;
 mod commands;
 mod destroy;
 mod disks;

@@ -125,6 +125,7 @@ impl Transaction<'_> {
             }
             Write::RollBack { mut spec, layout, reason } => {
                 spec.deletion_protection |= cluster.spec.deletion_protection;
+                spec.backup.clone_from(&cluster.spec.backup);
                 let from_generation = cluster.metadata.generation;
                 let to_generation = from_generation + 1;
                 (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);
@@ -145,6 +146,12 @@ impl Transaction<'_> {
                 cluster.requests.kept.insert(member);
                 self.mark_kept_volumes(cluster);
             }
+            Write::FinishBackup { number, outcome } => {
+                if let Some(request) = cluster.requests.backup.as_mut().filter(|it| it.number == number) {
+                    request.outcome = Some(outcome);
+                }
+            }
+            Write::FinishRestore => cluster.requests.restore = None,
             Write::ConfirmAdoption => cluster.requests.adopted = false,
             Write::HoldForLostRequest { number } => {
                 (cluster.requests.paused, cluster.requests.count) = (true, number);

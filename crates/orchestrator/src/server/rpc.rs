@@ -136,6 +136,8 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Recover { cluster, request } => {
             json(service.recover(&cluster, request, &app.grant.name).await?)
         }
+        Query::Export { cluster, pattern } => json(service.begin_export(&cluster, pattern).await?),
+        Query::ExportPage { cluster, id, page } => json(service.export_page(cluster, id, page).await?),
         Query::Log { pod, from } => json(service.log(&pod, from).await?),
         Query::LogRequests { host } => json(service.relay.collect_log_requests(&host).await),
         Query::LogAnswer { id, chunk } => {

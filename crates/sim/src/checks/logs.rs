@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ebb_protocol::backup::ShardCut;
 use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::sharding::Sharding;
@@ -57,6 +58,14 @@ pub struct Logs {
     answered: BTreeSet<Ticket>,
     /// Only full replicas count as holders.
     proofs: Vec<Tracked>,
+}
+
+/// How far every log had come at one moment.
+#[derive(Clone)]
+pub struct Instant {
+    sharding: Sharding,
+    decided: Vec<u64>,
+    newest: BTreeMap<(ShardId, EpochNumber), u64>,
 }
 
 impl Logs {
@@ -197,6 +206,35 @@ impl Logs {
             };
             if holds {
                 tracked.holders.insert(member, zone);
+            }
+        }
+    }
+
+    pub fn instant(&self) -> Instant {
+        let decided = self.decided.iter().map(|it| it.keys().next_back().copied().unwrap_or(0)).collect();
+        Instant { sharding: self.sharding, decided, newest: self.newest.clone() }
+    }
+
+    pub fn check_cut(&mut self, then: &Instant, cut: &[ShardCut]) {
+        for ShardCut { slots, entry, .. } in cut {
+            let Position { epoch, index } = entry.position;
+            let parts =
+                self.sharding.shards_from(slots.start).take_while(|(_, it)| slots.contains(it.start()));
+            for (part, slots) in Vec::from_iter(parts.filter(|(part, _)| self.binds(*part, epoch))) {
+                let shard = then.sharding.shard_of(*slots.start()).expect("there are shards");
+                let (decided, newest) =
+                    (then.decided[usize::from(shard.0)], then.newest.get(&(shard, epoch)));
+                require!(
+                    Cuts,
+                    decided <= index,
+                    "a cut ends shard {shard} at {index}, but {decided} was committed"
+                );
+                require!(
+                    Cuts,
+                    newest >= Some(&index),
+                    "a cut has entry {index} of shard {shard}, written after it"
+                );
+                self.decide(part, entry.position, format_args!("a cut has"));
             }
         }
     }

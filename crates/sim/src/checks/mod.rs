@@ -2,7 +2,7 @@
 
 mod expiry;
 mod history;
-mod logs;
+pub mod logs;
 mod proof_ages;
 mod reports;
 pub mod space;

@@ -1,10 +1,11 @@
 //! Chooses which replicas to flush, and takes in the results.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
+use ebb_protocol::store::Store;
 
 use super::DiskStore;
 use super::housekeeping::Activity;
@@ -34,6 +35,8 @@ pub struct Flushes {
     next_for_compact_shards: Option<Instant>,
     /// Only if it is less than the window.
     log_room: Option<u64>,
+    /// See [`Store::keep_for_backup`].
+    pub backed_up: Option<BTreeMap<ShardId, u64>>,
 }
 
 impl DiskStore {
@@ -148,22 +151,30 @@ impl DiskStore {
     }
 
     fn plan_flush(&mut self, shard: ShardId) -> (Subject, FlushPlan, FlushInput) {
-        let started = self.now();
+        let (started, backed_up) = (self.now(), self.backed_up(shard));
         self.flushes.for_garbage.remove(&shard);
         let replica = self.replicas.change(shard);
         let committed = replica.state.committed;
         for entry in replica.backlog.recent(committed, u64::MAX) {
             self.log.push_entry(Record::Repeat, shard, &entry.0);
         }
-        let spilled_up_to = if replica.keeps_flushed_entries() { committed } else { 0 };
-        let spilled = replica.backlog.recent(0, spilled_up_to).cloned().collect();
+        let spilled_after = replica.keeps_entries_after(backed_up).min(committed);
+        let spilled = replica.backlog.recent(spilled_after, committed).cloned().collect();
         let memtables = replica.tree.memtables.clone();
         replica.tree.memtables.insert(0, Arc::default());
         replica.flushing = true;
 
         let (applied, checksum, cost) =
             (replica.tree.applied, replica.tree.applied_checksum, replica.unflushed_cost);
-        let plan = FlushPlan { memtables: memtables.len(), cost, applied, checksum, committed, started };
+        let plan = FlushPlan {
+            memtables: memtables.len(),
+            cost,
+            applied,
+            checksum,
+            committed,
+            started,
+            spilled_after,
+        };
         let subject = Subject {
             shard,
             ranks: self.sharding.ranks(shard),
@@ -180,7 +191,7 @@ impl DiskStore {
         plan: FlushPlan,
         flushed: Result<Flushed, Fault>,
     ) {
-        let held_log_bytes = self.limits.held_log_bytes;
+        let (held_log_bytes, backed_up) = (self.limits.held_log_bytes, self.backed_up(subject.shard));
         let Some(replica) = self.unchanged(&subject) else { return };
         replica.flushing = false;
         let Flushed { run, spills } = match flushed {
@@ -196,8 +207,10 @@ impl DiskStore {
         tree.runs.splice(..0, run);
         (tree.flushed, tree.flushed_checksum) = (plan.applied, plan.checksum);
         replica.unflushed_cost -= plan.cost;
-        replica.backlog.add_spills(spills);
-        replica.trim(held_log_bytes);
+        if replica.keeps_entries_after(backed_up) >= plan.spilled_after {
+            replica.backlog.add_spills(spills);
+        }
+        replica.trim(held_log_bytes, backed_up);
         // If the log came to be held during the flush, its entries are still here, and the next one spills them.
         match replica.backlog.first_recent() {
             None => replica.oldest = None,

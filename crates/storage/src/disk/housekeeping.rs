@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::PendingRead;
+use ebb_protocol::store::{PendingRead, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
@@ -135,7 +135,8 @@ impl DiskStore {
         for shard in self.replicas.changed().to_vec() {
             self.drop_suspect_entries(shard);
             self.let_deletions_merge(shard);
-            if self.replicas.change(shard).trim(self.limits.held_log_bytes) {
+            let backed_up = self.backed_up(shard);
+            if self.replicas.change(shard).trim(self.limits.held_log_bytes, backed_up) {
                 self.log_manifest(shard);
             }
         }

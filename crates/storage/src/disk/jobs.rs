@@ -79,6 +79,8 @@ pub struct FlushPlan {
     pub applied: u64,
     pub checksum: Checksum,
     pub committed: u64,
+    /// Its spill files leave out the entries up to this one.
+    pub spilled_after: u64,
     /// Every entry after `committed` is in the log at or after this point.
     pub started: Stamp,
 }

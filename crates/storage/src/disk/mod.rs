@@ -7,6 +7,7 @@
 
 mod aside;
 mod backlog;
+mod backup;
 mod block;
 mod copy;
 mod direct;

@@ -161,24 +161,25 @@ impl Replica {
         }
     }
 
-    pub fn keeps_flushed_entries(&self) -> bool {
-        self.state.log_only || !self.released
+    /// Even once its files cover them.
+    pub fn keeps_entries_after(&self, backed_up: u64) -> u64 {
+        if self.state.log_only || !self.released { 0 } else { backed_up }
     }
 
     /// Drops the entries that the tree's files cover, as far as they aren't held. Returns whether any went.
-    pub fn trim(&mut self, held_log_bytes: u64) -> bool {
+    pub fn trim(&mut self, held_log_bytes: u64, backed_up: u64) -> bool {
         if self.state.log_only {
             return false;
         }
-        let mut up_to = self.tree.flushed;
-        if !self.released {
+        let (mut up_to, kept_after) = (self.tree.flushed, self.keeps_entries_after(backed_up));
+        if kept_after < up_to {
             let cap = ebb_protocol::store::held_log_room(held_log_bytes, self.tree.bytes());
             let mut kept = 0;
             let newest_over_cap = self.backlog.spills.iter().rev().find(|spill| {
                 kept += spill.meta.bytes;
                 self.is_capped && kept > cap
             });
-            up_to = up_to.min(newest_over_cap.map_or(0, |spill| backlog::last_index(spill)));
+            up_to = up_to.min(newest_over_cap.map_or(0, |spill| backlog::last_index(spill)).max(kept_after));
         }
         let trims = up_to > self.state.log.base.index;
         if trims {

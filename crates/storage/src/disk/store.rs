@@ -1,5 +1,6 @@
 //! What replication calls.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -131,6 +132,19 @@ impl Store for DiskStore {
     fn cap_log(&mut self, shard: ShardId, cap: bool) {
         let was_capped = std::mem::replace(&mut self.replica(shard).is_capped, cap);
         self.housekeeping.due |= cap && !was_capped;
+    }
+
+    fn keep_for_backup(&mut self, backed_up: Option<BTreeMap<ShardId, u64>>) {
+        self.flushes.backed_up = backed_up;
+        let spilled = self.replicas.iter().filter(|(_, it)| it.state.log.base.index < it.tree.flushed);
+        for shard in Vec::from_iter(spilled.map(|(shard, _)| *shard)) {
+            self.replica(shard);
+            self.housekeeping.due = true;
+        }
+    }
+
+    fn backed_up(&self, shard: ShardId) -> u64 {
+        self.flushes.backed_up.as_ref().map_or(u64::MAX, |ends| ends.get(&shard).copied().unwrap_or(0))
     }
 
     fn let_cool(&mut self, shard: ShardId) {

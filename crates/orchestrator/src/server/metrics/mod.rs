@@ -137,6 +137,18 @@ fn cluster(sheet: &mut Sheet, status: &Status) {
         "Whether the time of day has jumped on several hosts",
         status.clock_jump_seconds != 0,
     );
+    if let Some(backup) = &status.backup {
+        sheet.gauge(
+            "backup_lag_seconds",
+            "The age of the last instant that can be restored",
+            backup.lag_seconds,
+        );
+        sheet.gauge(
+            "backup_gap",
+            "Whether log was missed, so that the tables are being uploaded again",
+            backup.gap,
+        );
+    }
     sheet.gauge("cluster_paused", "Whether drains, restarts and removals are held", status.paused);
     sheet.gauge(
         "cluster_rolled_back",

@@ -1,0 +1,116 @@
+//! Backups and restores, as people ask for them and as `status` shows them.
+
+use std::time::Duration;
+
+use ebb_protocol::ClusterId;
+use ebb_protocol::backup::Location;
+use jiff::Timestamp;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::Period;
+
+/// A backup that is this far behind gets a warning and an event.
+pub const BACKUP_IS_LATE_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct BackupSpec {
+    /// `s3://BUCKET/PREFIX`, or `file:///FOLDER` if every host reaches that.
+    pub to: String,
+    /// How often new tables are uploaded. A restore replays the log since then.
+    #[serde(default = "default_every")]
+    pub every: Period,
+    /// How far back it can be restored.
+    #[serde(default = "default_keep")]
+    pub keep: Period,
+}
+
+fn default_every() -> Period {
+    Period(Duration::from_hours(6))
+}
+
+fn default_keep() -> Period {
+    Period(Duration::from_hours(35 * 24))
+}
+
+impl BackupSpec {
+    /// With the key to point at.
+    pub(crate) fn problem(&self) -> Option<(&'static str, String)> {
+        let short =
+            [("every", self.every), ("keep", self.keep)].into_iter().find(|(_, it)| it.0.as_secs() == 0);
+        let short = short.map(|(key, period)| (key, format!("backup.{key} is {period}; give at least 1s")));
+        Location::parse(&self.to).err().map(|why| ("to", format!("backup.to is no good: {why}"))).or(short)
+    }
+}
+
+impl std::fmt::Display for BackupSpec {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "to {} every {}, keep {}", self.to, self.every, self.keep)
+    }
+}
+
+/// An `ebb backup create`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BackupRequest {
+    pub number: u64,
+    pub to: String,
+    pub outcome: Option<BackupOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum BackupOutcome {
+    AsOf(Timestamp),
+    Failed(String),
+}
+
+/// The cut from which a cluster is being filled.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restore {
+    pub from: String,
+    pub cluster: ClusterId,
+    pub step: u64,
+    pub at: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct BackupStatus {
+    pub to: String,
+    /// The last instant that can be restored. `None` if there is none, or the store hasn't been read yet.
+    pub latest: Option<Timestamp>,
+    /// Since then, or else since the operator began to try.
+    pub lag_seconds: f64,
+    /// Some of the log was missed, so it can go on only from new tables.
+    pub gap: bool,
+    pub trouble: Option<String>,
+}
+
+impl BackupStatus {
+    pub fn warning(&self) -> Option<String> {
+        let BackupStatus { to, lag_seconds, .. } = self;
+        let cause = self
+            .trouble
+            .as_ref()
+            .map_or(String::new(), |why| format!(": {why}").replacen(&format!(": {to}:"), ":", 1));
+        match self.latest {
+            Some(latest) if self.gap => Some(format!(
+                "the backup to {to} has a gap from {latest:.0}, until its tables are uploaded again{cause}"
+            )),
+            Some(_) if *lag_seconds >= BACKUP_IS_LATE_AFTER.as_secs_f64() => {
+                Some(format!("the backup to {to} is {lag_seconds:.0} s behind{cause}"))
+            }
+            None if self.trouble.is_some() => Some(format!("nothing is being backed up to {to}{cause}")),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RestoreStatus {
+    pub percent: u8,
+    pub trouble: Option<String>,
+    /// An object is missing or damaged. The restore goes on if that is put right.
+    pub failed: bool,
+}

@@ -1,0 +1,52 @@
+//! Backups that restore to an instant.
+//!
+//! The operator runs a [`Writer`], which keeps nothing that isn't in the [`Archive`]. In each *step* it takes a
+//! [cut](ebb_protocol::backup), has the members upload their logs up to it, and writes one object that names theirs. Only
+//! that makes them count, and it can be written only once. Now and then the members also upload their tables, a *piece*
+//! for each shard, which make a *snapshot*. A snapshot and the cuts until the next one are a *series*.
+//!
+//! Tables and logs are both kept as rows, which only set or delete. So a restore replays a piece, and then the log from
+//! any earlier point, and needs to know nothing of tables, epochs or the old cluster's shards.
+
+mod archive;
+mod catalog;
+pub mod format;
+mod members;
+mod packer;
+mod retention;
+pub mod rows;
+mod shipping;
+mod snapshots;
+pub mod wire;
+mod writer;
+
+pub use archive::Archive;
+pub use catalog::{Catalog, Recipe, Span, Verified, verify};
+pub use members::{Connection, Cut, Members};
+pub use packer::Packer;
+use serde::{Deserialize, Serialize};
+pub use writer::{Schedule, Stepped, Wish, Writer};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("{0} is missing")]
+    Missing(String),
+    #[error("{0} is damaged")]
+    Damaged(String),
+    #[error("another writer has written {0}")]
+    Taken(String),
+    /// Trying again won't help.
+    #[error("{0}")]
+    Refused(String),
+    #[error("{0}")]
+    Store(String),
+    #[error("{0}")]
+    Cluster(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[cfg(test)]
+ebb_pins::pin! {
+    postcard: format::Head, format::Step, format::Snapshot, format::Table, wire::Ask, wire::Answer, Error;
+}

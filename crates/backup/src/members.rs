@@ -1,0 +1,248 @@
+//! Calls to a cluster's members, and the two that go to all of them: a look at their logs, and a cut.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter};
+use ebb_protocol::MemberId;
+use ebb_protocol::backup::{Cutter, Hold, KeptLog, ShardCut, cover_all};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use jiff::Timestamp;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::wire::{Answer, Ask, Keep};
+use crate::{Error, Result};
+
+const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
+/// For members that lead nothing, once the primaries have answered.
+const GRACE: Duration = Duration::from_millis(10);
+/// A hold may last a few times as long as the look before it took, within these bounds.
+const HOLD_LIMITS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
+const CUT_ATTEMPTS: u32 = 3;
+/// A void cut is most often due to a change of primary, which is over by then.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Members {
+    endpoint: Endpoint,
+    known: Arc<Mutex<BTreeMap<MemberId, Known>>>,
+}
+
+struct Known {
+    address: SocketAddr,
+    idle: Vec<Connection>,
+}
+
+pub struct Connection {
+    member: MemberId,
+    reader: FrameReader<OwnedReadHalf>,
+    writer: FrameWriter<OwnedWriteHalf>,
+}
+
+#[derive(Default)]
+pub struct Logs {
+    pub by_member: BTreeMap<MemberId, Vec<KeptLog>>,
+    pub have_all_answered: bool,
+    /// How long it took to hear of a primary for every slot.
+    led_after: Option<Duration>,
+}
+
+pub struct Cut {
+    pub at: Timestamp,
+    pub shards: Vec<ShardCut>,
+    /// On which it was confirmed.
+    pub connections: Vec<Connection>,
+}
+
+impl Logs {
+    pub fn all(&self) -> impl Iterator<Item = (MemberId, &KeptLog)> {
+        self.by_member.iter().flat_map(|(member, logs)| logs.iter().map(|log| (*member, log)))
+    }
+}
+
+impl Connection {
+    pub async fn call(&mut self, ask: &Ask) -> Result<Answer> {
+        let member = self.member;
+        self.writer.send(ask).await.map_err(|error| at(member, error))?;
+        self.reader.next::<Result<Answer>>().await.map_err(|error| at(member, error))?.map_err(|error| {
+            match error {
+                Error::Cluster(why) => at(member, why),
+                Error::Store(why) => Error::Store(format!("member {member}: {why}")),
+                error => error,
+            }
+        })
+    }
+}
+
+fn at(member: MemberId, error: impl std::fmt::Display) -> Error {
+    Error::Cluster(format!("member {member}: {error}"))
+}
+
+impl Members {
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, known: Arc::default() }
+    }
+
+    fn known(&self) -> MutexGuard<'_, BTreeMap<MemberId, Known>> {
+        self.known.lock().expect("a panic ends the process")
+    }
+
+    pub fn set_addresses(&self, addresses: &BTreeMap<MemberId, SocketAddr>) {
+        let mut known = self.known();
+        known.retain(|member, it| addresses.get(member) == Some(&it.address));
+        for (&member, &address) in addresses {
+            known.entry(member).or_insert(Known { address, idle: Vec::new() });
+        }
+    }
+
+    async fn start_call(&self, member: MemberId, ask: &Ask) -> Result<(Connection, Answer)> {
+        let found = self.known().get_mut(&member).map(|it| (it.address, it.idle.pop()));
+        let mut connection = match found.ok_or_else(|| at(member, "its address is unknown"))? {
+            (_, Some(idle)) => idle,
+            (address, None) => {
+                let dialled = self.endpoint.dial(member, address, Channel::Backup).await;
+                let (reader, writer) =
+                    self.endpoint.framed(member, dialled.map_err(|error| at(member, error))?.1);
+                Connection { member, reader, writer }
+            }
+        };
+        let answer = connection.call(ask).await;
+        if let (Err(_), Some(known)) = (&answer, self.known().get_mut(&member)) {
+            known.idle.clear();
+        }
+        Ok((connection, answer?))
+    }
+
+    fn put_back(&self, connection: Connection) {
+        if let Some(known) = self.known().get_mut(&connection.member) {
+            known.idle.push(connection);
+        }
+    }
+
+    async fn call(&self, member: MemberId, ask: Ask, patience: Duration) -> Result<Answer> {
+        let call = timeout(patience, self.start_call(member, &ask)).await;
+        let (connection, answer) = call.map_err(|_| at(member, "it did not answer in time"))??;
+        self.put_back(connection);
+        Ok(answer)
+    }
+
+    /// For long work. It is given up as soon as the member stops answering on another connection.
+    pub(crate) async fn call_while_alive(
+        &self,
+        member: MemberId,
+        ask: Ask,
+        patience: Duration,
+    ) -> Result<Answer> {
+        let silence = async {
+            loop {
+                sleep(ANSWER_WITHIN).await;
+                self.call(member, Ask::Ping, 2 * ANSWER_WITHIN).await?;
+            }
+        };
+        tokio::select! {
+            answer = self.call(member, ask, patience) => answer,
+            error = silence => error,
+        }
+    }
+
+    /// The calls go on if the stream is dropped, so that their connections can be used again.
+    fn call_all(
+        &self,
+        ask: impl Fn(MemberId) -> Ask,
+    ) -> FuturesUnordered<tokio::task::JoinHandle<(MemberId, Result<Answer>)>> {
+        let members = Vec::from_iter(self.known().keys().copied());
+        let call = |member| {
+            let (this, ask) = (self.clone(), ask(member));
+            tokio::spawn(async move { (member, this.call(member, ask, ANSWER_WITHIN).await) })
+        };
+        members.into_iter().map(call).collect()
+    }
+
+    /// The answers that come in time.
+    pub async fn ask_all(&self, ask: Ask) -> Vec<Answer> {
+        let answers: Vec<_> = self.call_all(|_| ask.clone()).collect().await;
+        answers.into_iter().flatten().filter_map(|(_, answer)| answer.ok()).collect()
+    }
+
+    async fn logs(&self, keep: impl Fn(MemberId) -> Option<Keep>) -> Logs {
+        let (began, mut answers) = (Instant::now(), self.call_all(|member| Ask::Logs(keep(member))));
+        let (asked, mut deadline) = (answers.len(), began + ANSWER_WITHIN);
+        let (mut logs, mut led) = (Logs::default(), Vec::new());
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+            let Ok((member, Ok(Answer::Logs(own)))) = answer else { continue };
+            led.extend(own.iter().filter(|log| log.leads).map(|log| log.slots.clone()));
+            logs.by_member.insert(member, own);
+            if logs.led_after.is_none() && cover_all(&led) {
+                logs.led_after = Some(began.elapsed());
+                deadline = deadline.min(Instant::now() + began.elapsed() + GRACE);
+            }
+        }
+        Logs { have_all_answered: logs.by_member.len() == asked, ..logs }
+    }
+
+    /// Nobody is held unless every primary has just answered, so a member that hangs doesn't stall the others.
+    pub(crate) async fn look_and_cut(
+        &self,
+        keep: impl Fn(MemberId) -> Option<Keep>,
+        is_at_commit: bool,
+    ) -> (Logs, Option<Cut>) {
+        let mut attempt = 1;
+        loop {
+            let logs = self.logs(&keep).await;
+            let mut cut = self.cut(&logs, is_at_commit).await;
+            if let Some(cut) = cut.as_mut().filter(|_| !is_at_commit) {
+                cut.connections.drain(..).for_each(|connection| self.put_back(connection));
+            }
+            if cut.is_some() || attempt == CUT_ATTEMPTS {
+                return (logs, cut);
+            }
+            sleep(RETRY_AFTER * attempt).await;
+            attempt += 1;
+        }
+    }
+
+    /// Each of its connections then answers [`Ask::Rows`].
+    pub async fn cut_for_export(&self) -> Option<Cut> {
+        self.look_and_cut(|_| None, true).await.1
+    }
+
+    async fn cut(&self, logs: &Logs, is_at_commit: bool) -> Option<Cut> {
+        let limit = (4 * logs.led_after?).clamp(HOLD_LIMITS.0, HOLD_LIMITS.1);
+        let (began, hold) = (Instant::now(), Ask::Hold(Hold { cut: rand::random(), limit, is_at_commit }));
+        let mut holding = FuturesUnordered::new();
+        logs.by_member.keys().for_each(|member| holding.push(self.start_call(*member, &hold)));
+        let release =
+            |mut connection: Connection| async move { (connection.call(&Ask::Release).await, connection) };
+        // These do nothing until they are polled.
+        let (mut cutter, mut releasing) = (Cutter::default(), FuturesUnordered::new());
+        while !cutter.is_released() {
+            if let Ok((connection, Answer::Held(slots))) =
+                timeout_at(began + limit, holding.next()).await.ok()??
+            {
+                cutter.held(connection.member, slots);
+                releasing.push(release(connection));
+            }
+        }
+        let (at, mut connections) = (Timestamp::now(), Vec::new());
+        tracing::debug!("all shards were held after {:?}", began.elapsed());
+        let confirm = async {
+            loop {
+                tokio::select! {
+                    Some(late) = holding.next() => releasing.extend(late.map(|(connection, _)| release(connection))),
+                    answer = releasing.next() => if let (Ok(Answer::Confirmed(shards)), connection) = answer? {
+                        connections.push(connection);
+                        if let Some(shards) = cutter.confirmed(shards) {
+                            return Some(shards);
+                        }
+                    },
+                }
+            }
+        };
+        let shards = timeout(ANSWER_WITHIN, confirm).await.ok()??;
+        Some(Cut { at, shards, connections })
+    }
+}

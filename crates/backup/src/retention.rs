@@ -1,0 +1,73 @@
+//! Removes what `keep` no longer covers. A step first says that it is gone, so a crash only leaves objects over.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+
+use crate::archive::CALLS_AT_ONCE;
+use crate::format::{Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Snapshot, Table};
+use crate::{Archive, Result};
+
+/// How many of these, oldest first, may go. One is needed until the next has reached the age, by both clocks.
+pub fn outlived(series: &[Series], now: Moment, keep: Duration) -> usize {
+    let is_old = |then: Moment| {
+        now.age.saturating_sub(then.age) >= keep
+            && Duration::try_from(now.at.duration_since(then.at)).is_ok_and(|age| age >= keep)
+    };
+    series.iter().skip(1).take_while(|next| is_old(next.first)).count()
+}
+
+/// A snapshot shares tables only with the one before, so no later one has an old table that the oldest lacks.
+pub async fn sweep(archive: Archive, oldest: Series, first_step: u64) -> Result<()> {
+    let mut needed = HashSet::from([oldest.snapshot.object.to_string()]);
+    for piece in archive.value::<Snapshot>(&oldest.snapshot).await?.pieces {
+        let tables: Vec<Table> = archive.value(&piece.tables).await?;
+        let chunks = tables.iter().flat_map(|table| &table.chunks).chain([&piece.tables]);
+        needed.extend(chunks.map(|chunk| chunk.object.to_string()));
+    }
+    let number = |path: &Path| path.filename()?.split('-').next()?.parse::<u64>().ok();
+    for (kind, end) in
+        [(Kind::Tables.folder(), oldest.first.step), (Kind::Log.folder(), first_step), (STEPS, first_step)]
+    {
+        let mut folders = archive.list(kind).await?;
+        folders.retain(|folder| number(folder).is_some_and(|it| it <= end / STEPS_IN_A_FOLDER));
+        for folder in folders {
+            let mut objects = archive.list(folder.as_ref()).await?;
+            objects.retain(|it| number(it).is_some_and(|step| step < end) && !needed.contains(it.as_ref()));
+            stream::iter(objects)
+                .map(Ok)
+                .try_for_each_concurrent(CALLS_AT_ONCE, |it| archive.delete(it))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{Chunk, Name};
+
+    #[test]
+    fn nothing_goes_that_a_kept_time_needs_whatever_the_clock_says() {
+        let moment = |at, age| Moment {
+            step: 0,
+            at: jiff::Timestamp::from_second(at).unwrap(),
+            age: Duration::from_secs(age),
+        };
+        let object = Name { kind: Kind::Tables, step: 0, random: 0 };
+        let series = [0, 100, 200].map(|time| Series {
+            snapshot: Chunk { object, offset: 0, bytes: 0, hash: 0, slots: 0..0 },
+            first: moment(time, time as u64),
+            last: moment(time + 10, time as u64 + 10),
+            follows_on: true,
+            shared_bytes: 0,
+            own_bytes: 0,
+        });
+        let going = |at, age| outlived(&series, moment(at, age), Duration::from_secs(150));
+        assert_eq!([going(249, 249), going(250, 250), going(9999, 9999)], [0, 1, 2]);
+        assert_eq!([going(9999, 210), going(-5, 9999)], [0, 0]);
+    }
+}

@@ -1,0 +1,134 @@
+//! Has the members upload their logs, each shard's from whichever replica goes on from the archive's end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::backup::{KeptLog, Slots};
+use ebb_protocol::{MemberId, ShardId};
+use futures::future::join_all;
+
+use crate::format::Step;
+use crate::members::{Cut, Logs};
+use crate::wire::{Answer, Ask, Shipment, Shipped};
+use crate::{Archive, Error, Members, Result};
+
+/// One for each replica that a shard may have moved through, and one for its primary.
+const ROUNDS: usize = 4;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct Goal {
+    primary: MemberId,
+    shard: ShardId,
+    slots: Slots,
+    through: u64,
+}
+
+#[derive(Default)]
+pub struct Shortfall {
+    /// No member that answered has the entries that come next.
+    pub stranded: BTreeSet<ShardId>,
+    pub failure: Option<Error>,
+}
+
+/// Brings a step up to the cut, or without one to what the primaries have committed.
+pub async fn ship(
+    archive: &Archive,
+    members: &Members,
+    step: &mut Step,
+    logs: &Logs,
+    cut: Option<&Cut>,
+) -> Shortfall {
+    let goals = goals(logs, cut);
+    let mut holders: BTreeMap<ShardId, Vec<(MemberId, &KeptLog)>> = BTreeMap::new();
+    logs.all().for_each(|(member, log)| holders.entry(log.shard).or_default().push((member, log)));
+    let (mut shortfall, mut lacking, mut failed) = (Shortfall::default(), BTreeSet::new(), BTreeSet::new());
+    for _ in 0..ROUNDS {
+        let mut orders: BTreeMap<MemberId, Vec<Shipment>> = BTreeMap::new();
+        for Goal { primary, shard, slots, through } in &goals {
+            let Some(after) = step.ends.of(slots).filter(|end| end.position.index < *through) else {
+                continue;
+            };
+            let goes_on = |log: &KeptLog| {
+                log.slots == *slots && (log.base..log.committed).contains(&after.position.index)
+            };
+            let others = holders.get(shard).into_iter().flatten().filter(|(_, log)| goes_on(log));
+            let sources = others
+                .map(|(member, log)| (*member, log.committed.min(*through)))
+                .chain([(*primary, *through)]);
+            match sources
+                .filter(|(member, _)| !lacking.contains(&(*member, slots.start)))
+                .max_by_key(|it| it.1)
+            {
+                Some((member, _)) if failed.contains(&member) => {}
+                Some((member, through)) => {
+                    let shipment = Shipment { shard: *shard, slots: slots.clone(), after, through };
+                    orders.entry(member).or_default().push(shipment);
+                }
+                None => _ = shortfall.stranded.insert(*shard),
+            }
+        }
+        let number = step.moment.step;
+        let order =
+            |(member, logs)| async move { (member, order(archive, members, member, number, logs).await) };
+        for (member, answer) in join_all(orders.into_iter().map(order)).await {
+            let shipped = answer.unwrap_or_else(|error| {
+                failed.insert(member);
+                shortfall.failure = Some(error);
+                Vec::new()
+            });
+            for Shipped { slots, end, chunks } in shipped {
+                match end {
+                    Some(end) => step.ends.set(slots, end),
+                    None => _ = lacking.insert((member, slots.start)),
+                }
+                step.log.extend(chunks);
+            }
+        }
+    }
+    shortfall
+}
+
+/// No two of them overlap, though a deposed primary may claim a shard.
+fn goals(logs: &Logs, cut: Option<&Cut>) -> Vec<Goal> {
+    let goal =
+        |primary, shard, slots: &Slots, through| Goal { primary, shard, slots: slots.clone(), through };
+    if let Some(cut) = cut {
+        return cut
+            .shards
+            .iter()
+            .map(|it| goal(it.primary, it.shard, &it.slots, it.entry.position.index))
+            .collect();
+    }
+    let led = logs.all().filter(|(_, log)| log.leads);
+    let mut goals =
+        Vec::from_iter(led.map(|(member, log)| goal(member, log.shard, &log.slots, log.committed)));
+    goals.sort_by_key(|it| (it.slots.start, it.slots.end, u64::MAX - it.through));
+    goals.dedup_by(|next, kept| next.slots.start < kept.slots.end);
+    goals
+}
+
+async fn order(
+    archive: &Archive,
+    members: &Members,
+    member: MemberId,
+    step: u64,
+    logs: Vec<Shipment>,
+) -> Result<Vec<Shipped>> {
+    let ask = Ask::Ship { to: archive.url().into(), step, logs };
+    let Answer::Shipped(shipped) = members.call_while_alive(member, ask, PATIENCE).await? else {
+        return Ok(Vec::new());
+    };
+    // The member's folder or endpoint may not be this one.
+    let chunks = Vec::from_iter(shipped.iter().flat_map(|it| it.chunks.clone()));
+    archive.check_presence(&chunks).await.map_err(|error| unshared(member, error))?;
+    Ok(shipped)
+}
+
+pub fn unshared(member: MemberId, error: Error) -> Error {
+    match error {
+        Error::Missing(object) => Error::Store(format!(
+            "member {member} wrote {object}, which isn't there; every host must reach the same store"
+        )),
+        error => error,
+    }
+}

@@ -1,0 +1,100 @@
+//! What is asked of a member on [`Channel::Backup`](ebb_net::Channel::Backup). Each ask gets one `Result<Answer>`. Hanging up
+//! ends a hold or an upload.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ebb_protocol::backup::{Hold, KeptLog, ShardCut, Slots};
+use ebb_protocol::log::EntryId;
+use ebb_protocol::{ClusterId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::format::{Chunk, Piece};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Ping,
+    Logs(Option<Keep>),
+    /// The backup to this URL needs no more log.
+    StopKeeping(String),
+    Hold(Hold),
+    Release,
+    Ship {
+        to: String,
+        step: u64,
+        logs: Vec<Shipment>,
+    },
+    Upload(Upload),
+    /// Starts or goes on, in the background.
+    Restore(Source),
+    /// After a hold at the commit: the next of the keys that match, with deadlines in Unix time. [`Answer::Done`] ends them.
+    Rows {
+        pattern: Option<Bytes>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Logs(Vec<KeptLog>),
+    Done,
+    Held(Vec<Slots>),
+    Confirmed(Vec<ShardCut>),
+    Shipped(Vec<Shipped>),
+    Uploaded(Piece),
+    Restoring(Vec<Restoring>),
+    Rows(Bytes),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keep {
+    pub to: String,
+    /// The last entry that the backup has. Of other shards it may need all.
+    pub backed_up: BTreeMap<ShardId, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shipment {
+    pub shard: ShardId,
+    pub slots: Slots,
+    pub after: EntryId,
+    pub through: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shipped {
+    pub slots: Slots,
+    /// It may fall short of what was asked for. `None` if the member's log doesn't go on from the backup's.
+    pub end: Option<EntryId>,
+    pub chunks: Vec<Chunk>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    pub to: String,
+    pub shard: ShardId,
+    pub slots: Slots,
+    /// The last step, and its end of the shard's log, which the piece must cover.
+    pub step: u64,
+    pub end: EntryId,
+    /// The list of tables that needn't be uploaded again, if they are still there.
+    pub earlier: Option<Chunk>,
+    /// They must also be read, and be sound.
+    pub rereads: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub from: String,
+    pub cluster: ClusterId,
+    pub step: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restoring {
+    pub slots: Slots,
+    pub percent: u8,
+    /// And committed.
+    pub is_done: bool,
+    pub failure: Option<Error>,
+}

@@ -1,0 +1,336 @@
+//! Writes one cluster's backup to one archive, a step at a time.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ebb_protocol::backup::ShardCut;
+use ebb_protocol::log::EntryId;
+use ebb_protocol::{ClusterId, Lineage, MemberId, ShardId};
+use jiff::Timestamp;
+use object_store::PutMode;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::format::{self, HEAD, Head, Kind, Moment, Piece, STEPS, Series, Snapshot, Step, Unfinished};
+use crate::members::{Cut, Logs};
+use crate::shipping::{self, Shortfall};
+use crate::snapshots::Uploads;
+use crate::wire::Keep;
+use crate::{Archive, Catalog, Error, Members, Packer, Result, retention};
+
+/// How long to wait for a silent member, which may have entries that the others lack.
+const STRANDED_FOR: Duration = Duration::from_secs(30);
+
+/// What people have asked for.
+pub struct Wish {
+    pub lineage: Lineage,
+    pub spec: String,
+    pub schedule: Option<Schedule>,
+    /// The number of an open `ebb backup create`.
+    pub request: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub every: Duration,
+    pub keep: Duration,
+}
+
+#[derive(Default)]
+pub struct Stepped {
+    /// The archive has all that any member had committed when the step began.
+    pub is_level: bool,
+    /// Of some member's part.
+    pub failure: Option<Error>,
+}
+
+pub struct Writer {
+    archive: Archive,
+    members: Members,
+    head: Head,
+    last: watch::Sender<Step>,
+    /// The archive's age when this writer began.
+    began: (Duration, Instant),
+    /// Of the newest snapshot.
+    pieces: Vec<Piece>,
+    /// Oldest first. Empty until they have been read.
+    series: Vec<Series>,
+    uploads: Option<Uploads>,
+    sweeps: JoinSet<Result<()>>,
+    is_swept: bool,
+    logs: Logs,
+    stranded: BTreeMap<ShardId, (EntryId, Instant)>,
+}
+
+impl Writer {
+    /// Claims the place, or goes on from what it holds.
+    pub async fn open(url: &str, members: Members, cluster: ClusterId, name: &str) -> Result<Self> {
+        let archive = Archive::create(url).await?;
+        let head = match archive.head().await {
+            Err(Error::Missing(_)) if archive.is_unused().await? => {
+                let head = Head { cluster, name: name.into(), step: 0, unchanged_at: None };
+                archive.put_sealed(HEAD, &head, PutMode::Create).await?;
+                head
+            }
+            head => head?,
+        };
+        if head.cluster != cluster {
+            let why = format!(
+                "{url} holds the backups of another cluster, {:?} ({}); give each its own place",
+                head.name, head.cluster
+            );
+            return Err(Error::Refused(why));
+        }
+        match archive.put_sealed(HEAD, &head, PutMode::Create).await {
+            Err(Error::Taken(_)) => {}
+            Err(error) => return Err(error),
+            Ok(()) => {
+                return Err(Error::Refused(format!(
+                    "{url} ignores If-None-Match, so it can't keep out a second writer"
+                )));
+            }
+        }
+        let mut last = archive.last_step(&head).await?;
+        let mut pieces = Vec::new();
+        if let Some(newest) = &last.newest {
+            match archive.value::<Snapshot>(&newest.snapshot).await {
+                Err(Error::Missing(_) | Error::Damaged(_)) => last.is_unbroken = false,
+                snapshot => pieces = snapshot?.pieces,
+            }
+        }
+        Ok(Self {
+            archive,
+            members,
+            head,
+            began: (last.moment.age, Instant::now()),
+            pieces,
+            series: Vec::new(),
+            uploads: last.unfinished.clone().map(Uploads::new),
+            last: watch::Sender::new(last),
+            sweeps: JoinSet::new(),
+            is_swept: false,
+            logs: Logs::default(),
+            stranded: BTreeMap::new(),
+        })
+    }
+
+    /// The last instant that can be restored.
+    pub fn latest(&self) -> Option<Timestamp> {
+        self.last.borrow().newest.as_ref().map(|series| self.head.extend(series.last).at)
+    }
+
+    /// Whether it has had a first cut.
+    pub fn has_begun(&self) -> bool {
+        self.uploads.is_some() || self.last.borrow().is_unbroken
+    }
+
+    pub fn has_met(&self, request: u64) -> bool {
+        self.last.borrow().request == request
+    }
+
+    /// Whether a gap is open: there has been a snapshot, but no log leads on from it.
+    pub fn is_broken(&self) -> bool {
+        let last = self.last.borrow();
+        last.newest.is_some() && !last.is_unbroken
+    }
+
+    /// Returns when a step would finish a snapshot.
+    pub async fn uploaded(&mut self) {
+        match &mut self.uploads {
+            Some(uploads) => uploads.last_piece().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// After any error but [`Error::Store`], the archive is not as this writer left it, and must be opened again.
+    pub async fn step(&mut self, wish: &Wish) -> Result<Stepped> {
+        let last = self.last.borrow().clone();
+        if self.archive.head().await?.cluster != last.cluster {
+            return Err(Error::Taken(self.archive.url().into()));
+        }
+        if last.lineage > wish.lineage {
+            let url = self.archive.url();
+            return Err(Error::Refused(format!(
+                "a recovered or copied twin of this cluster has taken {url} over"
+            )));
+        }
+        let (logs, cut) = self.members.look_and_cut(|member| Some(self.keep(&last, member)), false).await;
+        let at = cut.as_ref().map_or_else(Timestamp::now, |cut| cut.at);
+        let moment = Moment { step: last.moment.step + 1, at, age: self.began.0 + self.began.1.elapsed() };
+        let mut step =
+            Step { lineage: wish.lineage, moment, log: Vec::new(), clocks: Vec::new(), ..last.clone() };
+        if !step.is_unbroken && self.uploads.is_none() {
+            step.ends = Default::default();
+        }
+        let shortfall = shipping::ship(&self.archive, &self.members, &mut step, &logs, cut.as_ref()).await;
+        self.logs = logs;
+        self.uploads.iter_mut().for_each(Uploads::collect);
+        cut.iter().for_each(|cut| self.skip_gaps(&mut step, cut, &shortfall));
+        let cut = cut.filter(|cut| cut.shards.iter().all(|shard| has_reached(&step, shard)));
+        if let Some(newest) = &mut step.newest {
+            newest.own_bytes += step.log.iter().map(|chunk| chunk.bytes).sum::<u64>();
+        }
+        let finished = match &cut {
+            Some(cut) => self.note_cut(&mut step, cut, wish).await?,
+            None => None,
+        };
+        let uploads = self.uploads.as_ref().filter(|_| finished.is_none());
+        step.unfinished = uploads.map(|it| it.unfinished.clone()).or_else(|| due_snapshot(&step, wish));
+        let expired = self.expire(&mut step, wish).await;
+
+        let is_level = cut.is_some() || self.has_all_commits(&step);
+        let is_same = (&step.ends, step.first_series, step.lineage)
+            == (&last.ends, last.first_series, last.lineage)
+            && step.unfinished.is_none()
+            && finished.is_none();
+        if !is_same || (cut.is_some() && last.clocks.is_empty()) {
+            self.commit(step, finished).await?;
+        } else if cut.is_some() {
+            self.write_head(Some(at)).await?;
+        }
+        let mut failure = shortfall.failure;
+        if let Some(uploads) = &mut self.uploads {
+            failure = failure.or(uploads.failure.take());
+            uploads.order(&self.archive, &self.members, &self.logs, &self.pieces, &self.last);
+        }
+        Ok(Stepped { is_level, failure: failure.or(expired.and(self.sweep()).err()) })
+    }
+
+    fn keep(&self, last: &Step, member: MemberId) -> Keep {
+        let held = self.logs.by_member.get(&member).into_iter().flatten();
+        let backed_up = held.filter_map(|log| Some((log.shard, last.ends.of(&log.slots)?.position.index)));
+        Keep { to: self.archive.url().into(), backed_up: backed_up.collect() }
+    }
+
+    fn has_all_commits(&self, step: &Step) -> bool {
+        let mut logs = self.logs.all();
+        self.logs.have_all_answered
+            && self.logs.by_member.values().all(|logs| !logs.is_empty())
+            && logs.all(|(_, log)| {
+                step.ends.of(&log.slots).is_some_and(|end| end.position.index >= log.committed)
+            })
+    }
+
+    /// Starts again from the cut wherever no log leads to it.
+    fn skip_gaps(&mut self, step: &mut Step, cut: &Cut, shortfall: &Shortfall) {
+        let earlier = std::mem::take(&mut self.stranded);
+        for shard in &cut.shards {
+            let is_gap = match step.ends.of(&shard.slots) {
+                Some(end) if shortfall.stranded.contains(&shard.shard) => {
+                    // The look at the logs came before the cut, so only a second one shows that nobody has the entries.
+                    let since =
+                        earlier.get(&shard.shard).filter(|(then, _)| *then == end).map(|(_, since)| *since);
+                    self.stranded.insert(shard.shard, (end, since.unwrap_or_else(Instant::now)));
+                    since.is_some_and(|since| self.logs.have_all_answered || since.elapsed() > STRANDED_FOR)
+                }
+                Some(end) => end.position.index >= shard.entry.position.index && !has_reached(step, shard),
+                None => true,
+            };
+            if is_gap {
+                step.ends.set(shard.slots.clone(), shard.entry);
+                step.is_unbroken = false;
+                self.uploads.iter_mut().for_each(|uploads| uploads.forget(&shard.slots));
+            }
+        }
+    }
+
+    /// For a step that has reached its cut. Returns the pieces of the snapshot that this finishes.
+    async fn note_cut(&mut self, step: &mut Step, cut: &Cut, wish: &Wish) -> Result<Option<Vec<Piece>>> {
+        let mut finished = None;
+        if let Some(uploads) = &mut self.uploads
+            && uploads.lead_to(&cut.shards)
+        {
+            let Unfinished { request, pieces } = uploads.unfinished.clone();
+            let previous = step.newest.take().map(|it| Series { last: self.head.extend(it.last), ..it });
+            let snapshot = Snapshot { pieces, spec: wish.spec.clone(), previous };
+            let mut packer = Packer::new(&self.archive, Kind::Tables, step.moment.step);
+            step.newest = Some(Series {
+                snapshot: packer.add_value(&snapshot).await?,
+                first: step.moment,
+                last: step.moment,
+                follows_on: std::mem::replace(&mut step.is_unbroken, true),
+                shared_bytes: snapshot.pieces.iter().map(|piece| piece.shared_bytes).sum(),
+                own_bytes: snapshot.pieces.iter().map(|piece| piece.own_bytes).sum(),
+            });
+            packer.finish().await?;
+            (step.request, finished) = (request.unwrap_or(step.request), Some(snapshot.pieces));
+        }
+        if let Some(newest) = step.newest.as_mut().filter(|_| step.is_unbroken) {
+            newest.last = step.moment;
+            step.clocks = cut.shards.iter().map(|it| (it.slots.clone(), it.time)).collect();
+            // No cut will be taken between this backup and the next.
+            step.is_unbroken = wish.schedule.is_some() || finished.is_none();
+        }
+        Ok(finished)
+    }
+
+    async fn commit(&mut self, mut step: Step, finished: Option<Vec<Piece>>) -> Result<()> {
+        step.newest.iter_mut().for_each(|newest| newest.last = self.head.extend(newest.last));
+        self.archive.put_sealed(&format::path(STEPS, step.moment.step), &step, PutMode::Create).await?;
+        if let Some(pieces) = finished {
+            (self.pieces, self.uploads) = (pieces, None);
+            self.series.extend(step.newest.clone().filter(|_| !self.series.is_empty()));
+        }
+        self.uploads = self.uploads.take().or_else(|| step.unfinished.clone().map(Uploads::new));
+        self.series.retain(|series| series.first.step >= step.first_series);
+        self.is_swept &= step.first_series == self.last.borrow().first_series;
+        self.last.send_replace(step);
+        self.write_head(None).await
+    }
+
+    async fn write_head(&mut self, unchanged_at: Option<Timestamp>) -> Result<()> {
+        let head = Head { step: self.last.borrow().moment.step, unchanged_at, ..self.head.clone() };
+        self.archive.put_sealed(HEAD, &head, PutMode::Overwrite).await?;
+        self.head = head;
+        Ok(())
+    }
+
+    async fn expire(&mut self, step: &mut Step, wish: &Wish) -> Result<()> {
+        let Some(Schedule { keep, .. }) = wish.schedule.filter(|it| step.moment.age >= it.keep) else {
+            return Ok(());
+        };
+        if self.series.is_empty() {
+            self.series = Catalog::read(&self.archive).await?.series;
+        }
+        if let going @ 1.. = retention::outlived(&self.series, step.moment, keep) {
+            let oldest = &self.series[going];
+            let pieces = self.archive.value::<Snapshot>(&oldest.snapshot).await?.pieces;
+            step.first_step = pieces.iter().map(|piece| piece.step + 1).min().unwrap_or(step.first_step);
+            step.first_series = oldest.first.step;
+        }
+        Ok(())
+    }
+
+    /// Returns how the last sweep ended.
+    fn sweep(&mut self) -> Result<()> {
+        let ended = self.sweeps.try_join_next().and_then(Result::ok).unwrap_or(Ok(()));
+        self.is_swept &= ended.is_ok();
+        let last = self.last.borrow();
+        if let Some(oldest) = self.series.first().filter(|it| it.first.step == last.first_series)
+            && self.sweeps.is_empty()
+            && !std::mem::replace(&mut self.is_swept, true)
+        {
+            self.sweeps.spawn(retention::sweep(self.archive.clone(), oldest.clone(), last.first_step));
+        }
+        ended
+    }
+}
+
+fn has_reached(step: &Step, cut: &ShardCut) -> bool {
+    let end = step.ends.of(&cut.slots);
+    end.is_some_and(|end| end.position == cut.entry.position && !end.checksum.contradicts(cut.entry.checksum))
+}
+
+fn due_snapshot(step: &Step, wish: &Wish) -> Option<Unfinished> {
+    let request = wish.request.filter(|request| *request != step.request);
+    let is_old = |Series { first, .. }: &Series, every| {
+        step.moment.age.saturating_sub(first.age).max(step.moment.at.duration_since(first.at).unsigned_abs())
+            >= every
+    };
+    let is_due = |it: Schedule| {
+        !step.is_unbroken || step.newest.as_ref().is_none_or(|newest| is_old(newest, it.every))
+    };
+    let has_begun = step.ends != Default::default();
+    (has_begun && (request.is_some() || wish.schedule.is_some_and(is_due)))
+        .then(|| Unfinished { request, pieces: Vec::new() })
+}

@@ -1,0 +1,234 @@
+//! Backups to a folder, restores and exports, on real processes. The regression scripts add S3, and load.
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use ebb_check::{Connection, Value};
+use jiff::Timestamp;
+use support::{Ebb, eventually, log_in_as_proxy, noise, number, text};
+use tempfile::TempDir;
+
+const SMALL: &str = "members: 3, coordinators: 3";
+
+fn place() -> (TempDir, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", folder.path().display());
+    (folder, url)
+}
+
+fn client(ebb: &Ebb, name: &str) -> Connection {
+    log_in_as_proxy(&ebb.endpoint(name))
+}
+
+fn set(client: &mut Connection, keys: Range<u64>, value: impl Fn(u64) -> String) {
+    for key in keys {
+        let reply = client.call(&["SET", &format!("key{key}"), &value(key)]).unwrap();
+        assert!(!matches!(reply, Value::Error(_)), "{reply:?}");
+    }
+}
+
+/// Each key's value, and what follows that in its command.
+fn export(ebb: &Ebb, line: &str) -> BTreeMap<String, Vec<String>> {
+    let command = |text: &str| {
+        let mut words = text.lines().skip(1).step_by(2).map(String::from);
+        let count = text.lines().take_while(|line| !line.starts_with('*') || line.len() > 2).count() / 2;
+        (words.next().unwrap(), words.take(count - 1).collect())
+    };
+    ebb.ok(&format!("export {line}")).split("$3\r\nSET\r\n").skip(1).map(command).collect()
+}
+
+/// Returns an instant that can be restored, and that has every write so far.
+fn backed_up(ebb: &Ebb) -> Timestamp {
+    let now = Timestamp::now();
+    eventually("a cut", || ebb.status("db")["backup"]["latest"].as_str()?.parse().ok().filter(|it| *it > now))
+}
+
+fn restore(ebb: &Ebb, name: &str, flags: &str) {
+    ebb.ok(&format!("restore {name} --from {flags}"));
+    ebb.wait(name);
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn size(folder: &Path) -> u64 {
+    files(folder).iter().flat_map(|file| file.metadata()).map(|file| file.len()).sum()
+}
+
+#[test]
+fn a_backup_goes_through_a_split_a_growth_and_a_restart_and_restores_each_instant_elsewhere() {
+    let (ebb, (_folder, url)) = (Ebb::up_with("a=2,b=2,c=2"), place());
+    let spec = |rest| format!("coordinators: 3, backup: {{to: '{url}'}}, {rest}");
+    ebb.create("db", &spec("members: 3, shards: 3"));
+    let mut db = client(&ebb, "db");
+    set(&mut db, 0..200, |key| format!("first{key}"));
+    db.call(&["SET", "lasting", "1", "PXAT", "4102444800000"]).unwrap();
+    assert_eq!(db.call(&["ONCE", "count", "paid", "INCR", "count"]).unwrap(), Value::Integer(1));
+    let early = export(&ebb, "db");
+    assert_eq!((early.len(), early["lasting"].join(" ")), (202, "1 PXAT 4102444800000".into()));
+    db.call(&["SET", "brief", "1", "EX", "5"]).unwrap();
+    let early_cut = backed_up(&ebb);
+
+    ebb.apply("db", &spec("members: 6, shards: 24"));
+    set(&mut db, 100..300, |key| format!("second{key}"));
+    ebb.ok("delete pods --all");
+    (0..50).for_each(|key| _ = db.call(&["DEL", &format!("key{key}")]).unwrap());
+    ebb.wait("db");
+    eventually("an expiry", || (db.call(&["EXISTS", "brief"]).unwrap() == Value::Integer(0)).then_some(()));
+    let late = export(&ebb, "db");
+    assert_eq!((late.len(), export(&ebb, "db --match key1??").len()), (252, 100));
+    backed_up(&ebb);
+    ebb.ok("delete cluster db --destroy-data db");
+    ebb.ok("down");
+
+    let other = Ebb::extra();
+    assert_eq!(other.list(&format!("backup list {url}")).len(), 1);
+    other.ok(&format!("backup verify {url}"));
+    other.ok("up --hosts x=1,y=1,z=1");
+    other.fails(3, &format!("restore none --from {url} --at 2001-01-01T00:00:00Z"));
+    restore(&other, "early", &format!("{url} --at {early_cut} --members 4"));
+    restore(&other, "late", &url);
+    assert_eq!([export(&other, "early"), export(&other, "late")], [early, late]);
+    let repeat = client(&other, "late").call(&["ONCE", "count", "paid", "INCR", "count"]).unwrap();
+    assert_eq!(repeat, Value::Integer(1));
+    assert!(other.fails(3, &format!("restore late --from {url}")).contains("never overwrites"));
+}
+
+#[test]
+fn every_missing_or_damaged_object_is_named_and_no_client_meets_a_part_of_a_restore() {
+    let (ebb, (folder, url)) = (Ebb::with_three_members(4), place());
+    set(&mut client(&ebb, "db"), 0..100, |key| noise(key, 1000));
+    ebb.fails(3, "backup create db");
+    ebb.fails(2, "backup create db --to /no/scheme");
+    ebb.ok(&format!("backup create db --to {url}"));
+    let verify = format!("backup verify {url}");
+    for file in files(folder.path()) {
+        let (sound, name) = (std::fs::read(&file).unwrap(), file.to_str().unwrap());
+        let mut flipped = sound.clone();
+        flipped[sound.len() / 2] ^= 1;
+        for damaged in [Some(&flipped[..]), Some(&sound[..sound.len() / 2]), Some(&[]), None] {
+            damaged.map_or_else(|| std::fs::remove_file(&file), |it| std::fs::write(&file, it)).unwrap();
+            let error = ebb.fails(1, &verify);
+            assert!(error.contains(name), "{name}: {error}");
+        }
+        std::fs::write(&file, sound).unwrap();
+    }
+    ebb.ok(&verify);
+
+    let largest = files(folder.path()).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    std::fs::rename(&largest, folder.path().join("aside")).unwrap();
+    ebb.ok(&format!("restore copy --from {url}"));
+    assert!(ebb.fails(1, "wait copy --timeout 2m").contains(largest.to_str().unwrap()));
+    ["endpoint copy", "export copy"].into_iter().for_each(|line| _ = ebb.fails(3, line));
+    ebb.kill_everything();
+    std::fs::rename(folder.path().join("aside"), &largest).unwrap();
+    ebb.ok("up");
+    ebb.wait("copy");
+    assert_eq!(export(&ebb, "copy"), export(&ebb, "db"));
+    assert!(ebb.fails(1, &format!("backup create copy --to {url}")).contains("another cluster"));
+    ebb.ok(&verify);
+}
+
+#[test]
+fn only_new_tables_are_uploaded_and_a_restore_outlasts_crashes_and_splits() {
+    let (ebb, (folder, url)) = (Ebb::with_three_members(2), place());
+    let mut db = client(&ebb, "db");
+    let value = |key| noise(key, 100_000);
+    set(&mut db, 0..900, value);
+    let grows_by = || {
+        let before = size(folder.path());
+        ebb.ok(&format!("backup create db --to {url}"));
+        size(folder.path()) - before
+    };
+    let whole = grows_by();
+    set(&mut db, 0..1, |_| "changed".into());
+    eventually("a small backup", || (grows_by() < whole / 10).then_some(()));
+
+    ebb.ok(&format!("restore copy --from {url}"));
+    let percent = || ebb.status("copy")["restore"]["percent"].as_u64().unwrap_or(100);
+    eventually("a start", || (percent() > 0).then_some(()));
+    ebb.ok("delete pods --all");
+    ebb.apply("copy", &format!("{SMALL}, shards: 64"));
+    ebb.wait("copy");
+    let mut copy = client(&ebb, "copy");
+    for key in 0..900 {
+        let expected = if key == 0 { "changed".into() } else { value(key) };
+        assert!(
+            copy.call(&["GET", &format!("key{key}")]).unwrap() == Value::Bulk(expected.into()),
+            "key{key}"
+        );
+    }
+}
+
+#[test]
+fn old_backups_go_and_an_emptied_place_is_filled_again() {
+    let (ebb, (folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
+    ebb.create("db", &format!("{SMALL}, shards: 2, backup: {{to: '{url}', every: 1s, keep: 3s}}"));
+    let mut db = client(&ebb, "db");
+    set(&mut db, 0..50, |key| key.to_string());
+    let first = backed_up(&ebb);
+    let mut old = files(&folder.path().join("steps"));
+    old.extend(files(&folder.path().join("log")));
+    eventually("their removal", || old.iter().all(|file| !file.exists()).then_some(()));
+    let span = &ebb.list(&format!("backup list {url}"))[0];
+    let [earliest, latest] = ["earliest", "latest"].map(|end| text(&span[end]).parse::<Timestamp>().unwrap());
+    assert!(earliest > first && latest.duration_since(earliest).as_secs() >= 3 && number(&span["bytes"]) > 0);
+    ebb.ok(&format!("backup verify {url}"));
+
+    let elsewhere = tempfile::tempdir().unwrap();
+    std::fs::rename(folder.path(), elsewhere.path().join("taken")).unwrap();
+    set(&mut db, 50..60, |key| key.to_string());
+    backed_up(&ebb);
+    ebb.create("db", &format!("{SMALL}, shards: 2"));
+    restore(&ebb, "copy", &url);
+    assert_eq!((export(&ebb, "copy").len(), &ebb.status("db")["backup"]), (60, &serde_json::Value::Null));
+}
+
+#[test]
+fn log_that_a_backup_missed_shows_as_a_gap() {
+    let (ebb, (folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
+    ebb.create("db", &format!("{SMALL}, shards: 1, backup: {{to: '{url}'}}"));
+    let mut db = client(&ebb, "db");
+    backed_up(&ebb);
+    // No member can upload its log, which outgrows what they keep.
+    let logs = folder.path().join("log");
+    assert!(files(&logs).is_empty());
+    std::fs::write(&logs, "in the way").unwrap();
+    let value = noise(1, 1 << 20);
+    (0..20).for_each(|_| set(&mut db, 0..10, |_| value.clone()));
+    set(&mut db, 0..10, |_| "last".into());
+    std::fs::remove_file(&logs).unwrap();
+    backed_up(&ebb);
+    assert!(ebb.list(&format!("backup list {url}")).len() > 1);
+    eventually("an event", || ebb.ok("events db").contains("BackupGap").then_some(()));
+    restore(&ebb, "after", &url);
+    assert!(export(&ebb, "after").into_values().eq(vec![vec!["last"]; 10]));
+}
+
+#[test]
+fn an_export_is_one_instant_of_all_shards() {
+    let ebb = Ebb::with_three_members(16);
+    let (mut db, is_over) = (client(&ebb, "db"), AtomicBool::new(false));
+    let exports = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for turn in (0..20_000).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                set(&mut db, turn % 64..turn % 64 + 1, |_| turn.to_string());
+            }
+        });
+        eventually("all keys", || (export(&ebb, "db").len() == 64).then_some(()));
+        let exports = [(); 30].map(|()| export(&ebb, "db"));
+        is_over.store(true, Ordering::Relaxed);
+        exports
+    });
+    for export in exports {
+        let mut turns = Vec::from_iter(export.values().map(|words| words[0].parse::<u64>().unwrap()));
+        turns.sort_unstable();
+        assert!(turns.iter().copied().eq(turns[0]..turns[0] + 64), "{turns:?}");
+    }
+}

@@ -1,0 +1,156 @@
+//! A member's part in backups, restores and exports. The archive is used only from threads of its own, which start with
+//! the first call that needs them.
+
+mod keeping;
+mod restore;
+mod upload;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use ebb_backup::wire::{Answer, Ask};
+use ebb_backup::{Archive, Error, Result};
+use ebb_net::{Handshake, NetError};
+use ebb_protocol::backup::{Hold, ShardCut};
+use ebb_storage::Export;
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+pub use self::keeping::resume_keeping;
+use crate::member::Member;
+
+const NICENESS: i32 = 5;
+const POLL: Duration = Duration::from_millis(1);
+const PAGE_WITHIN: Duration = Duration::from_millis(100);
+const ABANDONED_AFTER: Duration = Duration::from_mins(10);
+
+#[derive(Default)]
+pub struct Backups {
+    archives: RefCell<HashMap<String, Archive>>,
+    keeping: RefCell<keeping::Keeping>,
+    restores: RefCell<restore::Restores>,
+}
+
+fn threads() -> Result<&'static Runtime> {
+    static THREADS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("ebb-backup").enable_all();
+        builder.on_thread_start(|| _ = rustix::process::setpriority_process(None, NICENESS)).build()
+    });
+    THREADS.as_ref().map_err(failed)
+}
+
+/// Dropping the future ends the work.
+async fn in_background<T: Send + 'static>(
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let mut task = JoinSet::new();
+    task.spawn_on(work, threads()?.handle());
+    task.join_next().await.expect("it has a task").map_err(failed)?
+}
+
+fn failed(why: impl ToString) -> Error {
+    Error::Cluster(why.to_string())
+}
+
+async fn archive(member: &Member, url: &str) -> Result<Archive> {
+    if let Some(archive) = member.backups.archives.borrow().get(url) {
+        return Ok(archive.clone());
+    }
+    let own = url.to_owned();
+    let archive = in_background(async move { Archive::open(&own).await }).await?;
+    member.backups.archives.borrow_mut().insert(url.into(), archive.clone());
+    Ok(archive)
+}
+
+pub async fn serve(member: Rc<Member>, peer: Handshake, stream: TcpStream) -> Result<(), NetError> {
+    let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
+    let mut session = Session { member, cut: None, held_trees: Vec::new(), rows: None };
+    loop {
+        let ask = timeout(ABANDONED_AFTER, reader.next()).await.map_err(|_| NetError::TimedOut)??;
+        let answer = tokio::select! {
+            biased;
+            answer = session.answer(ask) => answer,
+            _hung_up = reader.next::<Ask>() => return Ok(()),
+        };
+        writer.send(&answer).await?;
+    }
+}
+
+struct Session {
+    member: Rc<Member>,
+    cut: Option<u64>,
+    /// For an export.
+    held_trees: Vec<(ShardCut, Export)>,
+    rows: Option<upload::Batches>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
+impl Session {
+    async fn answer(&mut self, ask: Ask) -> Result<Answer> {
+        let member = &self.member;
+        Ok(match ask {
+            Ask::Ping => Answer::Done,
+            Ask::Logs(keep) => {
+                keep.into_iter().for_each(|keep| keeping::keep(member, keep));
+                Answer::Logs(member.feed().kept_logs())
+            }
+            Ask::StopKeeping(url) => {
+                keeping::stop(member, &url);
+                Answer::Done
+            }
+            Ask::Hold(hold) => self.hold(hold)?,
+            Ask::Release => self.confirm().await,
+            Ask::Ship { to, step, logs } => Answer::Shipped(upload::logs(member, &to, step, logs).await?),
+            Ask::Upload(order) => Answer::Uploaded(upload::piece(member, order).await?),
+            Ask::Restore(source) => Answer::Restoring(restore::go_on(member, source)),
+            Ask::Rows { pattern } => {
+                if self.rows.is_none() {
+                    self.rows = Some(upload::live_keys(std::mem::take(&mut self.held_trees), pattern)?);
+                }
+                match timeout(PAGE_WITHIN, self.rows.as_mut().expect("it was just set").recv()).await {
+                    Ok(Some(batch)) => Answer::Rows(batch?.1.encoded.into()),
+                    Ok(None) => Answer::Done,
+                    Err(_none_match_so_far) => Answer::Rows(Default::default()),
+                }
+            }
+        })
+    }
+
+    fn hold(&mut self, hold: Hold) -> Result<Answer> {
+        self.release();
+        self.cut = Some(hold.cut);
+        let mut core = self.member.feed();
+        let held = core.hold(hold);
+        let with_tree =
+            |cut: &ShardCut| Ok((cut.clone(), core.store_mut().export(cut.shard, 0).map_err(failed)?));
+        self.held_trees = held.iter().filter(|_| hold.is_at_commit).map(with_tree).collect::<Result<_>>()?;
+        Ok(Answer::Held(held.into_iter().map(|cut| cut.slots).collect()))
+    }
+
+    fn release(&mut self) -> Option<u64> {
+        self.cut.take().inspect(|cut| self.member.feed().release(*cut))
+    }
+
+    async fn confirm(&mut self) -> Answer {
+        let (mut open, mut confirmed) = (self.release(), Vec::new());
+        while let Some(cut) = open {
+            sleep(2 * POLL).await;
+            let (more, is_open) = self.member.node.borrow_mut().take_confirmed(cut);
+            confirmed.extend(more);
+            open = is_open.then_some(cut);
+        }
+        self.held_trees.retain(|(cut, _)| confirmed.contains(cut));
+        Answer::Confirmed(confirmed)
+    }
+}

@@ -1,0 +1,131 @@
+//! Fetches a backup's rows for the shards that this member leads, and feeds them to their logs.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use ebb_backup::wire::{Restoring, Source};
+use ebb_backup::{Error, Recipe, Result};
+use ebb_protocol::backup::{KeptLog, Restored, Row, Slots};
+use ebb_protocol::control::Room;
+use ebb_protocol::{EpochNumber, ShardId};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::sleep;
+
+use super::{POLL, archive, failed, in_background};
+use crate::member::Member;
+
+const SHARDS_AT_ONCE: usize = 2;
+const CHUNKS_AT_ONCE: usize = 8;
+const ENTRY_BYTES: usize = 256 << 10;
+
+type Term = (ShardId, EpochNumber);
+
+#[derive(Default)]
+pub struct Restores {
+    is_running: bool,
+    shards: BTreeMap<ShardId, Restoring>,
+}
+
+/// Says how far each shard that it leads has got, and sees to those that aren't whole.
+pub fn go_on(member: &Rc<Member>, source: Source) -> Vec<Restoring> {
+    let (mut core, mut restores) = (member.feed(), member.backups.restores.borrow_mut());
+    let (mut reports, mut open) = (Vec::new(), Vec::new());
+    for KeptLog { shard, slots, .. } in core.kept_logs().into_iter().filter(|log| log.leads) {
+        let restored = core.restored(shard);
+        let is_done = matches!(restored, Some((_, Restored::All)));
+        open.extend(
+            restored.filter(|_| !is_done).map(|(epoch, reached)| ((shard, epoch), slots.clone(), reached)),
+        );
+        reports.push(Restoring {
+            slots,
+            is_done,
+            ..restores.shards.get(&shard).cloned().unwrap_or_default()
+        });
+    }
+    if !open.is_empty() && !std::mem::replace(&mut restores.is_running, true) {
+        spawn_local(restore_all(member.clone(), source, open));
+    }
+    reports
+}
+
+async fn restore_all(member: Rc<Member>, source: Source, shards: Vec<(Term, Slots, Restored)>) {
+    let wanted = shards.iter().map(|(_, slots, _)| slots.clone()).collect();
+    let read = async {
+        in_background(Recipe::read(archive(&member, &source.from).await?, source.clone(), wanted)).await
+    };
+    let (recipe, member) = (&read.await.map(Arc::new), &member);
+    let restore = |(term, slots, reached): (Term, _, _)| async move {
+        let outcome = async { restore(member, recipe.clone()?, term, slots, reached).await }.await;
+        let failure = outcome.err().filter(|error| !matches!(error, Error::Cluster(_)));
+        member.backups.restores.borrow_mut().shards.entry(term.0).or_default().failure = failure;
+    };
+    stream::iter(shards).for_each_concurrent(SHARDS_AT_ONCE, restore).await;
+    member.backups.restores.borrow_mut().is_running = false;
+}
+
+async fn restore(
+    member: &Member,
+    recipe: Arc<Recipe>,
+    term: Term,
+    slots: Slots,
+    mut reached: Restored,
+) -> Result<()> {
+    let (own_recipe, own_slots) = (recipe.clone(), slots.clone());
+    let mut chunks = in_background(async move { own_recipe.chunks(&own_slots).await }).await?;
+    let total: u64 = chunks.iter().map(|(_, chunk)| chunk.bytes).sum();
+    chunks.retain(|(place, _)| *place > reached);
+    let mut left: u64 = chunks.iter().map(|(_, chunk)| chunk.bytes).sum();
+    let fetch = |chunk| {
+        let (recipe, slots) = (recipe.clone(), slots.clone());
+        in_background(async move { Ok((entries(recipe.rows(&chunk, &slots).await?), chunk)) })
+    };
+    let mut fetched = stream::iter(chunks).map(fetch).buffered(CHUNKS_AT_ONCE);
+    while let Some((entries, (place, chunk))) = fetched.try_next().await? {
+        for (number, rows) in entries.iter().enumerate() {
+            log(member, term, rows, if number + 1 == entries.len() { place } else { reached }).await?;
+        }
+        (reached, left) = (place, left - chunk.bytes);
+        let percent = (100 - 100 * left / total) as u8;
+        member
+            .backups
+            .restores
+            .borrow_mut()
+            .shards
+            .insert(term.0, Restoring { percent, ..Restoring::default() });
+    }
+    log(member, term, &[], Restored::All).await
+}
+
+/// A chunk names each key once, as an entry must.
+fn entries(rows: Vec<Row>) -> Vec<Vec<Row>> {
+    let (mut entries, mut bytes) = (Vec::new(), ENTRY_BYTES);
+    for row in rows {
+        if bytes >= ENTRY_BYTES {
+            entries.push(Vec::new());
+            bytes = 0;
+        }
+        bytes += row.bytes();
+        entries.last_mut().expect("one was begun").push(row);
+    }
+    entries
+}
+
+async fn log(member: &Member, term: Term, rows: &[Row], reached: Restored) -> Result<()> {
+    if member.node.borrow().room(term.0) > Some(Room::Little) {
+        return Err(Error::Store(format!(
+            "shard {} has no room; give the cluster more members or larger volumes",
+            term.0
+        )));
+    }
+    loop {
+        let is_logged =
+            member.feed().restore(term, rows, reached).ok_or_else(|| failed("the epoch is over"))?;
+        if is_logged {
+            yield_now().await;
+            return Ok(());
+        }
+        sleep(POLL).await;
+    }
+}

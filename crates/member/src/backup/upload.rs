@@ -1,0 +1,200 @@
+//! Reads a member's logs and tables for a backup, and its keys for an export.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+
+use bytes::Bytes;
+use ebb_backup::format::{Kind, Piece, Table};
+use ebb_backup::rows::{Batch, next_batch};
+use ebb_backup::wire::{Shipment, Shipped, Upload};
+use ebb_backup::{Archive, Error, Packer, Result};
+use ebb_protocol::backup::{Row, ShardCut, Slots, overlap, slots_of};
+use ebb_protocol::log::{Effect, Entry};
+use ebb_protocol::store::{ReadError, Store};
+use ebb_storage::Export;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::{POLL, archive, failed, in_background, threads};
+use crate::member::Member;
+
+/// Clients wait while this much of the log is looked up.
+const SLICE_BYTES: usize = 512 << 10;
+/// A backup that is far behind catches up over several steps.
+const MOST_BYTES_OF_A_LOG: usize = 64 << 20;
+
+/// Each after its table's place in the tree.
+pub type Batches = mpsc::Receiver<Result<(usize, Batch)>>;
+type Sink = mpsc::Sender<Result<(usize, Batch)>>;
+
+fn own_row(slots: &Slots, (rank, effect): (u64, Effect)) -> Option<(u16, Row)> {
+    Row::of(rank, effect).filter(|(slot, row)| slots.contains(slot) && !ebb_resp::is_old_receipt(&row.key))
+}
+
+pub async fn logs(member: &Member, to: &str, step: u64, logs: Vec<Shipment>) -> Result<Vec<Shipped>> {
+    let mut packer = Packer::new(&archive(member, to).await?, Kind::Log, step);
+    let (sender, mut slices) = mpsc::channel::<(usize, Slots, Vec<Entry>)>(4);
+    let mut chunks = vec![Vec::new(); logs.len()];
+    let pack = in_background(async move {
+        while let Some((log, slots, entries)) = slices.recv().await {
+            let mut rows = last_writes(&slots, &entries).into_iter();
+            while let Some(batch) = next_batch(&mut rows) {
+                chunks[log].push(packer.add(batch).await?);
+            }
+        }
+        packer.finish().await.map(|()| chunks)
+    });
+    let read = async move {
+        let mut ends = Vec::new();
+        for (number, mut log) in logs.into_iter().enumerate() {
+            let (mut end, mut bytes) = (None, 0);
+            while log.after.position.index < log.through
+                && bytes < MOST_BYTES_OF_A_LOG
+                && let Some(entries) = next_entries(member, &log).await
+                && let Some(last) = entries.last()
+            {
+                (log.after, end) = (last.id(), Some(last.id()));
+                bytes += entries.iter().map(Entry::size).sum::<usize>();
+                // The packer has failed, and says why.
+                let _ = sender.send((number, log.slots.clone(), entries)).await;
+                tokio::task::yield_now().await;
+            }
+            ends.push((log.slots, end));
+        }
+        Ok(ends)
+    };
+    let (chunks, ends) = tokio::try_join!(pack, read)?;
+    Ok(ends.into_iter().zip(chunks).map(|((slots, end), chunks)| Shipped { slots, end, chunks }).collect())
+}
+
+/// No cut lies among these entries, so only the last write of each key matters.
+fn last_writes(slots: &Slots, entries: &[Entry]) -> Vec<(u16, Row)> {
+    let rows = entries.iter().rev().flat_map(Entry::rows).filter_map(|row| own_row(slots, row));
+    let mut seen = HashSet::with_capacity(entries.len());
+    rows.filter(|(_, row)| seen.insert((row.is_token, row.key.clone()))).collect()
+}
+
+/// `None` if this log doesn't go on from there.
+async fn next_entries(
+    member: &Member,
+    Shipment { shard, slots, after, through }: &Shipment,
+) -> Option<Vec<Entry>> {
+    let mut held = Vec::new();
+    loop {
+        {
+            let mut core = member.node.borrow_mut();
+            if slots_of(core.routing().sharding(), *shard)? != *slots || !core.has_entry(*shard, *after) {
+                return None;
+            }
+            let through = core.store().state(*shard).committed.min(*through);
+            match core.store_mut().entries(*shard, after.position.index + 1, SLICE_BYTES) {
+                Err(ReadError::Pending) => held.extend(core.store_mut().take_pending_reads()),
+                entries => {
+                    return Some(
+                        entries.ok()?.into_iter().filter(|it| it.position.index <= through).collect(),
+                    );
+                }
+            }
+        }
+        held.iter().filter(|read| !read.is_done()).for_each(|read| read.clone().start(member.now()));
+        while !held.iter().all(|read| read.is_done()) {
+            sleep(POLL).await;
+        }
+    }
+}
+
+pub async fn piece(member: &Member, order: Upload) -> Result<Piece> {
+    let archive = archive(member, &order.to).await?;
+    let shared = in_background(usable_tables(archive.clone(), order.clone())).await?;
+    let Upload { shard, slots, step, end, .. } = order;
+    let tree = {
+        let mut core = member.feed();
+        let has_end = core.store().state(shard).log.base > end.position || core.has_entry(shard, end);
+        if !has_end || slots_of(core.routing().sharding(), shard) != Some(slots.clone()) {
+            return Err(failed(format!("shard {shard} has moved or split")));
+        }
+        core.store_mut().export(shard, end.position.index).map_err(failed)?
+    };
+    let (position, member, own) = (tree.position(), member.launch.member, slots.clone());
+    let earlier = |checksum: Option<u128>| shared.get(&checksum?).cloned();
+    let table = |checksum| earlier(checksum).unwrap_or(Table { checksum, chunks: Vec::new() });
+    let mut tables = Vec::from_iter(tree.checksums().map(table));
+    let is_new = Vec::from_iter(tables.iter().map(|table| table.chunks.is_empty()));
+    let mut batches = read_on_a_thread(move |sink| {
+        let mut new = tree.by_table().enumerate().filter(|(table, _)| is_new[*table]);
+        new.try_for_each(|(table, rows)| send_all(sink, table, rows, |row| own_row(&own, row)))
+    })?;
+    let shared_bytes = tables.iter().flat_map(|table| &table.chunks).map(|chunk| chunk.bytes).sum();
+    in_background(async move {
+        let (mut packer, mut own_bytes) = (Packer::new(&archive, Kind::Tables, step), 0);
+        while let Some((table, batch)) = batches.recv().await.transpose()? {
+            let chunk = packer.add(batch).await?;
+            own_bytes += chunk.bytes;
+            tables[table].chunks.push(chunk);
+        }
+        let tables = packer.add_value(&tables).await?;
+        packer.finish().await?;
+        Ok(Piece { slots, member, position, step, tables, shared_bytes, own_bytes })
+    })
+    .await
+}
+
+async fn usable_tables(
+    archive: Archive,
+    Upload { earlier, rereads, slots, .. }: Upload,
+) -> Result<HashMap<u128, Table>> {
+    fn if_sound<T>(result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+    let mut usable = HashMap::new();
+    let Some(earlier) = earlier else { return Ok(usable) };
+    for mut table in if_sound(archive.value::<Vec<Table>>(&earlier).await)?.unwrap_or_default() {
+        let Some(checksum) = table.checksum else { continue };
+        table.chunks.retain(|chunk| overlap(&chunk.slots, &slots));
+        let mut is_sound = if_sound(archive.check_presence(&table.chunks).await)?.is_some();
+        for chunk in &table.chunks {
+            is_sound = is_sound && (!rereads || if_sound(archive.rows(chunk).await)?.is_some());
+        }
+        usable.extend(is_sound.then_some((checksum, table)));
+    }
+    Ok(usable)
+}
+
+pub fn live_keys(trees: Vec<(ShardCut, Export)>, pattern: Option<Bytes>) -> Result<Batches> {
+    read_on_a_thread(move |sink| {
+        trees.into_iter().try_for_each(|(cut, tree)| {
+            send_all(sink, 0, tree.merged(), |row| {
+                let (slot, row) = own_row(&cut.slots, row)?;
+                let value = Some(cut.time.in_unix_time(row.value?)?);
+                let is_wanted =
+                    !row.is_token && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it, &row.key));
+                is_wanted.then_some((slot, Row { value, is_token: false, key: row.key }))
+            })
+        })
+    })
+}
+
+fn read_on_a_thread(read: impl FnOnce(&Sink) -> Result<()> + Send + 'static) -> Result<Batches> {
+    let (sink, batches) = mpsc::channel(2);
+    threads()?.spawn_blocking(move || read(&sink).map_err(|error| sink.blocking_send(Err(error))).is_ok());
+    Ok(batches)
+}
+
+fn send_all(
+    sink: &Sink,
+    table: usize,
+    rows: impl Iterator<Item = io::Result<(u64, Effect)>>,
+    choose: impl Fn((u64, Effect)) -> Option<(u16, Row)>,
+) -> Result<()> {
+    let mut outcome = Ok(());
+    let sound = rows.map_while(|row| row.map_err(|error| outcome = Err(failed(error))).ok());
+    let mut rows = sound.fuse().filter_map(choose);
+    while let Some(batch) = next_batch(&mut rows) {
+        sink.blocking_send(Ok((table, batch))).map_err(failed)?;
+    }
+    drop(rows);
+    outcome
+}

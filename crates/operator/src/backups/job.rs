@@ -1,0 +1,187 @@
+//! Backs one cluster up to one place, for as long as its spec or an `ebb backup create` asks for that.
+
+use std::time::Duration;
+
+use ebb_api::{BACKUP_IS_LATE_AFTER, BackupOutcome, BackupStatus, Cluster, Write};
+use ebb_backup::wire::Ask;
+use ebb_backup::{Error, Members, Schedule, Stepped, Wish, Writer};
+use jiff::Timestamp;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{Work, event, wanted, write};
+use crate::catch_up::{Waiter, Waiters};
+use crate::links::OrchestratorLink;
+
+/// Each step costs a request to the store for every member, and holds clients' writes for a round trip.
+const STEP_EVERY: Duration = Duration::from_secs(2);
+/// While somebody waits, or the last step got no cut.
+const HURRIED_STEP_EVERY: Duration = Duration::from_millis(250);
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+/// For `ebb backup create`, when the store keeps failing.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
+
+struct Job {
+    link: OrchestratorLink,
+    members: Members,
+    to: String,
+    writer: Option<Writer>,
+    status: watch::Sender<BackupStatus>,
+    store_fails_since: Option<Instant>,
+}
+
+pub async fn run(link: OrchestratorLink, members: Members, to: String, waiters: Waiters) {
+    let (status, statuses) = watch::channel(BackupStatus { to: to.clone(), ..BackupStatus::default() });
+    let mut job = Job { link: link.clone(), members, to, writer: None, status, store_fails_since: None };
+    tokio::select! {
+        () = job.run(waiters) => {}
+        () = report(link, statuses) => {}
+    }
+    job.members.ask_all(Ask::StopKeeping(job.to)).await;
+}
+
+impl Job {
+    async fn run(&mut self, mut arrivals: Waiters) {
+        let mut waiters = Vec::new();
+        while let Some(wish) = self.wish() {
+            waiters.extend((0..arrivals.len()).filter_map(|_| arrivals.try_recv().ok()));
+            let (began, latest) = (Instant::now(), self.status.borrow().latest);
+            let Stepped { is_level, failure } = self.step(&wish).await.unwrap_or_else(|error| {
+                self.writer.take_if(|_| !matches!(error, Error::Store(_)));
+                Stepped { is_level: false, failure: Some(error) }
+            });
+            let store_fails = failure.as_ref().is_some_and(|error| !matches!(error, Error::Cluster(_)));
+            self.store_fails_since = store_fails.then(|| self.store_fails_since.unwrap_or(began));
+            if is_level || store_fails {
+                waiters.clear();
+            }
+            self.note(failure.as_ref());
+            if let Some(number) = wish.request {
+                self.answer(number, failure).await;
+            }
+            let is_late =
+                latest.is_some() && self.status.borrow().latest == latest && !self.status.borrow().gap;
+            let has_begun = self.writer.as_ref().is_some_and(Writer::has_begun);
+            let hurries = !store_fails && (!waiters.is_empty() || is_late || !has_begun);
+            let mut snapshots = self.link.snapshots.clone();
+            let asked = snapshots.wait_for(|it| open_request(&it.cluster, &self.to) != wish.request);
+            let uploaded = async {
+                self.writer.as_mut()?.uploaded().await;
+                Some(())
+            };
+            tokio::select! {
+                            () = sleep_until(began + if hurries { HURRIED_STEP_EVERY } else { STEP_EVERY }) => {}
+                            waiter = first_waiter(&mut arrivals, store_fails) => {
+             waiters.push(waiter);
+             sleep_until(began + HURRIED_STEP_EVERY).await;
+            }
+                            Some(()) = uploaded => {}
+                            Ok(()) = async { asked.await.map(drop) } => {}
+                        }
+        }
+    }
+
+    fn wish(&self) -> Option<Wish> {
+        let cluster = &self.link.snapshots.borrow().cluster;
+        let own = cluster.spec.backup.as_ref().filter(|it| it.to.trim_end_matches('/') == self.to);
+        wanted(cluster).contains(&Work::Backup(self.to.clone())).then(|| Wish {
+            lineage: cluster.state.lineage,
+            spec: serde_json::to_string(&cluster.spec).expect("a spec's keys are text"),
+            schedule: own.map(|it| Schedule { every: it.every.0, keep: it.keep.0 }),
+            request: open_request(cluster, &self.to),
+        })
+    }
+
+    async fn step(&mut self, wish: &Wish) -> Result<Stepped, Error> {
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            none => {
+                let snapshot = self.link.snapshots.borrow().clone();
+                none.insert(
+                    Writer::open(
+                        &self.to,
+                        self.members.clone(),
+                        snapshot.cluster.id,
+                        snapshot.cluster.name(),
+                    )
+                    .await?,
+                )
+            }
+        };
+        writer.step(wish).await
+    }
+
+    fn note(&self, failure: Option<&Error>) {
+        self.status.send_modify(|status| {
+            // A store that merely fails still has what it had.
+            if self.writer.is_some() || !matches!(failure, Some(Error::Store(_) | Error::Taken(_))) {
+                status.latest = self.writer.as_ref().and_then(Writer::latest);
+                status.gap = self.writer.as_ref().is_some_and(Writer::is_broken);
+            }
+            let is_news = |error: &&Error| status.latest.is_some() || !matches!(error, Error::Cluster(_));
+            status.trouble = failure.filter(is_news).map(Error::to_string);
+        });
+    }
+
+    async fn answer(&mut self, number: u64, failure: Option<Error>) {
+        let is_hopeless = |error: &Error| {
+            matches!(error, Error::Refused(_))
+                || self.store_fails_since.is_some_and(|it| it.elapsed() > GIVE_UP_AFTER)
+        };
+        let (outcome, event) =
+            match self.writer.as_ref().filter(|it| it.has_met(number)).and_then(Writer::latest) {
+                Some(at) => (
+                    BackupOutcome::AsOf(at),
+                    event(false, "BackedUp", format!("backed up to {} as of {at}", self.to)),
+                ),
+                None => {
+                    let Some(error) = failure.filter(is_hopeless) else { return };
+                    (BackupOutcome::Failed(error.to_string()), event(true, "BackupFailed", error.to_string()))
+                }
+            };
+        write(&mut self.link, vec![Write::FinishBackup { number, outcome }, event]).await;
+    }
+}
+
+/// Nobody waits for a store that fails.
+async fn first_waiter(arrivals: &mut Waiters, store_fails: bool) -> Waiter {
+    loop {
+        if let (Ok(waiter), false) = (arrivals.recv().await, store_fails) {
+            return waiter;
+        }
+    }
+}
+
+fn open_request(cluster: &Cluster, to: &str) -> Option<u64> {
+    let request = cluster.requests.backup.as_ref()?;
+    (request.outcome.is_none() && request.to.trim_end_matches('/') == to).then_some(request.number)
+}
+
+/// It is apart from the steps, so that the lag grows while one of them hangs.
+async fn report(mut link: OrchestratorLink, statuses: watch::Receiver<BackupStatus>) {
+    let (mut latest, mut since, mut announced) = (None, (Instant::now(), 0.0), (false, false));
+    loop {
+        sleep(REPORT_EVERY).await;
+        let (mut status, snapshot) = (statuses.borrow().clone(), link.snapshots.borrow().clone());
+        if snapshot.cluster.spec.backup.as_ref().is_none_or(|it| it.to.trim_end_matches('/') != status.to) {
+            continue;
+        }
+        if let Some(new) = status.latest.filter(|new| latest.replace(*new) != Some(*new)) {
+            since = (Instant::now(), Timestamp::now().duration_since(new).as_secs_f64().max(0.0));
+        }
+        status.lag_seconds = since.1 + since.0.elapsed().as_secs_f64();
+        link.session.meter.note_backup(snapshot.cluster.name(), |it| it.backup = Some(status.clone()));
+        let warning = status.warning();
+        let is_well = status.latest.is_some() && status.lag_seconds < BACKUP_IS_LATE_AFTER.as_secs_f64();
+        let state = (warning.is_some(), status.gap);
+        if (warning.is_some() || is_well) && std::mem::replace(&mut announced, state) != state {
+            let event = match warning {
+                Some(warning) => event(true, if status.gap { "BackupGap" } else { "BackupLagging" }, warning),
+                None => {
+                    event(false, "BackupCaughtUp", format!("the backup to {} is current again", status.to))
+                }
+            };
+            write(&mut link, vec![event]).await;
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Adds to a status what the operator has said of the cluster's backup or restore.
+
+use std::time::Duration;
+
+use ebb_api::{BackupStatus, Blocker, Cluster, Passes, State, Status};
+
+/// `report` comes with its age.
+pub fn add_to(
+    status: &mut Status,
+    cluster: &Cluster,
+    report: Option<(Duration, Passes)>,
+    operator_away: Duration,
+) {
+    let (age, Passes { backup, restore, .. }) = report.unwrap_or((operator_away, Passes::default()));
+    if let Some(spec) = cluster.spec.backup.as_ref().filter(|_| !cluster.requests.deleted) {
+        let own = backup.filter(|it| it.to == spec.to.trim_end_matches('/')).unwrap_or_default();
+        let lag_seconds = ((own.lag_seconds + age.as_secs_f64()) * 10.0).round() / 10.0;
+        let backup = BackupStatus { to: spec.to.clone(), lag_seconds, ..own };
+        status.warnings.extend(backup.warning());
+        status.backup = Some(backup);
+    }
+    status.backup_request.clone_from(&cluster.requests.backup);
+    if cluster.requests.restore.is_some() && !cluster.requests.deleted {
+        let restore = status.restore.insert(restore.unwrap_or_default());
+        if let Some(cause) = restore.trouble.as_ref().map(|why| format!("the restore can't go on: {why}")) {
+            let help = cluster.requests.restore.as_ref().map(|it| format!("ebb backup verify {}", it.from));
+            status.waiting_on.insert(0, cause.clone());
+            status.blockers.insert(0, Blocker { cause, help, ..Blocker::default() });
+            status.state = State::Blocked;
+        }
+    }
+}

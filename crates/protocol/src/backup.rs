@@ -1,0 +1,218 @@
+//! Cuts, which give all shards one instant without a clock, and what else a member's core has to do with backups.
+//!
+//! 1. Each primary *holds*: it names the end of its log, and commits nothing past it. No answer can then rest on a later
+//!    entry.
+//! 2. Once every slot is held, the [`Cutter`] releases them all. That is the cut's instant.
+//! 3. Each primary *confirms* that it held until then, that its entry is committed, and, as for a read, that it still
+//!    leads. So no other primary can have answered before the instant.
+//!
+//! The cut then has every write that was acknowledged or read before its instant, and none that was sent after it. A hold
+//! that is not released in time ends, and its cut is void.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::expiry::{ClockRecord, Deadline};
+use crate::guard::Guard;
+use crate::log::{Effect, EntryId, receipt_rank};
+use crate::sharding::Sharding;
+use crate::slots::{SLOTS, slot_of_rank};
+use crate::token::Token;
+use crate::value::Value;
+use crate::{MemberId, ShardId};
+
+pub type Slots = Range<u16>;
+
+pub fn slots_of(sharding: Sharding, shard: ShardId) -> Option<Slots> {
+    let (first, last) = sharding.depth(shard).map(|_| sharding.slots(shard))?.into_inner();
+    Some(first..last + 1)
+}
+
+pub fn overlap(one: &Slots, other: &Slots) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
+pub fn cover_all<'a>(parts: impl IntoIterator<Item = &'a Slots>) -> bool {
+    let mut parts = Vec::from_iter(parts);
+    parts.sort_by_key(|part| part.start);
+    let end = parts.iter().fold(0, |end, part| if part.start <= end { end.max(part.end) } else { end });
+    usize::from(end) == SLOTS
+}
+
+/// Where a backup is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Location<'a> {
+    Folder(&'a Path),
+    S3 { bucket: &'a str, prefix: &'a str },
+}
+
+impl<'a> Location<'a> {
+    /// The error doesn't repeat the URL, which may have a secret in it.
+    pub fn parse(url: &'a str) -> Result<Self, &'static str> {
+        const FORMS: &str = "write s3://BUCKET/PREFIX or file:///FOLDER";
+        if url.len() > 800 || url.contains(char::is_control) {
+            return Err("a backup's URL has at most 800 bytes, and no control characters");
+        }
+        if let Some(folder) = url.strip_prefix("file://") {
+            let is_sound = folder.starts_with('/') && !folder.trim_matches('/').is_empty();
+            return is_sound.then_some(Self::Folder(Path::new(folder))).ok_or(FORMS);
+        }
+        let rest = url.strip_prefix("s3://").ok_or(FORMS)?.trim_end_matches('/');
+        if rest.contains(['@', '?']) {
+            return Err("credentials and options go in the AWS_* variables, and not in the URL");
+        }
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_sound = bucket.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
+            && !rest.split('/').any(|part| matches!(part, "" | "." | ".."));
+        is_sound.then_some(Self::S3 { bucket, prefix }).ok_or(FORMS)
+    }
+}
+
+/// What a backup keeps of a key, or of a token of `ONCE`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub is_token: bool,
+    pub key: Bytes,
+    /// `None` deletes.
+    pub value: Option<Value>,
+}
+
+impl Row {
+    /// With its slot. `None` for a row that means nothing to another cluster, such as a receipt.
+    pub fn of(rank: u64, Effect { key, value }: Effect) -> Option<(u16, Self)> {
+        let (slot, is_hidden) = (slot_of_rank(rank)?, receipt_rank(&key) == Some(rank));
+        (!is_hidden || Token::from_key(&key).is_some())
+            .then_some((slot, Self { is_token: is_hidden, key, value }))
+    }
+
+    pub fn bytes(&self) -> usize {
+        8 + self.key.len() + self.value.as_ref().map_or(0, Value::size)
+    }
+}
+
+/// A shard's clock, as its log last had it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedTime {
+    millis: u64,
+    unix_offset_millis: i64,
+}
+
+impl LoggedTime {
+    pub fn of(record: Option<&ClockRecord>) -> Self {
+        record.map_or_else(Self::default, |it| Self {
+            millis: it.millis(),
+            unix_offset_millis: it.unix_offset_millis,
+        })
+    }
+
+    /// The value with its deadline in Unix time, unless the shard had found it expired.
+    pub fn in_unix_time(self, mut value: Value) -> Option<Value> {
+        if let Some(deadline) = value.header.deadline {
+            let unix = Deadline::new(deadline.get().saturating_add_signed(self.unix_offset_millis));
+            value.header.deadline = Some(unix.filter(|_| !value.has_expired(self.millis))?);
+        }
+        Some(value)
+    }
+}
+
+/// The entries of one shard that a member can give to a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptLog {
+    pub shard: ShardId,
+    pub slots: Slots,
+    /// The index before the first.
+    pub base: u64,
+    pub committed: u64,
+    pub has_sound_files: bool,
+    /// It is the primary of an epoch that takes writes.
+    pub leads: bool,
+}
+
+/// How far a shard has been restored. Part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Restored {
+    Nothing,
+    Tables { piece: usize, chunk: usize },
+    Log { step: u64, chunk: usize },
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub cut: u64,
+    pub limit: Duration,
+    /// At the last commit, where the tree is, and not at the log's end. Writes in flight then wait too.
+    pub is_at_commit: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCut {
+    pub primary: MemberId,
+    pub shard: ShardId,
+    pub slots: Slots,
+    pub entry: EntryId,
+    pub time: LoggedTime,
+}
+
+/// Takes one cut.
+#[derive(Clone, Debug, Default)]
+pub struct Cutter {
+    holders: BTreeSet<MemberId>,
+    held: Vec<Slots>,
+    is_released: bool,
+    confirmed: Vec<ShardCut>,
+}
+
+impl Cutter {
+    /// Returns whether this is the cut's instant, at which all are to be released.
+    pub fn held(&mut self, member: MemberId, slots: Vec<Slots>) -> bool {
+        if !self.is_released || !Guard::LateHoldsAreVoid.holds() {
+            self.holders.insert(member);
+        }
+        self.held.extend(slots);
+        !std::mem::replace(&mut self.is_released, cover_all(&self.held)) && self.is_released
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.is_released
+    }
+
+    /// Returns the cut, in the order of slots, once it is whole.
+    pub fn confirmed(&mut self, shards: Vec<ShardCut>) -> Option<Vec<ShardCut>> {
+        self.confirmed.extend(shards.into_iter().filter(|it| self.holders.contains(&it.primary)));
+        self.confirmed.sort_by_key(|it| it.slots.start);
+        let is_whole = cover_all(self.confirmed.iter().map(|it| &it.slots))
+            && self.confirmed.is_sorted_by(|one, next| one.slots.end == next.slots.start);
+        (self.is_released && is_whole).then(|| std::mem::take(&mut self.confirmed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_names_a_folder_or_a_bucket_and_never_a_secret() {
+        assert_eq!(Location::parse("s3://b/x/y/"), Ok(Location::S3 { bucket: "b", prefix: "x/y" }));
+        assert_eq!(Location::parse("file:///x/"), Ok(Location::Folder(Path::new("/x"))));
+        for url in
+            ["", "/x", "file://x", "file:///", "s3://", "s3://k:s@b", "s3://b?k=s", "s3://b/../c", "gs://b"]
+        {
+            assert!(Location::parse(url).is_err(), "{url}");
+        }
+    }
+
+    #[test]
+    fn a_key_that_its_shard_found_expired_has_no_unix_deadline() {
+        let time = LoggedTime { millis: 100, unix_offset_millis: 5000 };
+        let unix = |deadline| {
+            Some(time.in_unix_time(Value::new("v".into(), Deadline::new(deadline)))?.header.deadline)
+        };
+        assert_eq!([0, 99, 100].map(unix), [Some(None), None, Some(Deadline::new(5100))]);
+    }
+}

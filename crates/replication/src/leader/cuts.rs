@@ -1,0 +1,75 @@
+//! A primary's part in cuts. [`ebb_protocol::backup`] says why they are right.
+
+use ebb_protocol::Time;
+use ebb_protocol::backup::{Hold, LoggedTime, ShardCut, slots_of};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::EntryId;
+use ebb_protocol::store::Store;
+
+use super::Leader;
+use crate::local::Local;
+use crate::timing;
+
+pub(super) struct OpenCut {
+    id: u64,
+    shard: ShardCut,
+    /// `None` until it is released.
+    confirming_round: Option<u64>,
+    pub void_at: Time,
+}
+
+impl Leader {
+    pub fn can_cut<S, R>(&self, local: &Local<S, R>) -> bool {
+        self.serving_since.is_some() && self.epoch.takes_writes() && self.may_answer(local)
+    }
+
+    pub fn hold<S: Store, R>(&mut self, local: &Local<S, R>, hold: Hold) -> Option<ShardCut> {
+        if !self.can_cut(local) || self.is_cutting(hold.cut) {
+            return None;
+        }
+        let (id, log) = (self.term.shard, local.log(self.term.shard));
+        let (index, clock) = match hold.is_at_commit {
+            true => (local.committed(id), local.store.clock(id)),
+            false => (log.last().index, self.overlay.clock.last_record()),
+        };
+        let shard = ShardCut {
+            primary: local.me,
+            shard: id,
+            slots: slots_of(local.routing.sharding(), id)?,
+            entry: EntryId { position: log.position_at(index)?, checksum: self.checksums.at(index)? },
+            time: LoggedTime::of(clock),
+        };
+        let void_at = local.now + hold.limit.min(timing::HOLD);
+        self.cuts.push(OpenCut { id: hold.cut, shard: shard.clone(), confirming_round: None, void_at });
+        Some(shard)
+    }
+
+    /// The last entry that may be committed.
+    pub(super) fn held_at(&self) -> u64 {
+        let held =
+            self.cuts.iter().filter(|it| it.confirming_round.is_none() && Guard::CutsHoldCommits.holds());
+        held.map(|it| it.shard.entry.position.index).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn is_cutting(&self, id: u64) -> bool {
+        self.cuts.iter().any(|it| it.id == id)
+    }
+
+    pub fn release(&mut self, now: Time, id: u64) {
+        for cut in self.cuts.iter_mut().filter(|it| it.id == id && it.confirming_round.is_none()) {
+            (cut.confirming_round, cut.void_at) = (Some(self.round + 1), now + timing::SILENCE);
+            self.wants_round = true;
+        }
+    }
+
+    pub fn take_confirmed<S: Store, R>(&mut self, local: &Local<S, R>, id: u64) -> Option<ShardCut> {
+        let rounds = self.voices().filter(|_| Guard::CutsAreConfirmed.holds()).map(|other| other.ack.round);
+        let (confirmed, committed) = (rounds.min().unwrap_or(u64::MAX), local.committed(self.term.shard));
+        let place = self.cuts.iter().position(|it| {
+            it.id == id
+                && it.confirming_round.is_some_and(|round| round <= confirmed)
+                && it.shard.entry.position.index <= committed
+        })?;
+        Some(self.cuts.swap_remove(place).shard)
+    }
+}

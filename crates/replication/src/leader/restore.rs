@@ -1,0 +1,76 @@
+//! Loads a backup's rows through the log, so that a restore outlasts whatever a write does.
+//!
+//! A hidden row in the shard's first slot says how far it has got. A shard that is split off has none, and starts again,
+//! which ends the same. The last entry puts that row in every slot, so that no late order can load anything over clients'
+//! writes.
+
+use bytes::Bytes;
+use ebb_protocol::backup::{Restored, Row};
+use ebb_protocol::expiry::Deadline;
+use ebb_protocol::log::Effect;
+use ebb_protocol::store::Store;
+
+use super::Leader;
+use crate::local::Local;
+
+const VERSION: u8 = 1;
+/// Follows the slot in the row's key. No key of a receipt has this byte there.
+const RESTORED: u8 = 0xfc;
+const MOST_UNCOMMITTED_ENTRIES: u64 = 6;
+
+fn key(slot: u16) -> Bytes {
+    [&slot.to_be_bytes()[..], &[RESTORED]].concat().into()
+}
+
+impl Leader {
+    /// `None` while that can't be told. It may wait for the disk, since there are no clients yet.
+    pub fn restored<S: Store, R>(&self, local: &mut Local<S, R>) -> Option<Restored> {
+        let shard = self.term.shard;
+        let blocked = local.store.set_blocking(true);
+        let row = local.store.receipt(shard, &key(*local.routing.sharding().slots(shard).start()));
+        local.store.set_blocking(blocked);
+        let (version, restored) =
+            row.ok()?.map_or(Some((VERSION, Restored::Nothing)), |row| postcard::from_bytes(&row).ok())?;
+        let is_latest = restored == Restored::All || local.committed(shard) == local.log(shard).last().index;
+        (version == VERSION && is_latest).then_some(restored)
+    }
+
+    /// Deadlines are in Unix time. Returns false if the rows have to wait.
+    pub fn restore<S: Store, R>(&mut self, local: &mut Local<S, R>, rows: &[Row], reached: Restored) -> bool {
+        let shard = self.term.shard;
+        if !self.can_cut(local)
+            || local.log(shard).last().index >= local.committed(shard) + MOST_UNCOMMITTED_ENTRIES
+        {
+            return false;
+        }
+        let blocked = local.store.set_blocking(true);
+        let tokens = self.overlay.tokens.restored_rows(&mut local.store, rows, local.now);
+        local.store.set_blocking(blocked);
+        let Ok(mut hidden) = tokens else { return false };
+        let keys = rows.iter().filter(|row| !row.is_token);
+        let mut effects =
+            Vec::from_iter(keys.map(|row| Effect { key: row.key.clone(), value: row.value.clone() }));
+        let mut deadlines =
+            effects.iter_mut().filter_map(|it| it.value.as_mut()?.header.deadline.as_mut()).peekable();
+        if deadlines.peek().is_some() {
+            let Some(instant) = self.overlay.clock.read(local, &self.epoch.replicas) else { return false };
+            for deadline in deadlines {
+                let own = deadline.get().saturating_add_signed(-instant.now().unix_offset_millis);
+                *deadline = Deadline::new(own).unwrap_or(Deadline::MIN);
+            }
+            if self.overlay.clock.is_record_due(instant) {
+                let record = self.overlay.clock.record(local, (shard, &self.epoch.replicas), instant);
+                self.append(local, Vec::new(), None, &[record]);
+            }
+        }
+        let note = Bytes::from(postcard::to_stdvec(&(VERSION, reached)).expect("memory takes any note"));
+        let slots =
+            local.routing.sharding().slots(shard).take(if reached == Restored::All { usize::MAX } else { 1 });
+        hidden.extend(slots.map(|slot| Effect { key: key(slot), value: Some(note.clone().into()) }));
+        self.append(local, effects, None, &hidden);
+        true
+    }
+}
+
+#[cfg(test)]
+ebb_pins::pin! { postcard: Restored; }

@@ -1,0 +1,48 @@
+//! A replica's rows, as backups and exports read them. They may include those of a shard that was split off.
+
+use std::io;
+use std::sync::Arc;
+
+use ebb_protocol::log::Effect;
+
+use super::Export;
+use super::jobs::Report;
+use super::table::{BadTable, Table};
+use super::tree::{Rows, Run, memtable_rows, newest_rows};
+
+impl Export {
+    /// The rows of each table, oldest first, and then those in memory.
+    pub fn by_table(&self) -> impl Iterator<Item = impl Iterator<Item = io::Result<(u64, Effect)>>> {
+        let in_memory: Rows = Box::new(newest_rows(memtable_rows(&self.memtables, 0)));
+        let tables = self.oldest_first().map(|table| Box::new(table.all_rows()) as Rows);
+        tables.chain([in_memory]).map(|rows| self.ranked(rows))
+    }
+
+    /// For each of those.
+    pub fn checksums(&self) -> impl Iterator<Item = Option<u128>> {
+        self.oldest_first().map(|table| Some(table.meta.checksum)).chain([None])
+    }
+
+    fn oldest_first(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.runs.iter().rev().flat_map(|run| &run.tables)
+    }
+
+    /// The newest row of each key.
+    pub fn merged(&self) -> impl Iterator<Item = io::Result<(u64, Effect)>> {
+        let mut sources = memtable_rows(&self.memtables, 0);
+        sources.extend(self.runs.iter().map(Run::all_rows));
+        self.ranked(Box::new(newest_rows(sources)))
+    }
+
+    fn ranked<'a>(&'a self, rows: Rows<'a>) -> impl Iterator<Item = io::Result<(u64, Effect)>> {
+        let report = |bad: BadTable| {
+            let error =
+                io::Error::other(format!("its copy of shard {} is damaged: {}", self.shard, bad.cause));
+            self.reporter.report(None, Report::Damaged(bad));
+            error
+        };
+        rows.map(move |row| {
+            row.map(|row| (row.rank, Effect { key: row.key, value: row.value })).map_err(report)
+        })
+    }
+}

@@ -1,0 +1,48 @@
+"""A SeaweedFS server of a lab's own, with the bucket `backups`."""
+
+import json
+import pathlib
+import socket
+import subprocess
+
+WEED = pathlib.Path(__file__).resolve().parents[2] / "target/tools/seaweedfs/bin/weed"
+KEY, SECRET = "lab-access-key", "lab-secret-key"
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+class S3:
+    """Make it before `ebb up`, which hands its variables on."""
+
+    def __init__(self, lab):
+        self.lab, self.folder = lab, lab.root / "s3"
+        self.folder.mkdir()
+        servers = ("master", "volume", "filer", "s3")
+        self.ports = {f"{server}.port{kind}": free_port() for server in servers for kind in ("", ".grpc")}
+        self.url = f"http://127.0.0.1:{self.ports['s3.port']}"
+        lab.env = {name: value for name, value in lab.env.items() if not name.startswith("AWS_")}
+        lab.env.update(AWS_ENDPOINT_URL=self.url, AWS_ACCESS_KEY_ID=KEY, AWS_SECRET_ACCESS_KEY=SECRET)
+        lab.env.update(NO_PROXY="127.0.0.1", no_proxy="127.0.0.1")
+        credentials = [{"accessKey": KEY, "secretKey": SECRET}]
+        identity = {"name": "lab", "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
+        (self.folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        self.start()
+        master = f"-master=127.0.0.1:{self.ports['master.port']}.{self.ports['master.port.grpc']}"
+        create = b"s3.bucket.create -name backups\n"
+        subprocess.run([WEED, "shell", master], input=create, check=True, timeout=30, capture_output=True)
+
+    def start(self):
+        flags = "-dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.volumeSizeLimitMB=256 -volume.max=200 -s3"
+        flags += " -s3.config=s3.json -s3.port.iceberg=0 -filer.localSocket=f.sock -s3.localSocket=s.sock"
+        words = [WEED, "server", *flags.split(), *(f"-{name}={port}" for name, port in self.ports.items())]
+        log = (self.lab.root / "s3.log").open("a")
+        self.process = subprocess.Popen(words, cwd=self.folder, stdout=log, stderr=log)
+        self.lab.children.append(self.process)
+        assert self.lab.until(self.listens, 40), "SeaweedFS did not start"
+
+    def listens(self):
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.ports["s3.port"])) == 0
