@@ -87,8 +87,7 @@ That left five faults, which `watch_stays_at_the_old_gateway` shows. In four han
 | A `WATCH` just after a pilot ran at the old gateway, and its `EXEC` at the new | It is refused. A redirect could let a read overtake it |
 | While redis-rs reconnected, it sent `WATCH` to its standby, and then went back | `READONLY`, if that is the connection's first request |
 
-A connection's callers can't be told apart, so the error may go to another than the one that watches (`shared_client_drops_a_long_watch`). The successor could fail every unwatched `EXEC` from that address and
-library for a while, but nothing bounds that while. It wasn't built.
+A connection's callers can't be told apart, so the error could go to another than the one that watches. [The successor now refuses the transaction](what-a-move-leaves-behind.md) instead.
 
 ## Commands
 

@@ -88,6 +88,8 @@ never move, and would get errors. The price: a host with a busy ioredis client i
 
 ## What is left
 
+The third and fifth have since been [provoked and mended](what-a-move-leaves-behind.md).
+
 - A pipeline that takes over 2 s to split looks exactly like an idle client, which no seal can wait for.
 - A request that is still in the network, or in a gateway that has been frozen for over 5 s, can be overtaken. To the new gateway that looks exactly like a client which sent nothing, or a gateway which died.
 - A pilot of over 64 requests that doesn't come within a second, with another long send behind it. In one history those are a pipeline that the network cut between two requests, whose client resends nothing until it has every redirect.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: another caller gets the error that says that the watch is lost.
 """A watch that outlasts a hand-over doesn't pass wrongly, though other callers share its client (docs/clients.md).
 
 --control leaves the maintenance out.

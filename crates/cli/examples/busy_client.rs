@@ -87,7 +87,9 @@ async fn call(client: &mut ClusterConnection, way: &str, keys: &[String]) -> Red
         [] => {
             let (mut scan, mut found) = (client.scan_match::<_, String>("scanned:*").await?, BTreeSet::new());
             while let Some(key) = scan.next_item().await {
-                found.insert(key?);
+                if !found.insert(key?) {
+                    return Ok(Vec::new());
+                }
             }
             Ok(vec![found.len() as u64])
         }

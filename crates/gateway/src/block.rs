@@ -4,9 +4,6 @@
 //! with a fixed part of the slots. Such a *side port* carries any key, as the main port does, but scans and counts only its own slots.
 //! All ten are one process, so a pipeline that is split between them still meets a fault as a whole.
 //!
-//! A block has them three times over, once for each *group*. A client's group is that of the port that it starts from, and its map
-//! names only its group's ports. So any node that it asks knows its group, and the groups at one address can have different gateways.
-//!
 //! A gateway has a block exactly if its main port is a multiple of [`BLOCK_PORTS`].
 
 use std::net::SocketAddr;
@@ -15,14 +12,10 @@ use std::ops::RangeInclusive;
 use ebb_protocol::slots::SLOTS;
 
 pub const PARTS: u8 = 10;
-pub const GROUPS: u8 = 3;
-pub const BLOCK_PORTS: u16 = 32;
+pub const BLOCK_PORTS: u16 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SidePort {
-    pub group: u8,
-    pub part: u8,
-}
+pub struct SidePort(pub u8);
 
 pub fn begins_a_block(main: u16) -> bool {
     main.is_multiple_of(BLOCK_PORTS)
@@ -30,33 +23,35 @@ pub fn begins_a_block(main: u16) -> bool {
 
 /// All on which the gateway listens.
 pub fn ports_from(main: u16) -> RangeInclusive<u16> {
-    main..=main + if begins_a_block(main) { u16::from(PARTS * GROUPS) } else { 0 }
+    main..=main + if begins_a_block(main) { u16::from(PARTS) + 1 } else { 0 }
 }
 
 impl SidePort {
+    /// One more, which only redirects name. redis-py adds a redirect's node to its map, and would scan it as well as the
+    /// others. A scan that comes here shows that, and the client is made to load a map first.
+    pub const UNLISTED: Self = Self(PARTS);
+
     pub fn of(port: u16, main: u16) -> Option<Self> {
-        let place = (port > main && ports_from(main).contains(&port)).then(|| (port - main - 1) as u8)?;
-        Some(Self { group: place / PARTS, part: place % PARTS })
+        (port > main && ports_from(main).contains(&port)).then(|| Self((port - main - 1) as u8))
     }
 
-    /// That of the first group.
-    pub fn with_slot(slot: u16) -> Option<Self> {
-        (0..PARTS).map(|part| Self { group: 0, part }).find(|side| side.slots().contains(&slot))
+    pub fn listed() -> impl Iterator<Item = Self> {
+        (0..PARTS).map(Self)
     }
 
     /// Its like at that gateway, or the main port of one that has no block.
     pub fn at(self, gateway: SocketAddr) -> SocketAddr {
-        let port = ports_from(gateway.port()).nth(usize::from(1 + self.group * PARTS + self.part));
+        let port = ports_from(gateway.port()).nth(usize::from(1 + self.0));
         SocketAddr::new(gateway.ip(), port.unwrap_or(gateway.port()))
     }
 
     /// The parts' shares add up to the whole.
     pub fn share_of(self, all: u64) -> u64 {
-        (all + u64::from(self.part)) / u64::from(PARTS)
+        if self == Self::UNLISTED { 0 } else { (all + u64::from(self.0)) / u64::from(PARTS) }
     }
 
     pub fn slots(self) -> RangeInclusive<u16> {
-        let [first, end] = [self.part, self.part + 1].map(|it| usize::from(it) * SLOTS / usize::from(PARTS));
+        let [first, end] = [self.0, self.0 + 1].map(|it| usize::from(it) * SLOTS / usize::from(PARTS));
         first as u16..=(end - 1) as u16
     }
 }
@@ -66,14 +61,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_groups_ports_have_every_slot_once() {
+    fn the_side_ports_have_every_slot_once() {
         let (gateway, plain) = (SocketAddr::from(([10, 0, 0, 1], 12_000)), ([10, 0, 0, 1], 12_001).into());
         let sides = Vec::from_iter(ports_from(12_000).filter_map(|port| SidePort::of(port, 12_000)));
-        assert!(sides.iter().map(|side| side.at(gateway).port()).eq(12_001..=12_030));
+        assert!(sides.iter().map(|side| side.at(gateway).port()).eq(12_001..=12_011));
         assert!(sides.iter().all(|side| side.at(plain) == plain));
-        for group in sides.chunk_by(|one, other| one.group == other.group) {
-            assert_eq!(group.iter().map(|side| side.share_of(1234)).sum::<u64>(), 1234);
-            assert!(group.iter().flat_map(|side| side.slots()).eq(0..SLOTS as u16));
-        }
+        assert_eq!(sides.iter().map(|side| side.share_of(1234)).sum::<u64>(), 1234);
+        assert!(SidePort::listed().flat_map(|side| side.slots()).eq(0..SLOTS as u16));
     }
 }

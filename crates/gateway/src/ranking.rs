@@ -7,21 +7,9 @@
 use std::net::{IpAddr, SocketAddr};
 
 use ebb_protocol::MemberId;
-use serde::{Deserialize, Serialize};
 
 /// What a client's connections share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Source {
-    pub address: IpAddr,
-    /// By the [port](crate::block) that they come to.
-    pub group: u8,
-}
-
-impl From<IpAddr> for Source {
-    fn from(address: IpAddr) -> Self {
-        Self { address, group: 0 }
-    }
-}
+pub type Source = IpAddr;
 
 /// A gateway to which clients are sent, and the member that it is ranked as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,8 +23,6 @@ pub struct Candidate {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ranking {
     pub candidates: Vec<Candidate>,
-    /// How many of the groups at an address are told apart.
-    pub groups: u8,
     pub endpoint: Option<SocketAddr>,
 }
 
@@ -63,14 +49,12 @@ impl Choice {
 
 impl Ranking {
     pub fn choose(&self, source: Source) -> Choice {
-        let group = u64::from(source.group % self.groups.max(1)) << 32;
-        let client = match source.address {
+        let client = match source {
             IpAddr::V4(client) => client.to_ipv6_mapped(),
             IpAddr::V6(client) => client,
         };
-        let hash = |member: MemberId| {
-            xxhash_rust::xxh3::xxh3_64_with_seed(&client.octets(), group | u64::from(member.0))
-        };
+        let hash =
+            |member: MemberId| xxhash_rust::xxh3::xxh3_64_with_seed(&client.octets(), u64::from(member.0));
         let mut ranked = self.candidates.clone();
         ranked.sort_by_cached_key(|it| (it.is_leaving, hash(it.member)));
         let Some(first) = ranked.first() else {

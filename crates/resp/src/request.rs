@@ -107,6 +107,10 @@ impl Request {
         matches!(self.work, Work::Scan(_))
     }
 
+    pub fn is_transaction(&self) -> bool {
+        matches!(self.work, Work::Transaction(..))
+    }
+
     pub fn is_watch(&self) -> bool {
         matches!(self.work, Work::Watch(..))
     }

@@ -28,6 +28,9 @@ pub(crate) struct Page {
     shard_end: u64,
     /// Where the next shard of the scan begins, or 0 after the last.
     cursor_after_shard: u64,
+    /// Only its gateway knows it.
+    #[serde(skip)]
+    is_first: bool,
 }
 
 impl Page {
@@ -48,7 +51,7 @@ impl Page {
     }
 
     pub fn is_first(&self) -> bool {
-        self.cursor == 0
+        self.is_first
     }
 
     fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
@@ -67,7 +70,7 @@ impl Page {
         }
         glob::check_size(pattern.as_ref().map_or(0, Bytes::len))?;
         let slot = slot_of_rank(cursor).filter(|_| wants_strings).ok_or_else(finished)?;
-        Ok(Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0 })
+        Ok(Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0, is_first: cursor == 0 })
     }
 
     pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {

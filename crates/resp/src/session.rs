@@ -110,14 +110,8 @@ impl Session {
         self.watches.slots().next().is_some()
     }
 
-    /// Whether a `WATCH` since its last transaction has succeeded.
-    pub fn has_a_live_watch(&self) -> bool {
-        self.watches.has_any_succeeded()
-    }
-
-    /// Has its next transaction abort, if it is watching.
-    pub fn spoil_watches(&mut self) {
-        self.watches.spoil();
+    pub fn watched_slots(&self) -> impl Iterator<Item = u16> {
+        self.watches.slots()
     }
 
     pub fn is_in_a_transaction(&self) -> bool {

@@ -61,10 +61,6 @@ impl Watches {
         *self = Self { each: Vec::from_iter(failed), size: Size::default() };
     }
 
-    pub fn has_any_succeeded(&self) -> bool {
-        self.each.iter().any(|(.., states)| states.0.get().is_some())
-    }
-
     pub fn slots(&self) -> impl Iterator<Item = u16> {
         self.each.iter().map(|(slot, ..)| *slot)
     }

@@ -57,10 +57,10 @@ async function work({ client, batch, scan }, way, number) {
     const isBatch = way == "transaction" || way == "pipeline" && random() < 0.5;
     const prefix = isBatch ? `{${name}:${worker}}` : `${name}:${worker}`;
     const keys = Array.from({ length: SIZES[way] }, () => `${prefix}:${era}:${Math.floor(random() * 8)}`);
-    const wanted = way == "scan" ? [+scanned] : keys.map(key => calls[key] = (calls[key] ?? 0) + 1);
+    const wanted = way == "scan" ? [+scanned, +scanned] : keys.map(key => calls[key] = (calls[key] ?? 0) + 1);
     let mishap;
     try {
-      const got = way == "scan" ? [new Set(await scan()).size]
+      const got = way == "scan" ? await scan().then(keys => [new Set(keys).size, keys.length])
         : way == "stream" ? await stream(client, keys)
         : isBatch ? await batch(way == "transaction", keys)
         : await Promise.all(keys.map(key => client.incr(key)));

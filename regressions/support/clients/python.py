@@ -18,6 +18,10 @@ kind, url, name, ways, seed, scanned = sys.argv[1:]
 SIZES = {"idle": 1, "lone": 1, "pipeline": 200, "transaction": 10, "scan": 0}
 
 
+def sizes(keys):
+    return [len(set(keys)), len(keys)]
+
+
 async def settled(value):
     return value if kind == "blocking" else await value
 
@@ -82,11 +86,11 @@ async def work(client, way, worker):
                 calls[key] += 1
                 wanted.append(calls[key])
             try:
-                got = await client.count(way, keys) if keys else [len(set(await client.scan()))]
+                got = await client.count(way, keys) if keys else sizes(await client.scan())
             except Exception as error:
                 report(worker=worker, error=f"{type(error).__name__}: {error}"[:200], calls=calls)
                 break
-            if got != (wanted or [int(scanned)]):
+            if got != (wanted or [int(scanned)] * 2):
                 report(worker=worker, got=got[:8], wanted=wanted[:8], calls=calls)
                 break
             if time.monotonic() > reported + 0.2:

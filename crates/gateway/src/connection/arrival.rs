@@ -44,6 +44,8 @@ pub(super) enum Standing {
     Behind,
     /// Another gateway waits for it to run.
     Pilot,
+    /// It is a pilot that later requests may have overtaken.
+    Overdue,
     Clear,
 }
 
@@ -115,7 +117,17 @@ impl<S> Connection<S> {
                 }
                 (wait.asked, wait.cleared_bytes) = (None, bytes);
             }
+            // A gateway that is done passes no barriers, but its pilots may still be on their way.
+            let mut done =
+                moves.predecessors(caller.source, now).into_iter().filter(|(_, tie)| *tie == Tie::Done);
+            if !is_pooled && done.any(|(from, _)| moves.pilots.is_any_awaited(caller, from)) {
+                return (Standing::Behind, false);
+            }
             (wait.pilot, wait.is_past_pilots) = (None, true);
+            if !is_pooled && moves.pilots.is_any_overdue(caller, now) {
+                let is_overdue = moves.pilots.take_overdue(caller, digest(request));
+                return (if is_overdue { Standing::Overdue } else { Standing::Clear }, false);
+            }
             (Standing::Clear, sources.values().all(|tie| *tie == Tie::Serving))
         });
         self.arrival.wait = (!is_over).then_some(wait);

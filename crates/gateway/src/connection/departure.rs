@@ -10,6 +10,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
 
+use super::gate::SHORT_PILOT;
 use super::gathering::LONGEST_QUIET;
 use super::{Connection, Socket};
 
@@ -27,6 +28,8 @@ const LONGEST_COUNTED_PAUSE: Duration = Duration::from_millis(50);
 pub const WHOLE_SEND_BYTES: usize = 512;
 /// A notice ends some clients' scans, so it waits this long for one to finish.
 const TO_END_A_SCAN: Duration = Duration::from_millis(650);
+/// node-redis scans its successor too, if it reads a last page together with its notice or after it.
+const TO_READ_A_LAST_PAGE: Duration = Duration::from_millis(100);
 /// A scan that asks for no page for this long has stopped, or goes on over another connection.
 const BETWEEN_PAGES: Duration = Duration::from_millis(200);
 /// One that hasn't fallen silent after this long without replies isn't waiting for them.
@@ -122,6 +125,8 @@ pub(super) struct Pilot {
     pub is_open: bool,
     /// It is only the first request of its send.
     pub is_cut_short: bool,
+    /// It didn't come, so each further send is added to it at once.
+    pub is_growing: bool,
     /// Its number, and when it was announced.
     pub sent: Option<(u64, Time)>,
     pub is_before_a_short_send: bool,
@@ -138,6 +143,11 @@ pub(super) struct Departure {
     /// It went on sending while it got no replies.
     pub is_a_stream: bool,
     pub pilot: Pilot,
+    /// How many requests have been redirected outside a pilot, and whether the first of those have left.
+    pub unpiloted: usize,
+    has_sent_redirects: bool,
+    /// When it was last given the end of a scan, or may have been.
+    scan_ended_at: Time,
     /// It had logged in when the hand-over came to it.
     was_served: bool,
     pub ordered_at: Time,
@@ -149,11 +159,16 @@ pub(super) struct Departure {
     lifted_at: Option<Time>,
 }
 
+impl Departure {
+    /// Whether a map that its client loads now names another gateway.
+    pub fn has_another_map(&self) -> bool {
+        self.lifted_at.is_none() && (self.order.to.is_some() || self.state == State::Sealed)
+    }
+}
+
 impl<S: Socket> Connection<S> {
     /// `None` says that it isn't being handed over, or no longer.
     pub fn obey(&mut self, order: Option<Order>, now: Time) {
-        let like = |gateway| self.side_port.map_or(gateway, |side| side.at(gateway));
-        let order = order.map(|it| Order { from: like(it.from), to: it.to.map(like), ..it });
         match (order, &mut self.departure) {
             (None, None) => {}
             (None, Some(departure)) => drop(departure.lifted_at.get_or_insert(now)),
@@ -168,6 +183,9 @@ impl<S: Socket> Connection<S> {
                     is_redirected: false,
                     is_a_stream: false,
                     pilot: Pilot::default(),
+                    unpiloted: 0,
+                    has_sent_redirects: false,
+                    scan_ended_at: now,
                     was_served: false,
                     ordered_at: now,
                     keeps_all_replies: true,
@@ -193,6 +211,7 @@ impl<S: Socket> Connection<S> {
             let is_turned_away = departure.is_redirected || departure.state == State::Refusing;
             if !is_turned_away || end <= now && self.has_no_backlog() {
                 self.replies.release_refusal();
+                self.replies.fails_scans = false;
             } else {
                 self.departure = Some(departure);
             }
@@ -214,6 +233,7 @@ impl<S: Socket> Connection<S> {
             State::Piloting if stage == Stage::CutOff => State::Refusing,
             state => state,
         };
+        departure.has_sent_redirects |= departure.unpiloted > 0 && !self.is_readable && self.has_no_backlog();
         let alarm = self.seal_at_pipelines_end(&mut departure, now);
         if let State::Draining(since) = departure.state {
             departure.keeps_all_replies = now < since + ALL_KEPT_FOR;
@@ -234,13 +254,21 @@ impl<S: Socket> Connection<S> {
     }
 
     fn notify(&mut self, departure: &mut Departure, now: Time) {
-        let Order { number, from, to: Some(to), .. } = departure.order else { return };
+        if departure.notified_at.is_some() || !self.takes_notices() || departure.order.to.is_none() {
+            return;
+        }
+        if std::mem::take(&mut self.replies.has_ended_a_scan) {
+            departure.scan_ended_at = now;
+        }
         // An unused connection goes last, since its client may be scanning over another.
         let is_its_turn = self.has_run_requests() || self.is_idle() && departure.order.stage >= Stage::Drain;
-        let is_due = !self.is_scanning(now) || now >= departure.ordered_at + TO_END_A_SCAN;
-        if departure.notified_at.is_none() && self.takes_notices() && is_its_turn && is_due {
-            self.replies.push_unasked(&ebb_resp::migration_notice(number, from, to));
-            departure.notified_at = Some(now);
+        let is_overdue = now >= departure.ordered_at + TO_END_A_SCAN;
+        let has_read_its_pages =
+            !self.is_its_clients_only() || now >= departure.scan_ended_at + TO_READ_A_LAST_PAGE;
+        let is_due = (is_overdue || !self.is_scanning(now)) && has_read_its_pages;
+        self.replies.fails_scans = is_its_turn && (is_overdue || is_due) && self.is_its_clients_only();
+        if is_its_turn && is_due {
+            self.send_notice(departure, now);
         }
     }
 
@@ -287,6 +315,15 @@ impl<S: Socket> Connection<S> {
 }
 
 impl<S> Connection<S> {
+    pub(super) fn send_notice(&mut self, departure: &mut Departure, now: Time) {
+        let Order { number, from, to: Some(to), .. } = departure.order else { return };
+        if departure.notified_at.is_none() && self.takes_notices() {
+            let like = |gateway| self.side_port.map_or(gateway, |side| side.at(gateway));
+            self.replies.push_unasked(&ebb_resp::migration_notice(number, like(from), like(to)));
+            departure.notified_at = Some(now);
+        }
+    }
+
     /// Whether it can be told of its successor. A proxy's client has no map to change.
     pub(super) fn takes_notices(&self) -> bool {
         self.session.has_asked_for_notices() && self.session.speaks_resp3() && self.follows_redirects()
@@ -322,17 +359,21 @@ impl<S> Connection<S> {
     /// Its next request may go to the successor at any moment, and would overtake one that is redirected now.
     pub(super) fn is_loading_a_map(&self, departure: &Departure) -> bool {
         let Pilot { sent, began_a_pipeline, .. } = departure.pilot;
-        self.is_its_clients_only() && sent.is_some() && !began_a_pipeline && !self.loads_no_map(departure)
+        let awaits_no_rest = departure.unpiloted <= SHORT_PILOT || self.may_be_a_stream();
+        let has_been_told = sent.is_some() || departure.has_sent_redirects && awaits_no_rest;
+        self.is_its_clients_only() && has_been_told && !began_a_pipeline && !self.loads_no_map(departure)
     }
 
     /// Due before `count` bytes are added to those that have been read.
     pub(super) fn note_read_in_departure(&mut self, count: usize, now: Time) {
-        let Some(Departure { pilot, state, .. }) = self.departure.as_deref_mut() else { return };
+        let Some(Departure { pilot, state, has_sent_redirects, .. }) = self.departure.as_deref_mut() else {
+            return;
+        };
         let pause = now.saturating_sub(self.last_read);
         if pilot.end == Some(self.bytes_read) {
             pilot.is_before_a_short_send = count <= WHOLE_SEND_BYTES && self.pauses.show_a_stream();
         }
-        if pilot.sent.is_some() && *state != State::Piloting {
+        if (pilot.sent.is_some() || *has_sent_redirects) && *state != State::Piloting {
             pilot.busy_for += pause.min(LONGEST_COUNTED_PAUSE);
         }
     }
@@ -375,6 +416,16 @@ impl<S> Connection<S> {
             State::Draining(_) => all.min(1),
             // A pilot's redirects leave together, or a new request could come between them.
             State::Piloting if departure.pilot.is_open && !self.needs_bytes => all,
+            State::Sealed
+                if departure.unpiloted > 0
+                    && !departure.has_sent_redirects
+                    && departure.lifted_at.is_none()
+                    && self.is_its_clients_only()
+                    && all <= MOST_KEPT_BYTES
+                    && !(self.session.is_in_a_transaction() && self.needs_bytes) =>
+            {
+                all
+            }
             _ => 0,
         }
     }
@@ -388,11 +439,14 @@ impl<S> Connection<S> {
         let (is_settled, is_redirected) =
             (delivered_at.is_some_and(is_read), departure.is_some_and(|it| it.is_redirected));
         Outstanding {
-            is_following: notified_at.map_or(self.takes_notices() && self.is_scanning(now), |at| {
-                // A pool closes it once it has read a notice, unless a pipeline that is being put together has taken it.
-                let may_be_taken = self.library.is_pooled && self.last_read <= at;
-                may_be_taken || now < (at.max(self.last_read) + HAS_FOLLOWED).min(at + IGNORES_ITS_NOTICE)
-            }),
+            is_following: notified_at.map_or(
+                self.takes_notices() && (self.is_scanning(now) || self.has_run_requests()),
+                |at| {
+                    // A pool closes it once it has read a notice, unless a pipeline that is being put together has taken it.
+                    let may_be_taken = self.library.is_pooled && self.last_read <= at;
+                    may_be_taken || now < (at.max(self.last_read) + HAS_FOLLOWED).min(at + IGNORES_ITS_NOTICE)
+                },
+            ),
             may_be_overtaken: notified_at.is_some() && may_write,
             may_write,
             is_unsettled: !is_settled && !is_redirected,

@@ -12,8 +12,8 @@ use ebb_resp::Request;
 use super::arrival::{Standing, digest};
 use super::departure::{Departure, Order, Pilot, STREAM_AFTER, Stage, State, WHOLE_SEND_BYTES};
 use super::{Backend, Connection};
-use crate::block::SidePort;
-use crate::moves::PilotIs;
+use crate::block::{SidePort, begins_a_block};
+use crate::moves::{PilotIs, TO_FOLLOW_SURELY};
 
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
@@ -23,15 +23,16 @@ const OUT_OF_TURN: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: another gateway may still have earlier requests from this client\r\n";
 const TOO_LATE: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: the gateway was sealed before this client had loaded its next map\r\n";
+/// At this, redis-py loads a map and begins again.
+const OLD_MAP: &[u8] =
+    b"-CLUSTERDOWN this client has been moved to another gateway; load a new map before a scan\r\n";
 /// The network seldom cuts a pipeline between two requests, and hardly ever after so few.
-const SHORT_PILOT: usize = 64;
-const LONGEST_PILOT: usize = 4096;
+pub const SHORT_PILOT: usize = 64;
+const LONGEST_PILOT: usize = 1 << 16;
 /// A lone pilot that hasn't been sent again by then is part of a pipeline.
 const TO_RESEND: Duration = Duration::from_millis(300);
 /// A client that hasn't sent its pilot again by then may follow no redirects, or await more replies first.
 const TO_FOLLOW: Duration = Duration::from_secs(1);
-/// One that is sure to send it is waited for to the end of the hand-over.
-const TO_FOLLOW_SURELY: Duration = Duration::from_millis(3500);
 const LOOKS: std::ops::Range<Duration> = Duration::from_millis(1)..Duration::from_millis(10);
 /// The end of a client's patience, which is kept for a reply to reach it.
 const TO_REPLY: Duration = Duration::from_millis(300);
@@ -64,22 +65,14 @@ impl<S> Connection<S> {
     ) -> Gate {
         // It changes nothing, and clients don't follow its redirect.
         if request.is_scan() {
-            // One that comes back after the hand-over may just have read its notice, and so have a map without this
-            // gateway. It couldn't ask for the second page, but it asks its successor for the first if that fails.
-            let is_latecomer = self
-                .departure
-                .as_ref()
-                .is_some_and(|it| it.state == State::Sealed && it.ordered_at <= self.opened);
-            let closes =
-                is_latecomer && request.begins_a_scan() && self.takes_notices() && !self.has_run_requests();
-            return if closes { Gate::Close } else { Gate::Open };
+            return self.gate_scan(request);
         }
         let may_wait = |this: &Self| now + TO_REPLY < since + this.current_library().patience.usual;
         let is_being_sealed = self.departure.as_ref().is_some_and(|it| it.order.is_seal);
         match if is_being_sealed { Standing::Clear } else { self.standing(request, backend, now) } {
             Standing::Pilot => Gate::Open,
             Standing::Behind if may_wait(self) => Gate::Wait,
-            Standing::Behind => {
+            Standing::Behind | Standing::Overdue => {
                 self.stop_waiting();
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OUT_OF_TURN))
@@ -88,6 +81,9 @@ impl<S> Connection<S> {
                 let Some(mut departure) = self.departure.take() else { return Gate::Open };
                 let gate =
                     self.gate_out(&mut departure, request, (begins_a_send, may_wait(self)), backend, now);
+                if matches!(gate, Gate::SendAway(_)) && self.current_library().is_pooled {
+                    self.send_notice(&mut departure, now);
+                }
                 self.departure = Some(departure);
                 gate
             }
@@ -141,17 +137,39 @@ impl<S> Connection<S> {
                 Gate::Refuse
             }
             State::Piloting | State::Sealed => {
-                let to = departure.order.to.filter(|_| self.follows_redirects());
-                redirect(request, to.map(|to| self.node_in_its_map(to, request.slot())), backend)
+                departure.unpiloted += 1;
+                match departure.order.to.filter(|_| self.follows_redirects()) {
+                    Some(to) if self.is_redis_py() => self.redirect_redis_py(request, to, backend),
+                    to => redirect(request, to, backend),
+                }
             }
         }
     }
 
-    /// redis-py would add a main port to the side ports of its map, and then scan and count every key twice.
-    fn node_in_its_map(&self, gateway: SocketAddr, slot: u16) -> SocketAddr {
-        let is_redis_py = self.session.library().is_some_and(|name| name.starts_with(b"redis-py"));
-        let side = SidePort::with_slot(slot).filter(|_| is_redis_py && self.side_port.is_none());
-        side.map_or(gateway, |side| side.at(gateway))
+    /// redis-py adds the node to its map, and must not then scan or count any key twice.
+    fn redirect_redis_py(&self, request: &Request, to: SocketAddr, backend: &mut impl Backend) -> Gate {
+        let side = match self.takes_notices() {
+            // The notice that came first has it load the map with this node.
+            true => SidePort::listed().find(|side| side.slots().contains(&request.slot())),
+            false => begins_a_block(to.port()).then_some(SidePort::UNLISTED),
+        };
+        side.map_or(Gate::Close, |side| redirect(request, Some(side.at(to)), backend))
+    }
+
+    fn is_redis_py(&self) -> bool {
+        self.follows_redirects() && self.session.library().is_some_and(|name| name.starts_with(b"redis-py"))
+    }
+
+    fn gate_scan(&self, page: &Request) -> Gate {
+        // Its next map may lack this gateway, or it may have both this and its successor for a moment.
+        let is_moving =
+            self.takes_notices() && self.departure.as_ref().is_some_and(|it| it.has_another_map());
+        let has_a_mixed_map = is_moving && self.is_redis_py() || self.side_port == Some(SidePort::UNLISTED);
+        if has_a_mixed_map && page.begins_a_scan() {
+            Gate::SendAway(Bytes::from_static(OLD_MAP))
+        } else {
+            Gate::Open
+        }
     }
 
     /// `None` once the pilot's fate is known.
@@ -165,12 +183,15 @@ impl<S> Connection<S> {
         let Departure { pilot, order, state, is_a_stream, .. } = departure;
         let is_whole = *is_a_stream || pilot.digests.len() <= SHORT_PILOT || pilot.is_before_a_short_send;
         let may_have_a_rest = !is_whole || pilot.digests.len() >= LONGEST_PILOT;
+        let may_grow = self.is_its_clients_only() && pilot.digests.len() < LONGEST_PILOT;
         if let Some((number, sent_at)) = pilot.sent.filter(|_| !pilot.is_open) {
             match backend.moves(|moves, _| moves.pilots.state(number)) {
                 PilotIs::Awaited if pilot.is_cut_short && now >= sent_at + TO_RESEND => {}
-                PilotIs::Awaited if may_have_a_rest && now >= sent_at + TO_FOLLOW => {
-                    backend.moves(|moves, _| moves.pilots.give_up(number));
-                    return Some(Gate::Wait);
+                // Its client awaits the rest's replies, or stands still. Either way the rest joins the pilot.
+                PilotIs::Awaited
+                    if may_grow && (pilot.is_growing || may_have_a_rest && now >= sent_at + TO_FOLLOW) =>
+                {
+                    pilot.is_growing = true;
                 }
                 PilotIs::Awaited | PilotIs::Running => return Some(Gate::Wait),
                 fate => {
@@ -218,7 +239,11 @@ impl<S> Connection<S> {
         let Pilot { digests, sent, is_open, .. } = pilot;
         let (caller, shorter) = (self.caller(backend.source()), sent.map(|(number, _)| number));
         let to = self.pilots_goal(*order).unwrap_or(order.from);
-        let patience = if self.is_its_clients_only() { TO_FOLLOW_SURELY } else { TO_FOLLOW };
+        let patience = if self.is_its_clients_only() && digests.len() < LONGEST_PILOT {
+            TO_FOLLOW_SURELY
+        } else {
+            TO_FOLLOW
+        };
         let number = backend
             .moves(|moves, now| moves.pilots.send(shorter, caller, digests.clone(), to, patience, now));
         (*sent, *is_open) = (Some((number, now)), false);

@@ -45,6 +45,7 @@ use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
 use self::sends::Sends;
 pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
+use self::watching::Watching;
 use crate::block::SidePort;
 use crate::forward::{PATIENCE, Patience, Tag};
 
@@ -120,6 +121,7 @@ pub struct Connection<S> {
     last_run: Option<Tag>,
     deferred: Option<Box<Deferred>>,
     arrival: Arrival,
+    watching: Watching,
     departure: Option<Box<Departure>>,
 }
 
@@ -164,6 +166,7 @@ impl<S> Connection<S> {
             last_run: None,
             deferred: None,
             arrival: Arrival::default(),
+            watching: Watching::default(),
             departure: None,
         }
     }

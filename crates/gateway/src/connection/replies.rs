@@ -36,6 +36,7 @@ pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no
 const NOTICE: &[u8] = b">3\r\n+FAILING_OVER\r\n:0\r\n:1\r\n>2\r\n+FAILED_OVER\r\n:0\r\n";
 /// A longer reply to a read may be dropped if its client leaves it unread.
 const KEPT_REPLY_BYTES: usize = 1 << 10;
+const SCAN_CUT: &[u8] = b"-ERR this client has been moved to another gateway; start the scan again\r\n";
 const LAST_PAGE: &[u8] = b"*2\r\n$1\r\n0\r\n";
 
 enum Place {
@@ -73,6 +74,11 @@ pub struct Replies {
     withholds: bool,
     /// The latest page of a scan, and when it was last awaited, unless it was the scan's last.
     pub open_scan: Option<(Tag, Time)>,
+    /// All pages that have yet to enter the output.
+    pages: VecDeque<Tag>,
+    pub has_ended_a_scan: bool,
+    /// An error takes the place of each last page.
+    pub fails_scans: bool,
 }
 
 impl Default for Replies {
@@ -93,6 +99,9 @@ impl Default for Replies {
             read_window: FIRST_READS,
             withholds: false,
             open_scan: None,
+            pages: VecDeque::new(),
+            has_ended_a_scan: false,
+            fails_scans: false,
         }
     }
 }
@@ -159,6 +168,11 @@ impl Replies {
 
     pub fn is_joining(&self) -> bool {
         !self.joins.is_empty()
+    }
+
+    pub fn note_page(&mut self, tag: Tag, now: Time) {
+        self.open_scan = Some((tag, now));
+        self.pages.push_back(tag);
     }
 
     pub fn note_write(&mut self, tag: Tag) {
@@ -268,8 +282,16 @@ impl Replies {
                 None => return self.places.shrink_to(FREE_PLACES),
                 Some(Place::Awaited { .. }) => return,
                 Some(Place::Ready { reply, may_drop }) => {
-                    self.output.extend_from_slice(reply);
                     self.ready_bytes -= reply.len();
+                    if self.pages.pop_front_if(|page| *page == self.first_tag).is_some()
+                        && reply.starts_with(LAST_PAGE)
+                    {
+                        match self.fails_scans {
+                            true => *reply = Bytes::from_static(SCAN_CUT),
+                            false => self.has_ended_a_scan = true,
+                        }
+                    }
+                    self.output.extend_from_slice(reply);
                     let place = self.entered..self.entered + reply.len();
                     self.entered = place.end;
                     self.long_replies.extend((*may_drop && place.len() > KEPT_REPLY_BYTES).then_some(place));

@@ -39,6 +39,7 @@ impl<S: Socket> Connection<S> {
                 Some(deferred) => (Some(Step::Run(deferred.request)), deferred.since),
                 None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
             };
+            self.end_watches(backend);
             self.taken += before - self.input.len();
             self.needs_bytes =
                 step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
@@ -126,7 +127,7 @@ impl<S: Socket> Connection<S> {
             self.replies.note_write(tag);
         }
         if operation.is_scan() {
-            self.replies.open_scan = Some((tag, now));
+            self.replies.note_page(tag, now);
         } else {
             self.last_run = Some(tag);
         }

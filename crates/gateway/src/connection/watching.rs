@@ -1,25 +1,59 @@
-//! Keeps a hand-over from parting a client from its watch.
-//!
-//! A watch belongs to its connection. A library that has one connection to each node changes it without telling its caller,
-//! and the next gateway would run the transaction with no watch. So its caller gets an abort or an error first.
+//! One connection's part in seeing that [no move drops a watch](crate::moves) unnoticed.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ebb_protocol::Time;
+use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Server};
 
 use super::departure::State;
 use super::gate::Gate;
 use super::{Backend, Connection};
+use crate::moves::{Cleared, Moves, OpenWatch};
+use crate::ranking::Source;
 
 const MOVING: &[u8] =
     b"-UNCERTAIN not run: this client is being moved to another gateway, which no watch can follow; start again from WATCH\r\n";
+const LEFT_BEHIND: &[u8] =
+    b"-UNCERTAIN not run: this client may have left a watch at another gateway; start the transaction again, from its WATCH if it had one\r\n";
 /// redis-rs follows `MOVED` on a connection that it drops when its next map has loaded. After this it loads the map first.
 const RELOAD: &[u8] = b"-READONLY not run: another gateway is to serve this client; load a new map\r\n";
 
+#[derive(Default)]
+pub(super) struct Watching {
+    /// By their slots.
+    open: BTreeMap<u16, OpenWatch>,
+    cleared: Cleared,
+}
+
 impl<S> Connection<S> {
-    /// Whether a redirect or a close would end a watch unnoticed. A pool keeps a watch's connection, and reports its loss.
-    pub fn could_lose_a_watch(&self) -> bool {
-        self.session.has_a_live_watch() && !self.library.is_pooled
+    /// A pool keeps a watch's connection, and reports its loss.
+    fn may_hide_a_lost_watch(&self) -> bool {
+        (self.session.library().is_some() || self.session.logs_in_in_lower_case())
+            && !self.current_library().is_pooled
+    }
+
+    fn begin_watch(&mut self, slot: u16, source: Source, moves: &mut Moves, now: Time) {
+        let (caller, is_proxied) = (self.caller(source), self.session.is_proxied());
+        self.watching.open.entry(slot).or_insert_with(|| moves.watches.begin(caller, slot, is_proxied, now));
+        if self.departure.is_some() {
+            moves.watches.hurry(now);
+        }
+    }
+
+    /// Due after [`Self::restore`].
+    pub fn restore_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
+        let slots = Vec::from_iter(self.session.watched_slots().filter(|_| self.may_hide_a_lost_watch()));
+        slots.into_iter().for_each(|slot| self.begin_watch(slot, source, moves, now));
+    }
+
+    /// Due after each command.
+    pub(super) fn end_watches(&mut self, backend: &mut impl Backend) {
+        if !self.watching.open.is_empty() && !self.session.is_watching() {
+            let open = std::mem::take(&mut self.watching.open);
+            backend.moves(|moves, now| open.into_values().for_each(|watch| moves.watches.end(watch, now)));
+        }
     }
 
     /// While redis-rs reconnects to its gateway it sends to any other node, and then goes back.
@@ -36,6 +70,31 @@ impl<S> Connection<S> {
 
     /// [`Self::gate`], with what a watch changes.
     pub(super) fn decide(
+        &mut self,
+        request: &Request,
+        begins_a_send: bool,
+        backend: &mut impl Backend,
+        since: Time,
+        now: Time,
+    ) -> Gate {
+        let gate = self.gate_watcher(request, begins_a_send, backend, since, now);
+        let is_concerned = request.is_watch() || request.is_transaction();
+        if !(is_concerned && matches!(gate, Gate::Open) && self.may_hide_a_lost_watch()) {
+            return gate;
+        }
+        let (source, slot) = (backend.source(), request.slot());
+        backend.moves(|moves, now| {
+            if request.is_watch() {
+                self.begin_watch(slot, source, moves, now);
+            } else if moves.may_have_left_a_watch(self.caller(source), slot, &mut self.watching.cleared, now)
+            {
+                return Gate::SendAway(Bytes::from_static(LEFT_BEHIND));
+            }
+            Gate::Open
+        })
+    }
+
+    fn gate_watcher(
         &mut self,
         request: &Request,
         begins_a_send: bool,
@@ -63,10 +122,6 @@ impl<S> Connection<S> {
         let is_on_its_way = departure.is_redirected;
         match self.gate(request, begins_a_send, backend, since, now) {
             Gate::Open if request.is_watch() && is_on_its_way => Gate::SendAway(Bytes::from_static(MOVING)),
-            Gate::SendAway(reply) if self.could_lose_a_watch() => {
-                self.session.spoil_watches();
-                Gate::SendAway(if reply.starts_with(b"-MOVED") { Bytes::from_static(MOVING) } else { reply })
-            }
             Gate::SendAway(reply)
                 if request.is_watch()
                     && self.library.resends_in_any_order

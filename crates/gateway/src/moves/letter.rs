@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use super::watches::WatchReport;
 use crate::ranking::Source;
 
 /// The connections that may be one client's.
@@ -48,11 +49,20 @@ pub enum Message {
         caller: Caller,
         number: u64,
         digests: Vec<u64>,
+        /// Its client is known to send them again, and nothing else is redirected.
+        is_sure: bool,
     },
     PilotCame {
         number: u64,
         has_ended: bool,
     },
+    /// Nothing waits for it any more.
+    PilotLost {
+        caller: Caller,
+        number: u64,
+        digests: Vec<u64>,
+    },
+    Watches(Vec<WatchReport>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

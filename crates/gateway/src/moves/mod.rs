@@ -8,6 +8,7 @@ mod barriers;
 mod letter;
 mod pilots;
 mod predecessors;
+mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -20,9 +21,11 @@ pub use self::barriers::Barrier;
 use self::barriers::Barriers;
 pub use self::letter::{Caller, Letter, Message, Tie};
 use self::pilots::Pilots;
-pub(crate) use self::pilots::{Match, PilotIs, PilotRun};
+pub(crate) use self::pilots::{Match, PilotIs, PilotRun, TO_FOLLOW_SURELY};
 use self::predecessors::Predecessors;
 pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
+use self::watches::Watches;
+pub(crate) use self::watches::{Cleared, OpenWatch};
 use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
@@ -41,6 +44,7 @@ pub struct Moves {
     pub(crate) predecessors: Predecessors,
     pub(crate) barriers: Barriers,
     pub(crate) pilots: Pilots,
+    pub(crate) watches: Watches,
     /// Each with when it is next to be introduced.
     in_use: BTreeMap<Source, (InUse, Time)>,
     introduce_at: Option<Time>,
@@ -66,6 +70,7 @@ impl Moves {
             predecessors: Predecessors::default(),
             barriers: Barriers::new(first_number.into()),
             pilots: Pilots::new(first_number.into()),
+            watches: Watches::new(myself, u64::from(first_number) << 24),
             in_use: BTreeMap::new(),
             introduce_at: None,
             is_handing_over: false,
@@ -90,6 +95,7 @@ impl Moves {
     }
 
     fn introduce_all(&mut self, now: Time) {
+        self.watches.note_change(now);
         self.in_use.values_mut().for_each(|(_, due)| *due = now);
         self.introduce_at = (!self.in_use.is_empty()).then_some(now);
     }
@@ -124,6 +130,64 @@ impl Moves {
         sources
     }
 
+    /// Due at each transaction of a connection, which keeps `cleared`.
+    pub(crate) fn may_have_left_a_watch(
+        &self,
+        caller: Caller,
+        slot: u16,
+        cleared: &mut Cleared,
+        now: Time,
+    ) -> bool {
+        let belongs_here = || self.ranking.choose(caller.source).gateway == Some(self.myself);
+        self.watches.may_be_left((caller, slot), cleared, belongs_here, now)
+    }
+
+    /// Due before letters are sent. Puts a client's watches ahead of each letter that may let its requests start elsewhere.
+    pub fn prepare(&mut self, letters: impl IntoIterator<Item = Letter>, now: Time) -> Vec<Letter> {
+        let mut all = Vec::new();
+        for letter in letters {
+            if let Message::Introduction { client, .. }
+            | Message::Passed { caller: Caller { source: client, .. }, .. } = letter.message
+            {
+                let reports = self.watches.report(client, self.is_handing_over);
+                all.extend(
+                    (!reports.is_empty()).then_some(Letter { message: Message::Watches(reports), ..letter }),
+                );
+            }
+            if let Message::Introduction { client, tie: Tie::Done } = letter.message {
+                self.pilots.give_up_old(client, now);
+            }
+            all.push(letter);
+        }
+        all
+    }
+
+    fn report_watches(&mut self, now: Time) -> impl Iterator<Item = Letter> + use<> {
+        let Self { myself: from, ref ranking, is_a_hosts, is_handing_over, .. } = *self;
+        let belongs_elsewhere = |client| ranking.choose(client).gateway.is_some_and(|it| it != from);
+        let [own, passed_on] = self.watches.step(
+            |id| {
+                is_a_hosts
+                    && if id.is_proxied { is_handing_over } else { belongs_elsewhere(id.caller.source) }
+            },
+            now,
+        );
+        let mut by_gateway = BTreeMap::<_, Vec<_>>::new();
+        for (place, report) in own.iter().chain(&passed_on).enumerate() {
+            let mut nodes = BTreeSet::from_iter(ranking.choose(report.id.caller.source).nodes());
+            nodes.insert(from);
+            if report.id.is_proxied && place < own.len() {
+                nodes.extend(self.predecessors.alive());
+            }
+            nodes.into_iter().for_each(|to| by_gateway.entry(to).or_default().push(*report));
+        }
+        by_gateway.into_iter().map(move |(to, reports)| Letter {
+            from,
+            to,
+            message: Message::Watches(reports),
+        })
+    }
+
     pub fn receive(&mut self, Letter { from, message, .. }: Letter, now: Time) {
         match message {
             Message::Introduction { client, tie } => {
@@ -134,10 +198,14 @@ impl Moves {
                 self.barriers.raise(caller, from, number, skips_waiters);
             }
             Message::Passed { caller, number } => self.barriers.note_passed(caller, from, number),
-            Message::Pilot { caller, number, digests } => {
-                self.pilots.expect(from, number, caller, digests, now)
+            Message::Pilot { caller, number, digests, is_sure } => {
+                self.pilots.expect(from, number, caller, digests, is_sure, now)
             }
             Message::PilotCame { number, has_ended } => self.pilots.note_report(number, has_ended, now),
+            Message::PilotLost { caller, number, digests } => {
+                self.pilots.note_loss(from, number, caller, digests, now)
+            }
+            Message::Watches(reports) => self.watches.receive(reports, now),
         }
     }
 
@@ -150,7 +218,12 @@ impl Moves {
     /// How soon the next step is due.
     pub fn next_step(&self, now: Time) -> Option<Duration> {
         let is_busy = self.barriers.is_busy() || self.pilots.is_busy();
-        is_busy.then_some(STEP).or(self.introduce_at.map(|at| at.saturating_sub(now)))
+        is_busy.then_some(STEP).or(self
+            .introduce_at
+            .into_iter()
+            .chain(self.watches.due)
+            .min()
+            .map(|at| at.saturating_sub(now)))
     }
 
     pub fn step(&mut self, now: Time) -> Errands {
@@ -180,6 +253,8 @@ impl Moves {
             }
             self.introduce_at = self.in_use.values().map(|(_, due)| *due).min();
         }
+        let mut letters = self.prepare(letters, now);
+        letters.extend(self.report_watches(now));
         Errands { letters, barriers: std::mem::take(&mut self.barriers.fresh) }
     }
 }

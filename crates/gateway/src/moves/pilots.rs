@@ -3,8 +3,10 @@
 //! A client that has read a `MOVED` sends new requests to the successor, ahead of any that are redirected after it. So
 //! only one send, the *pilot*, is redirected, to make the client load a map. The successor knows it by its digests, and
 //! runs it at once. The old gateway then runs the rest itself, while the successor waits at a barrier.
+//!
+//! A pilot that comes after the old gateway has stopped waiting may have been overtaken, so it is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +15,16 @@ use ebb_protocol::Time;
 
 use super::barriers::REPEAT_EVERY;
 use super::letter::{Caller, Message};
+use crate::ranking::Source;
 
 /// A pilot is announced again and again for as long as it is awaited.
 const EXPECTED_FOR: Duration = Duration::from_secs(1);
 /// One that has come must not be expected anew when its gateway has stood still.
 const REMEMBERED_FOR: Duration = Duration::from_secs(4);
+/// A client that stands still for longer has lost its connections anyway.
+const REFUSED_FOR: Duration = Duration::from_secs(600);
+/// One that is sure to be sent is waited for to the end of the hand-over.
+pub const TO_FOLLOW_SURELY: Duration = Duration::from_millis(3500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PilotIs {
@@ -64,17 +71,40 @@ struct Expected {
     heard_at: Time,
     /// What its gateway has been told since it last asked: whether it has ended.
     reported: Option<bool>,
+    is_sure: bool,
+}
+
+impl Expected {
+    fn is_awaited(&self) -> bool {
+        self.is_sure && self.started < self.digests.len()
+    }
+}
+
+/// The part of a pilot that hadn't come when its gateway gave it up, or fell silent.
+struct Overdue {
+    caller: Caller,
+    digests: VecDeque<u64>,
+    started: usize,
+    until: Time,
+    /// Its gateway has said so.
+    is_lost: bool,
 }
 
 pub struct Pilots {
     last_number: u64,
     sent: BTreeMap<u64, Sent>,
     expected: BTreeMap<(SocketAddr, u64), Expected>,
+    overdue: BTreeMap<(SocketAddr, u64), Overdue>,
 }
 
 impl Pilots {
     pub fn new(first_number: u64) -> Self {
-        Self { last_number: first_number, sent: BTreeMap::new(), expected: BTreeMap::new() }
+        Self {
+            last_number: first_number,
+            sent: BTreeMap::new(),
+            expected: BTreeMap::new(),
+            overdue: BTreeMap::new(),
+        }
     }
 
     /// Announces a pilot to the gateway that it was redirected to, or a longer one in the place of `shorter`.
@@ -96,8 +126,13 @@ impl Pilots {
         number
     }
 
-    pub fn give_up(&mut self, number: u64) {
-        self.sent.entry(number).and_modify(|pilot| pilot.patience = Duration::ZERO);
+    /// Their successor is being told to wait no longer. A recent one may still be on its way.
+    pub fn give_up_old(&mut self, client: Source, now: Time) {
+        let old = self
+            .sent
+            .values_mut()
+            .filter(|it| it.caller.source == client && now >= it.heard_at + EXPECTED_FOR);
+        old.for_each(|pilot| pilot.heard_at = now.saturating_sub(pilot.patience));
     }
 
     pub fn state(&self, number: u64) -> PilotIs {
@@ -117,11 +152,24 @@ impl Pilots {
         }
     }
 
-    pub fn expect(&mut self, from: SocketAddr, number: u64, caller: Caller, digests: Vec<u64>, now: Time) {
+    pub fn expect(
+        &mut self,
+        from: SocketAddr,
+        number: u64,
+        caller: Caller,
+        digests: Vec<u64>,
+        is_sure: bool,
+        now: Time,
+    ) {
+        if self.overdue.get(&(from, number)).is_some_and(|pilot| pilot.is_lost) {
+            return;
+        }
+        let started = self.overdue.remove(&(from, number)).map_or(0, |rest| rest.started);
         let new = || Expected {
             caller,
             digests: Vec::new(),
-            started: 0,
+            started,
+            is_sure,
             run: PilotRun::default(),
             heard_at: now,
             reported: None,
@@ -131,6 +179,39 @@ impl Pilots {
         if digests.len() > pilot.digests.len() {
             pilot.digests = digests;
         }
+    }
+
+    pub fn note_loss(&mut self, from: SocketAddr, number: u64, caller: Caller, digests: Vec<u64>, now: Time) {
+        if let Some(known) = self.overdue.get_mut(&(from, number)) {
+            known.is_lost = true;
+            return;
+        }
+        let started = self.expected.remove(&(from, number)).map_or(0, |pilot| pilot.started);
+        let digests = VecDeque::from_iter(digests.into_iter().skip(started));
+        self.overdue.insert(
+            (from, number),
+            Overdue { caller, digests, started, until: now + REFUSED_FOR, is_lost: true },
+        );
+        self.overdue.retain(|_, pilot| now < pilot.until);
+    }
+
+    pub fn is_any_awaited(&self, caller: Caller, from: SocketAddr) -> bool {
+        self.expected
+            .range((from, 0)..=(from, u64::MAX))
+            .any(|(_, pilot)| pilot.caller == caller && pilot.is_awaited())
+    }
+
+    pub fn is_any_overdue(&self, caller: Caller, now: Time) -> bool {
+        self.overdue
+            .values()
+            .any(|pilot| pilot.caller == caller && !pilot.digests.is_empty() && now < pilot.until)
+    }
+
+    /// Returns whether the request is of a pilot that was given up.
+    pub fn take_overdue(&mut self, caller: Caller, digest: u64) -> bool {
+        self.overdue.values_mut().filter(|pilot| pilot.caller == caller).any(|Overdue { digests, .. }| {
+            digests.iter().position(|it| *it == digest).and_then(|place| digests.remove(place)).is_some()
+        })
     }
 
     /// `running` is the pilot that the request's connection has started.
@@ -155,20 +236,43 @@ impl Pilots {
     }
 
     pub fn step(&mut self, send: &mut impl FnMut(SocketAddr, Message), now: Time) {
-        for (_, old) in
+        for (number, old) in
             Vec::from_iter(self.sent.extract_if(.., |_, pilot| now >= pilot.heard_at + pilot.patience))
         {
-            self.sent.retain(|_, other| old.state == PilotIs::Ended || !other.is_like(&old));
+            let alike =
+                self.sent.extract_if(.., |_, other| old.state != PilotIs::Ended && other.is_like(&old));
+            for (number, Sent { caller, digests, to, state, patience, .. }) in
+                Vec::from_iter(alike).into_iter().chain([(number, old)])
+            {
+                if state != PilotIs::Ended && patience == TO_FOLLOW_SURELY {
+                    send(to, Message::PilotLost { caller, number, digests });
+                }
+            }
         }
-        self.expected.retain(|_, pilot| {
-            now < pilot.heard_at
+        let lapsed = self.expected.extract_if(.., |_, pilot| {
+            now >= pilot.heard_at
                 + if pilot.started == pilot.digests.len() { REMEMBERED_FOR } else { EXPECTED_FOR }
         });
+        for (name, Expected { caller, mut digests, started, .. }) in
+            lapsed.filter(|(_, pilot)| pilot.is_awaited())
+        {
+            let digests = digests.split_off(started).into();
+            self.overdue
+                .insert(name, Overdue { caller, digests, started, until: now + REFUSED_FOR, is_lost: false });
+        }
         for (&number, pilot) in &mut self.sent {
             if pilot.state != PilotIs::Ended && now >= pilot.announce_at {
                 pilot.announce_at = now + REPEAT_EVERY;
                 let Sent { caller, ref digests, .. } = *pilot;
-                send(pilot.to, Message::Pilot { caller, number, digests: digests.clone() });
+                send(
+                    pilot.to,
+                    Message::Pilot {
+                        caller,
+                        number,
+                        digests: digests.clone(),
+                        is_sure: pilot.patience == TO_FOLLOW_SURELY,
+                    },
+                );
             }
         }
         for (&(from, number), pilot) in self.expected.iter_mut().filter(|(_, pilot)| pilot.started > 0) {

@@ -72,6 +72,10 @@ impl Predecessors {
         self.alive = alive;
     }
 
+    pub fn alive(&self) -> &BTreeSet<SocketAddr> {
+        &self.alive
+    }
+
     /// Its requests have died with it.
     pub fn note_death(&mut self, gateway: SocketAddr) {
         self.alive.remove(&gateway);

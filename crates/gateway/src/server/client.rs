@@ -46,7 +46,7 @@ impl Client {
         connection.side_port = side_port;
         Self {
             connection,
-            source: Source { address, group: side_port.map_or(0, |side| side.group) },
+            source: address,
             service,
             placement,
             charge: Charge::default(),

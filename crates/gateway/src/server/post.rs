@@ -75,11 +75,8 @@ mod tests {
 
     #[test]
     fn only_a_letter_that_a_peer_signed_counts() {
-        let (client, from, to) = (
-            std::net::IpAddr::from([10, 0, 0, 1]).into(),
-            ([10, 0, 0, 2], 1).into(),
-            ([10, 0, 0, 3], 1).into(),
-        );
+        let (client, from, to) =
+            (std::net::IpAddr::from([10, 0, 0, 1]), ([10, 0, 0, 2], 1).into(), ([10, 0, 0, 3], 1).into());
         let [post, other] = ["key", "password"].map(|key| Post::new(Moves::new(to, true, 0), key));
         let [text, other_text] = [Tie::Serving, Tie::Done].map(|tie| {
             let mut text = Vec::new();

@@ -204,7 +204,7 @@ impl Server for Front<'_> {
     }
 
     fn scanned_slots(&self) -> Option<RangeInclusive<u16>> {
-        self.viewer.side_port.map(SidePort::slots)
+        self.viewer.side_port.filter(|side| *side != SidePort::UNLISTED).map(SidePort::slots)
     }
 
     fn take_letter(&self, text: &[u8], signature: &[u8]) -> bool {

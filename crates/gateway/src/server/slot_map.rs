@@ -13,7 +13,7 @@ use ebb_resp::{Session, SlotRange, Topology};
 
 use super::Role;
 use super::view::{MemberView, Outlook, Presence};
-use crate::block::{PARTS, SidePort, begins_a_block};
+use crate::block::{SidePort, begins_a_block};
 use crate::ranking::{Choice, Ranking, Source};
 
 /// Who is shown a map.
@@ -131,16 +131,13 @@ impl SlotMap {
         let has_parts = viewer.is_shown_side_ports() && gateway.is_some_and(|it| begins_a_block(it.port()));
         // It asks its nodes for a map in any order, and each of a dead machine costs it a timeout.
         standbys.extend(last.filter(|it| has_parts && *it != primary && !standbys.contains(it)));
-        let range = |part| {
-            let side = SidePort { group: viewer.source.group, part };
-            SlotRange {
-                slots: side.slots(),
-                primary: side.at(primary),
-                standbys: standbys.iter().map(|it| side.at(*it)).collect(),
-            }
+        let range = |side: SidePort| SlotRange {
+            slots: side.slots(),
+            primary: side.at(primary),
+            standbys: standbys.iter().map(|it| side.at(*it)).collect(),
         };
         let ranges = match has_parts {
-            true => (0..PARTS).map(range).collect(),
+            true => SidePort::listed().map(range).collect(),
             false => vec![SlotRange::all(primary, standbys)],
         };
         let myself = viewer.side_port.map_or(myself, |side| side.at(myself));

@@ -61,13 +61,19 @@ impl Service {
 
     /// For the successor's [`Service::inherit_introductions`], which its new connections need.
     pub fn introductions(&self) -> Vec<u8> {
-        let all = self.contacts.post.moves(|moves, now| moves.predecessors.introductions(.., now));
+        let all = self
+            .contacts
+            .post
+            .moves(|moves, now| (moves.predecessors.introductions(.., now), moves.watches.all_heard(now)));
         serde_json::to_vec(&all).expect("they have no map")
     }
 
     pub fn inherit_introductions(&self, introductions: &[u8]) -> io::Result<()> {
-        let all = serde_json::from_slice(introductions)?;
-        self.contacts.post.moves(|moves, now| moves.predecessors.inherit(all, now));
+        let (all, watches) = serde_json::from_slice(introductions)?;
+        self.contacts.post.moves(|moves, now| {
+            moves.predecessors.inherit(all, now);
+            moves.watches.receive(watches, now);
+        });
         Ok(())
     }
 

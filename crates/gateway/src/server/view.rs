@@ -9,15 +9,12 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{Lineage, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{GROUPS, begins_a_block};
 use crate::ranking::{Candidate, Ranking};
 
 /// The longest that a member keeps [`Question::Map`] waiting for a change.
 pub const LONGEST_POLL: Duration = Duration::from_millis(300);
 /// Clients are sent to the gateways of this many members, the first [by seniority](View::by_seniority).
 pub const CLIENT_GATEWAYS: usize = 15;
-/// The clients at one address use one gateway for each so many members, since each costs links and batching.
-const MEMBERS_FOR_A_GROUP: usize = 5;
 /// The gap between two of [`Question::CheckIn`].
 pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
 
@@ -103,11 +100,7 @@ impl Outlook {
                 candidates.extend(members.iter().filter_map(candidate));
             }
         }
-        let groups =
-            ((self.view.members.len() - leaving.len()) / MEMBERS_FOR_A_GROUP).min(GROUPS.into()) as u8;
-        // A gateway without a block can't tell a client's group.
-        let has_blocks = candidates.iter().all(|it| begins_a_block(it.gateway.port()));
-        Ranking { candidates, groups: if has_blocks { groups } else { 1 }, endpoint: self.endpoint }
+        Ranking { candidates, endpoint: self.endpoint }
     }
 
     /// All from which a client can start.

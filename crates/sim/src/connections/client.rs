@@ -196,7 +196,7 @@ impl Client {
             }
             let Some(line) = &mut worker.lines[self.gateway] else {
                 let (socket, far_end) = wire::connect(self.path);
-                gateways[self.gateway].accept(self.source.into(), far_end, now);
+                gateways[self.gateway].accept(self.source, far_end, now);
                 let mut line = Line { socket, input: Vec::new(), awaited: VecDeque::new(), heard_at: now };
                 let greeting: [(&[&str], _); 3] = [
                     (&["HELLO", "3", "AUTH", "default", "secret"], None),

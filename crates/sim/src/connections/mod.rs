@@ -90,7 +90,8 @@ fn play(random: &mut Random) -> Summary {
         require!(TrueReports, !(is_sealed && has_written), "a write ran through a sealed gateway");
         let Some(work) = hand_over.as_mut().filter(|_| now.as_millis() % 10 == 0) else { continue };
         let introductions = work.advance(gateways[OLD].census(&work.plan(), now), now);
-        post.extend(introductions.into_iter().map(|introduction| introduction.letter));
+        let letters = introductions.into_iter().map(|introduction| introduction.letter);
+        post.extend(gateways[OLD].moves.borrow_mut().prepare(letters, now));
         if work.is_complete() && !std::mem::replace(&mut is_complete, true) {
             if purpose == Purpose::Seal {
                 clients.iter_mut().for_each(|client| client.lose(OLD));

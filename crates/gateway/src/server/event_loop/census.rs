@@ -1,7 +1,6 @@
 //! What a hand-over or another gateway asks of this event loop's connections.
 
 use super::EventLoop;
-use crate::connection::Connection;
 use crate::connection::Stage;
 use crate::forward::ClientId;
 use crate::hand_over::{Census, Plan};
@@ -34,8 +33,7 @@ impl EventLoop {
         }
         service.feed(now).close_within(plan.time_for_requests());
         service.plan = plan;
-        let is_done = |it: &Connection<_>| it.has_departed(now) && !it.could_lose_a_watch();
-        self.close_clients(|client| client.service == id && is_done(&client.connection), None);
+        self.close_clients(|client| client.service == id && client.connection.has_departed(now), None);
         census
     }
 }

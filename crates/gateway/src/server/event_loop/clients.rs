@@ -146,7 +146,7 @@ impl EventLoop {
                 && !(other.connection.is_idle() && *now >= heard + IDLE);
             (other.connection.replies.awaits_none() && !is_spared).then_some(heard)
         };
-        match self.admission.log_in(key, clients[key].source.address, *now, idle_since) {
+        match self.admission.log_in(key, clients[key].source, *now, idle_since) {
             Login::Admitted => {}
             Login::Displaces(other) => {
                 self.metrics_of(other).displaced += 1;
@@ -192,7 +192,7 @@ impl EventLoop {
         let mut client = self.remove_client(key);
         if let Some(error) = farewell {
             client.connection.say_farewell(error);
-            self.log(error, format_args!("closed a connection from {}", client.source.address));
+            self.log(error, format_args!("closed a connection from {}", client.source));
         }
     }
 

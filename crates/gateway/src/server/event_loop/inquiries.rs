@@ -102,11 +102,7 @@ pub(super) fn record(
 ) {
     let key = || request.first_key().map(|key| escaped(key));
     let address = || {
-        client
-            .connection
-            .socket
-            .peer_addr()
-            .map_or_else(|_| client.source.address.to_string(), |it| it.to_string())
+        client.connection.socket.peer_addr().map_or_else(|_| client.source.to_string(), |it| it.to_string())
     };
     recorder
         .top

@@ -34,6 +34,8 @@ impl EventLoop {
                 self.add_client(id, socket, peer, placement);
                 if let Some(client) = self.sockets.clients.get_mut(key) {
                     client.connection.restore(*snapshot, self.sockets.now);
+                    let post = &self.services[&id].contacts.post;
+                    post.moves(|moves, now| client.connection.restore_watches(client.source, moves, now));
                     // One that isn't served for a minute would otherwise be closed as a stranger.
                     let has_logged_in = client.connection.awaits_admission();
                     self.sockets.review(key);

@@ -1,0 +1,59 @@
+# What a move leaves behind: watches, pilots and patched maps
+
+## The problem
+
+A watch could be dropped unnoticed, and the clients' source suggested more ways to reorder a write or repeat a key. Each was provoked before it was mended. One run of each, with debug builds on a busy machine.
+
+| Script and case | Before | After |
+| --- | --- | --- |
+| `shared_client_drops_a_long_watch` | The transaction passed | It fails |
+| `moves_leave_a_watch_behind`: idle through a switch-off, behind a load balancer, or loading a map by itself | All three passed | All fail, and their next transactions run |
+| `redirected_write_is_overtaken`: a map is loaded while the pilot is on its way | 2 out of order | 0, and one refusal |
+| The same: two bursts of 200 and a stall | 201 out of order | 0, and the second burst is refused |
+| The same: a client that first connects after the seal, which nobody had listed | 2 out of order | 0, and one refusal |
+| `one_redirect_repeats_a_scan` | 556 of 500 keys, in RESP2 | 500 |
+
+## Watches
+
+| Option | Verdict |
+| --- | --- |
+| The old gateway fails the connection's next request | What there was. Another caller may get that error, and a client that moves by itself sends none |
+| The successor fails every unwatched `EXEC` from that address for a while | Nothing bounds the while, and it fails clients that never watch |
+| The successor takes the watch over | It can't tell which connection is that client's. A neighbour at the same address would use it up |
+| **Each connection that may be that client's has its first transaction refused, if that is on the watched slot** | Kept. A needless refusal takes a neighbour's open watch on the same slot, and comes once for each move |
+
+Reports go ahead of the letters that let a request start, so none can lose a race. They also go every 2 s, since an idle client asks for no barrier, and those who have heard one pass it on when the ranking changes, as it does in a rolling maintenance.
+They last for a day. The old gateway's refusal is deleted, and so is its keeping such a connection open. A `WATCH` or `EXEC` of a library without a pool now takes a lock, which wasn't timed.
+
+**What no server can fix.** In one history a client watches, loses its connection, and sends `MULTI` on a new one. In the other a new client sends the same `MULTI`. If the gateway has died, nothing is left that knows of the watch.
+Against Valkey 9.1.0 in cluster mode, after `CLIENT KILL`, both ioredis 6.2 and redis-rs 1.8 passed a transaction whose key they had changed. Without the kill both aborted.
+
+## Pilots
+
+All three reorders had one cause: a request was redirected, and nothing that knew of it kept later ones back. So now every redirect that a sound connection gets is part of a pilot, and a pilot that has been given up is refused when it comes.
+That alone mended neither of the first two: the old gateway said at its cut-off that it was done, a moment before it gave the pilot up. So the successor now also waits while it expects one.
+After the seal there are no pilots, so the first redirects leave together, and what the client sent before it had read them is refused. That turns a wrong order into `UNCERTAIN not run`.
+
+Two things are left, and neither can be told from a harmless history.
+
+- A client that loads a map just then may send a request with the very words of its pilot, as a second `INCR` of a key is. The successor takes that for the pilot. The data is the same, but the two replies change places.
+- Beyond 65,536 requests, or 64 on a connection made after the seal, more bytes are taken for the rest of a pipeline, and redirected.
+
+## Scans
+
+The guess was that only a gateway without side ports repeats keys. In fact redis-py adds any node that a redirect names to its map, unless that was its standby, and loads a map only at its fifth redirect. With a notice it loads one at once.
+
+| Option | Verdict |
+| --- | --- |
+| `CLUSTERDOWN` in place of `MOVED` | By its source, pipelines don't retry on that |
+| Close the connection | Old asyncio versions resend a pipeline's other parts. Kept only for a successor without side ports |
+| Refuse scans wherever the address doesn't belong | It would move clients after a plain growth |
+| **A notice always comes before the redirect. A client that takes none is sent to a port that is in no map, where a scan makes it load one** | Kept |
+
+A scan of redis-py also no longer begins at a gateway that is handing it over. The groups of side ports, which nothing used, are deleted: a gateway takes 12 ports where it took 31.
+
+The busy clients counted only distinct keys, which hid another repeat. node-redis goes on to its successor from cursor 0, if it reads a last page together with its notice or after it. The notice now follows a last page by 100 ms, and a later last page is an error.
+A client that stands still for those 100 ms still reads both at once. It sends nothing by which a gateway could know, and its own manual allows repeats when its nodes change.
+
+**node-redis can't be spared failed scans.** It fails one whose node has left its map, and one that it begins while it connects to the successor, without sending anything. If the old gateway stays in its map, it scans both.
+A false last page would have it begin again at the successor, to which that is the same `SCAN 0` as a new scan's. So the choice is an error or repeated keys.
