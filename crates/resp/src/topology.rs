@@ -120,13 +120,14 @@ impl Topology {
 
     /// `CLUSTER INFO`. Being cut off has a field of its own: ioredis won't connect on `cluster_state:fail`,
     /// and healthy shards serve without the coordinators. There are no shards until the node has heard of any.
+    /// valkey-glide scans a node again if its own epoch has changed.
     pub(crate) fn info(&self, shards: usize, is_cut_off: bool) -> Reply {
         let (state, assigned) = if shards > 0 { ("ok", SLOTS) } else { ("fail", 0) };
         let (known, version, cut_off) = (self.addresses().count(), self.version, u8::from(is_cut_off));
         Reply::Text(format!(
             "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{assigned}\r\n\
              cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\n\
-             cluster_size:1\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n\
+             cluster_size:1\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:1\r\n\
              ebb_cut_off:{cut_off}\r\nebb_shards:{shards}\r\n"
         ))
     }

@@ -175,7 +175,7 @@ impl Pilots {
             reported: None,
         };
         let pilot = self.expected.entry((from, number)).or_insert_with(new);
-        (pilot.heard_at, pilot.reported) = (now, None);
+        (pilot.heard_at, pilot.reported, pilot.is_sure) = (now, None, is_sure && pilot.is_sure);
         if digests.len() > pilot.digests.len() {
             pilot.digests = digests;
         }
