@@ -183,7 +183,13 @@ impl Observer<'_> {
     fn member_view(&self, member: &Member, silent: &BTreeSet<MemberId>) -> MemberView {
         let (id, presence) = (member.spec.id, &self.view.roster.members[&member.spec.id]);
         let (answers, steady_for) = (!silent.contains(&id), self.view.now.saturating_sub(presence.since));
-        let records = || presence.shards.iter().map(|shard| &self.view.map.shard(*shard).record);
+        let (mut largest_shard, mut replicas, mut primaries) = (0, 0, 0);
+        for situation in presence.shards.iter().map(|shard| self.view.situation(*shard)) {
+            if situation.record.names(id) {
+                (largest_shard, replicas) = (situation.known.bytes.max(largest_shard), replicas + 1);
+                primaries += usize::from(situation.active().is_some_and(|epoch| epoch.primary == id));
+            }
+        }
         MemberView {
             spec: member.spec.clone(),
             standing: member.standing,
@@ -192,17 +198,10 @@ impl Observer<'_> {
             steady_millis: if answers { steady_for.as_millis() as u64 } else { 0 },
             config: presence.live_session().map(|session| session.config),
             bytes: self.view.bytes_on(id),
-            largest_shard: records()
-                .filter(|it| it.names(id))
-                .map(|it| self.view.known(it.id).bytes)
-                .max()
-                .unwrap_or(0),
+            largest_shard,
             disk: presence.disk,
-            replicas: records().filter(|record| record.names(id)).count(),
-            primaries: records()
-                .flat_map(|record| &record.active)
-                .filter(|it| it.epoch.primary == id)
-                .count(),
+            replicas,
+            primaries,
             drained: presence.is_leaving() && self.view.map.is_drained(id),
         }
     }

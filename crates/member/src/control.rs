@@ -161,8 +161,10 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     core.set_machine_clock(clock);
     member.space.set_log_share(core.sync_cycle().take_share(member.now()));
     let store = core.store();
-    let disk =
-        member.space.measure(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
+    if core.is_survey_due() {
+        member.space.set_held(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
+    }
+    let disk = member.space.measure();
     let load = meter.take(store.throttle());
     core.store_mut().set_log_room(disk.room_for_a_log());
     core.sync_cycle().note_waiting_logs(member.space.waiting_logs());

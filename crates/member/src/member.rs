@@ -62,7 +62,7 @@ impl Member {
             Identity { member: launch.member, boot, address: launch.address, config: launch.config };
         let mut core = Core::new(identity, store);
         core.recall(Notes {
-            commits: note::commits(&launch).read(),
+            commits: note::CommitsNote::open(&launch.marks).read(),
             commits_lag: note::commits_lag(&launch).read(),
             map_version: note::map_version(&launch).read(),
         });
@@ -105,7 +105,7 @@ impl Member {
     }
 
     pub async fn pump(self: Rc<Self>, batching: Arc<Batching>) -> Infallible {
-        let (mut outputs, mut commits) = (Outputs::default(), note::commits(&self.launch));
+        let (mut outputs, mut commits) = (Outputs::default(), note::CommitsNote::open(&self.launch.marks));
         let (mut timer, mut due) = (pin!(sleep(Time::ZERO)), Some(Time::ZERO));
         loop {
             tokio::select! {
@@ -119,7 +119,7 @@ impl Member {
                 let mut node = self.node.borrow_mut();
                 node.set_time(now);
                 node.flush_while(&mut outputs, has_time);
-                node.commits().take_if_risen().into_iter().for_each(|known| commits.write(known));
+                node.commits().take_unsaved().into_iter().for_each(|known| commits.write(known));
                 self.map_feed.follow(node.routing());
                 if std::mem::replace(&mut due, node.flush_due()) != due
                     && let Some(due) = due

@@ -10,6 +10,7 @@ use ebb_files::BlockFormat;
 use ebb_protocol::ShardId;
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::log::Position;
+use ebb_replication::Unsaved;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -48,8 +49,40 @@ impl VersionNote {
 }
 
 /// What the member knows to be committed. It is among the marks, and so outlives the member's disk.
-pub fn commits(launch: &MemberLaunch) -> Note<BTreeMap<ShardId, Position>> {
-    Note::at(launch.marks.join("commits"))
+pub struct CommitsNote {
+    all: Note<BTreeMap<ShardId, Position>>,
+    recent: Note<BTreeMap<ShardId, Position>>,
+    has_recent: bool,
+}
+
+impl CommitsNote {
+    pub fn open(marks: &Path) -> Self {
+        let [all, recent] = ["commits", "recent-commits"].map(|name| Note::at(marks.join(name)));
+        Self { has_recent: recent.path.exists(), all, recent }
+    }
+
+    pub fn read(&self) -> BTreeMap<ShardId, Position> {
+        let mut all = self.all.read();
+        for (shard, committed) in self.recent.read() {
+            all.entry(shard).and_modify(|known| *known = committed.max(*known)).or_insert(committed);
+        }
+        all
+    }
+
+    pub fn write(&mut self, unsaved: Unsaved) {
+        match unsaved {
+            Unsaved::All(all) => {
+                self.all.write(all);
+                if std::mem::take(&mut self.has_recent) {
+                    self.recent.write(&BTreeMap::new());
+                }
+            }
+            Unsaved::Recent(recent) => {
+                self.recent.write(recent);
+                self.has_recent = true;
+            }
+        }
+    }
 }
 
 /// The highest version of the map that the member has been sent. It is on the volume, and so outlives a reboot.
@@ -109,6 +142,22 @@ mod tests {
             std::fs::write(folder.path().join(torn), [0xa5; 32]).unwrap();
             assert_eq!(open().read(), last - 1);
         }
+    }
+
+    #[test]
+    fn every_commit_of_many_shards_is_read_back_though_most_batches_save_few() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut commits, mut note) = (ebb_replication::Commits::default(), CommitsNote::open(folder.path()));
+        (0..1000).for_each(|shard| commits.note(ShardId(shard), Position { epoch: 1, index: 1 }));
+        let mut whole = 0;
+        for index in 2..300 {
+            commits.note(ShardId((index * 37 % 1100) as u16), Position { epoch: 1, index });
+            let unsaved = commits.take_unsaved().unwrap();
+            whole += usize::from(matches!(unsaved, Unsaved::All(_)));
+            note.write(unsaved);
+            assert_eq!(CommitsNote::open(folder.path()).read(), *commits.all());
+        }
+        assert_eq!((whole, commits.take_unsaved()), (5, None));
     }
 
     #[test]

@@ -39,10 +39,14 @@ impl Space {
         self.account().set_volume_size(bytes);
     }
 
-    /// Due at each heartbeat, with the size of every replica.
-    pub fn measure(&self, sizes: impl IntoIterator<Item = (ShardId, u64)>) -> DiskSpace {
-        let mut account = self.account();
-        account.set_held(sizes);
+    /// Takes the size of every replica.
+    pub fn set_held(&self, sizes: impl IntoIterator<Item = (ShardId, u64)>) {
+        self.account().set_held(sizes);
+    }
+
+    /// Due at each heartbeat.
+    pub fn measure(&self) -> DiskSpace {
+        let account = self.account();
         self.meter.publish(self.owner, account.usage())
     }
 

@@ -45,6 +45,8 @@ const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
 const QUESTION_PATIENCE: Duration = Duration::from_millis(700);
 /// A round of pings that takes longer is waiting for a member.
 const QUICK_PING: Duration = Duration::from_millis(250);
+/// An observation takes the leader through every shard, so `wait` asks for one no more often than this.
+const WAIT_PER_SHARD: Duration = Duration::from_micros(40);
 
 pub struct Service {
     pub feed: Arc<Feed>,
@@ -392,7 +394,8 @@ impl Service {
             after = view.objects.version;
             found.then_some(())
         });
-        let _ = timeout(patience.min(LONG_POLL), progress).await;
+        let shards = self.feed.read().objects.clusters.get(name).map_or(0, |it| it.state.shards as u32);
+        let _ = timeout(patience.max(WAIT_PER_SHARD * shards).min(LONG_POLL), progress).await;
         let status = self.unconfirmed_status(name).await?;
         if status.converged { self.confirmed_status(Haste::Patient, name).await } else { Ok(status) }
     }

@@ -9,10 +9,25 @@ use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::{Caveat, Continued, PassedOver};
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
+/// With more shards than this, a batch saves only the entries that have risen lately.
+const SAVED_WHOLE_UP_TO: usize = 256;
+/// Until they are one in this many.
+const RECENT_ONE_IN: usize = 16;
+
+/// What the process is to save. The higher of the two entries counts.
+#[derive(Debug, PartialEq)]
+pub enum Unsaved<'a> {
+    All(&'a BTreeMap<ShardId, Position>),
+    /// Those that have risen since all were saved.
+    Recent(&'a BTreeMap<ShardId, Position>),
+}
+
 #[derive(Default)]
 pub struct Commits {
     latest: BTreeMap<ShardId, Position>,
     has_risen: bool,
+    /// `None` if all are to be saved next.
+    recent: Option<BTreeMap<ShardId, Position>>,
     /// The map's, for shards with a proposal.
     pub(crate) recorded: BTreeMap<ShardId, EntryId>,
     /// This member has reason to think that the coordinators' record is behind. It outlives a reboot.
@@ -34,6 +49,10 @@ impl Commits {
         if committed > self.of(shard) {
             self.latest.insert(shard, committed);
             self.has_risen = true;
+            self.recent.take_if(|recent| {
+                recent.insert(shard, committed);
+                recent.len() > self.latest.len() / RECENT_ONE_IN
+            });
         }
     }
 
@@ -41,9 +60,16 @@ impl Commits {
         &self.latest
     }
 
-    /// All of them, if any has risen since the last call.
-    pub fn take_if_risen(&mut self) -> Option<&BTreeMap<ShardId, Position>> {
-        std::mem::take(&mut self.has_risen).then_some(&self.latest)
+    /// `None` unless one has risen since the last call.
+    pub fn take_unsaved(&mut self) -> Option<Unsaved<'_>> {
+        if !std::mem::take(&mut self.has_risen) {
+            return None;
+        }
+        if self.recent.is_some() {
+            return self.recent.as_ref().map(Unsaved::Recent);
+        }
+        self.recent = (self.latest.len() > SAVED_WHOLE_UP_TO).then(BTreeMap::new);
+        Some(Unsaved::All(&self.latest))
     }
 
     pub(crate) fn of(&self, shard: ShardId) -> Position {
@@ -82,6 +108,7 @@ impl Commits {
         if self.of(shard).epoch < active {
             self.recorded.remove(&shard);
             self.latest.remove(&shard);
+            self.recent.iter_mut().for_each(|recent| _ = recent.remove(&shard));
         }
     }
 }

@@ -53,7 +53,7 @@ mod tokens;
 mod watches;
 mod witnesses;
 
-pub use commits::Commits;
+pub use commits::{Commits, Unsaved};
 pub use copying::CopyRequest;
 pub use expiry::MachineClock;
 pub use local::{CopyStream, Output, Ticket};

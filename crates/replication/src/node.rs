@@ -143,7 +143,7 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// Whether it holds a shard, or knows that one has had a commit.
     pub fn knows_of_shards(&self) -> bool {
-        !self.local.store.shards().is_empty() || !self.local.commits.all().is_empty()
+        !self.local.commits.all().is_empty() || !self.local.store.shards().is_empty()
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {

@@ -48,6 +48,7 @@ use self::ticker::Ticker;
 
 /// A size is reported again once it has changed by one part in this many.
 const SIZE_PRECISION: u64 = 64;
+const SURVEY_GAP_PER_REPLICA: Duration = Duration::from_micros(250);
 
 /// What a member needs of its store, beyond what replication does.
 pub trait MemberStore: Store {
@@ -152,6 +153,7 @@ pub struct Core<S, C: Command> {
     reported_sizes: BTreeMap<ShardId, ReplicaSize>,
     reported_commits: BTreeMap<ShardId, Position>,
     map_version: u64,
+    next_survey: Time,
     pace: Pace,
     removal: Removal,
     sync_cycle: SyncCycle,
@@ -168,6 +170,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             reported_sizes: BTreeMap::new(),
             reported_commits: BTreeMap::new(),
             map_version: 0,
+            next_survey: Time::ZERO,
             pace: Pace::default(),
             removal,
             sync_cycle: SyncCycle::default(),
@@ -188,6 +191,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     pub fn register(&mut self) -> Report {
         self.node.commits().slow_since = None;
         self.reported_sizes.clear();
+        self.next_survey = Time::ZERO;
         self.reported_commits.clear();
         self.note_room(BTreeMap::new());
         self.removal.forget(self.node.store_mut());
@@ -215,9 +219,10 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         let mut waits = self.node.take_waits(now);
         let throttle = load.throttle + self.sync_cycle.length();
         waits.load = Load { bytes: waits.load.bytes + load.bytes, throttle, ..load };
-        let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
+        let (surveys, answered) = (self.is_survey_due(), self.admission.meter.answered());
+        let sizes = if surveys { self.changed_sizes() } else { Vec::new() };
         self.pace.observe(now, answered, waits.disk.mean());
-        let read_back = self.removal.beat(self.node.store_mut(), now, self.pace.share());
+        let read_back = self.removal.beat(self.node.store_mut(), now, self.pace.share(), surveys);
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();
         let (commits_lag, weights) = (self.node.commits().suspects_lag, self.node.weights().digest());
@@ -256,6 +261,11 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         known.into_iter().filter(is_news).map(with_checksum).collect()
     }
 
+    /// Whether the next heartbeat measures every replica. With thousands, that would take most of the loop's time.
+    pub fn is_survey_due(&self) -> bool {
+        self.node.now() >= self.next_survey
+    }
+
     fn changed_sizes(&mut self) -> Vec<ReplicaSize> {
         let store = self.node.store();
         let differs = |old: u64, new: u64| old.abs_diff(new) > old / SIZE_PRECISION;
@@ -277,6 +287,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             }
         }
         self.reported_sizes.retain(|&shard, _| store.state(shard).log.last().index > 0);
+        let gap = SURVEY_GAP_PER_REPLICA * self.reported_sizes.len() as u32;
+        self.next_survey = self.node.now() + gap.saturating_sub(ebb_protocol::control::HEARTBEAT_INTERVAL);
         sizes
     }
 

@@ -14,12 +14,18 @@ pub struct Removal {
     is_ordered: bool,
     defers_merges_until: Time,
     drain_left: Option<Duration>,
+    report: ReadBackReport,
 }
 
 impl Removal {
     pub fn new(store: &mut impl MemberStore) -> Self {
         store.defer_merges(true);
-        Self { is_ordered: false, defers_merges_until: ORDER_EXPECTED_WITHIN, drain_left: None }
+        Self {
+            is_ordered: false,
+            defers_merges_until: ORDER_EXPECTED_WITHIN,
+            drain_left: None,
+            report: Default::default(),
+        }
     }
 
     /// A new session repeats whatever still holds.
@@ -42,12 +48,21 @@ impl Removal {
     }
 
     /// Due at each heartbeat.
-    pub fn beat(&mut self, store: &mut impl MemberStore, now: Time, pace: f64) -> ReadBackReport {
+    pub fn beat(
+        &mut self,
+        store: &mut impl MemberStore,
+        now: Time,
+        pace: f64,
+        surveys: bool,
+    ) -> ReadBackReport {
         if self.is_ordered {
             self.defers_merges_until = now + ORDER_EXPECTED_WITHIN;
         }
         store.defer_merges(now < self.defers_merges_until);
-        store.pace_read_back(self.drain_left, pace);
-        store.read_back_report()
+        if surveys {
+            store.pace_read_back(self.drain_left, pace);
+            self.report = store.read_back_report();
+        }
+        self.report
     }
 }
