@@ -132,6 +132,7 @@ impl Member {
             self.gateways.note_flush();
             outputs.answers.drain(..).for_each(|(link, answer)| self.gateways.answer(link, &answer));
             outputs.others.drain(..).for_each(|output| self.carry_out(output));
+            outputs.others.shrink_to(ebb_replication::KEPT_OUTPUTS);
             if !has_time() {
                 // A sync has probably ended meanwhile, and the next round would follow ahead of heartbeats.
                 yield_now().await;

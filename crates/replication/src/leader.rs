@@ -97,7 +97,7 @@ impl Leader {
             stage: Stage::Proposed,
             activation: Activation { start, inherited },
             known_committed: local.committed(term.shard),
-            others: Vec::new(),
+            others: Vec::with_capacity(ebb_protocol::COPIES - 1),
             overlay: Overlay::default(),
             checksums: Checksums::new(
                 term.epoch,

@@ -58,7 +58,7 @@ pub use copying::CopyRequest;
 pub use expiry::MachineClock;
 pub use local::{CopyStream, Output, Ticket};
 pub use message::Message;
-pub use node::Node;
+pub use node::{KEPT_OUTPUTS, Node};
 pub use progress::WINDOW;
 pub use receipts::SESSIONS;
 pub use requests::Deferred;

@@ -35,6 +35,8 @@ use crate::timing;
 
 /// The most that the time between two ticks counts against a peer. The rest is this process's own pause or overload.
 const LONGEST_TICK: Time = Time::from_millis(400);
+/// Room for more, as when thousands of shards have changed epochs at once, is given back.
+pub const KEPT_OUTPUTS: usize = 4096;
 const NO_MAP: &str = "this member has not heard from the coordinators yet";
 
 /// Nothing leaves a node, and no sync starts, until [`Node::flush`].
@@ -499,6 +501,7 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// Ends a batch of calls. Also due whenever the store asks to be woken.
     pub fn flush(&mut self) -> std::vec::Drain<'_, Output<O::Reply>> {
+        self.local.outputs.shrink_to(KEPT_OUTPUTS);
         loop {
             for shard in self.local.store.maintain() {
                 self.shards.touch(shard).damage_changed(&self.local);
