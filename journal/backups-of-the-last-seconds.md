@@ -35,18 +35,36 @@ At 300 syncs a second on each of 90 members, the unsynced renames alone would ta
 
 ## The rule
 
-Between a sync and the news of it, the log's thread advances and syncs the stamp if anybody has opened the log's file since, or seems
-to have it open still. So a copy lacks an acknowledged write only if a durable stamp is ahead of it. The first sync of a process or
+Between a sync and the news of it, the log's thread advances and syncs the stamp if anybody has opened the log's file since, or
+has it open still. So a copy lacks an acknowledged write only if a durable stamp is ahead of it. The first sync of a process or
 of a file counts as read, as does every sync where the kernel grants no watch. Raft logs follow the same rule. The stamps of a home
 and of a keeper's records are now always synced.
 
 ## Cost
 
-- One `read` that finds nothing, for each sync.
+- One `inotify_add_watch` for each sync.
 - One sync of the folder for each new segment and each start, and for each sync of the log while a backup, a scrub or a proof has
   the current segment open. That wasn't timed under load.
-- Closing an inotify descriptor took under 1 ms in 14 of 20 tries, and 7 to 19 ms in the rest. A member's exit waits for it.
-- One inotify instance for each log. Linux grants a user 128 by default, so a machine with more members needs a higher limit.
+
+## One instance for a whole installation
+
+At first each log had an inotify instance. Linux grants a user 128, so on a machine with more members the rest synced their folders at every sync, and the user's other programs got none. Closing one also took 7 to 19 ms
+in 6 of 20 tries, for which a member's exit waited.
+
+| Option | Verdict |
+|---|---|
+| fanotify | It has the same limit. |
+| dnotify | It has none, but doesn't report an open, and can't tell the log from the tables beside it. |
+| A page of the log that is kept out of the cache, and that a reader brings in | Blind to direct reads and reflinks. |
+| One reader of a shared instance, which tells the others | An event that it has read and not passed on is a hole, and a frozen reader stops every log. |
+| **A shared instance that nobody reads** | Chosen, and the only one built. |
+
+Each process passes its instance to those that it starts. A watch is one-shot, so the kernel removes it before the reader's `open` returns, even if the queue has overflowed. Asking for the same watch again gives
+the same number only if nothing has happened.
+
+That doesn't say whether the reader has left. So after an event the log asks for a write lease, which the kernel grants only to a file's one user, and gives it back at once. The earlier rule, that the last event was a close,
+missed a reader who had come before the watch, or who outlasted a second one. The price is the few microseconds for which the lease is held, once for each segment and each reader: an `open` that doesn't wait fails then,
+and a member that freezes just there holds a reader up for 45 s. A file system without leases, such as NFS, gets the slow syncs and a warning.
 
 ## What is left
 

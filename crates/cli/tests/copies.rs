@@ -144,3 +144,21 @@ fn a_shard_whose_keys_are_overwritten_as_fast_as_it_can_take_is_drained() {
     support::check(hot);
     support::check(load);
 }
+
+#[test]
+fn all_logs_of_an_installation_are_watched_for_readers_through_one_inotify_instance() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.create("db", "members: 3, coordinators: 3");
+    let home = ebb.home().canonicalize().unwrap();
+    let all = procfs::process::all_processes().unwrap().flatten();
+    let members = Vec::from_iter(all.filter(|it| it.cwd().is_ok_and(|volume| volume.starts_with(&home))));
+    assert_eq!(members.len(), 3);
+    for member in members {
+        let descriptors = std::fs::read_dir(format!("/proc/{}/fdinfo", member.pid)).unwrap().flatten();
+        let details = descriptors.filter_map(|it| std::fs::read_to_string(it.path()).ok());
+        let watches =
+            Vec::from_iter(details.map(|it| it.matches("inotify wd:").count()).filter(|it| *it > 0));
+        // A member has only two logs of its own.
+        assert!(matches!(watches[..], [count] if count > 2), "{watches:?}");
+    }
+}

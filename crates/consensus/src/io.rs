@@ -120,7 +120,6 @@ impl Disk {
             return self.log.as_mut().expect("a log that isn't open is replaced first").append(&batch.bytes);
         }
         self.clear_stamp()?;
-        self.readers.forget_file();
         self.log = Some(LogFile::replace(&self.log_path, &batch.bytes)?);
         Ok(())
     }
@@ -155,7 +154,8 @@ impl Disk {
         if std::mem::take(&mut self.is_stamp_evidence) {
             advanced.and_then(|()| self.stamp.sync())
         } else {
-            let _ = self.readers.outdate_copies(&self.log_path, || advanced.and_then(|()| self.stamp.sync()));
+            let log = (self.log.as_ref().expect("it was just written").file(), &*self.log_path);
+            let _ = self.readers.outdate_copies(log, || advanced.and_then(|()| self.stamp.sync()));
             Ok(())
         }
     }

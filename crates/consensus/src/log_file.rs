@@ -83,6 +83,10 @@ impl LogFile {
         Ok(())
     }
 
+    pub fn file(&self) -> &fs::File {
+        self.writer.file()
+    }
+
     pub fn sync(&mut self) -> io::Result<()> {
         self.writer.sync()
     }

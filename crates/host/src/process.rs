@@ -15,6 +15,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ebb_files::Readers;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
@@ -71,6 +72,7 @@ impl Role {
         let mut command = Command::new(executable);
         command.arg0("ebb").args(["internal", self.name()]).arg(path);
         command.env_remove(CHOSEN_VARIABLE).env(ebb_release::HASHES_VARIABLE, ebb_release::known_hashes());
+        Readers::share_instance_with(&mut command);
         command
     }
 
@@ -90,8 +92,8 @@ impl Role {
     /// A command in a session of its own, out of reach of the caller's terminal.
     #[expect(unsafe_code, reason = "std has no stable way to start a session")]
     pub fn daemon(self, executable: &Path, path: &Path, log: &Path) -> Result<Command> {
-        close_fds::set_fds_cloexec_threadsafe(3, &[]);
         let mut command = self.logging_to(executable, path, log)?;
+        close_fds::set_fds_cloexec_threadsafe(3, Readers::share_instance_with(&mut command).as_slice());
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
         Ok(command)

@@ -89,7 +89,7 @@ impl Volume {
     }
 
     /// Outdates every copy of the log that lacks its latest sync.
-    fn follower(self: Arc<Self>, progress: impl Fn() -> Progress) -> impl FnMut(&Path) {
+    fn follower(self: Arc<Self>, progress: impl Fn() -> Progress) -> impl FnMut((&File, &Path)) {
         let (mut readers, mut has_warned) = (Readers::default(), false);
         move |log| {
             let outcome = readers.outdate_copies(log, || self.note(&progress).map(drop));

@@ -56,6 +56,10 @@ impl Writer {
         Ok(writer)
     }
 
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
     /// How much of the file its frames take, with the room between them.
     pub fn used_bytes(&self) -> u64 {
         let Tail { end, is_ahead, ref open_block, .. } = self.tail;

@@ -243,7 +243,10 @@ impl DiskStore {
     }
 
     /// Has the log's thread call this, with the file that it synced, between each sync and the news of it.
-    pub fn before_reporting_syncs(&self, observer: impl FnMut(&std::path::Path) + Send + 'static) {
+    pub fn before_reporting_syncs(
+        &self,
+        observer: impl FnMut((&std::fs::File, &std::path::Path)) + Send + 'static,
+    ) {
         *self.syncs.observer.lock().unwrap() = Some(Box::new(observer));
     }
 

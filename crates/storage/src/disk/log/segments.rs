@@ -37,7 +37,7 @@ pub struct Syncs {
     pub observer: Mutex<Option<Box<Observer>>>,
 }
 
-type Observer = dyn FnMut(&Path) + Send;
+type Observer = dyn FnMut((&File, &Path)) + Send;
 
 impl MarkFile {
     const CURRENT: &str = "storage";
@@ -68,7 +68,7 @@ impl MarkFile {
         Ok(Self { file: create().map_err(in_context(&path))?, mark, syncs: Arc::default() })
     }
 
-    fn advance(&mut self, segment: &Path, synced: Reach) -> io::Result<()> {
+    fn advance(&mut self, segment: (&File, &Path), synced: Reach) -> io::Result<()> {
         self.mark.synced = synced;
         self.syncs.count.store(synced.syncs, Ordering::Relaxed);
         self.syncs.observer.lock().unwrap().iter_mut().for_each(|observer| observer(segment));
@@ -172,7 +172,7 @@ impl Segments {
         if !id.is_still_there() {
             return Err(io::Error::other(format!("{} was removed or replaced", id.path.display())));
         }
-        self.mark.advance(&id.path, self.reach)?;
+        self.mark.advance((writer.file(), &id.path), self.reach)?;
         mirror.write([&self.last_head[..]].into_iter().chain(records.iter().copied()));
         Ok(id)
     }
