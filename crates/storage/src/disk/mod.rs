@@ -62,7 +62,7 @@ use ebb_protocol::{DiskId, ShardId};
 
 pub use self::copy::Export;
 use self::flushes::Flushes;
-use self::housekeeping::{CATCH_UP_SLICE_BYTES, Housekeeping};
+use self::housekeeping::{Activity, CATCH_UP_SLICE_BYTES, Housekeeping};
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
@@ -330,7 +330,9 @@ impl DiskStore {
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
         let delay = self.housekeeping.delay;
-        let frees_spares = self.is_short_of_log_room() || !self.housekeeping.kept_compact.is_empty();
+        let is_idle = self.housekeeping.was_idle && self.housekeeping.activity != Activity::Writing;
+        let frees_spares =
+            is_idle || self.is_short_of_log_room() || !self.housekeeping.kept_compact.is_empty();
         let newest_unfit = self.housekeeping.log_scrub.newest_unfit;
         let (bytes, padding) = self.log.submit(Orders {
             oldest_segment,

@@ -158,6 +158,20 @@ fn a_store_that_has_gone_quiet_gives_its_memory_back() {
 }
 
 #[test]
+fn a_store_that_has_gone_quiet_keeps_no_old_segments_to_write_over() {
+    let home = Home::in_memory();
+    let mut running = home.open(TINY);
+    running.write(SHARD, 1..=200);
+    running.flush(SHARD, 200);
+    running.write(SHARD, 201..=201);
+    running.eventually(|| bytes_in(&home, "spare") > TINY.segment_bytes);
+    drop(running);
+    let mut running = home.open(Limits { tick: Duration::from_millis(10), ..TINY });
+    running.store.commit(SHARD, 201);
+    running.eventually(|| bytes_in(&home, "spare") < TINY.segment_bytes);
+}
+
+#[test]
 fn the_count_of_keys_allows_for_overwrites() {
     const KEYS: u64 = 3000;
     let home = Home::in_memory();
