@@ -22,9 +22,7 @@ fn main() {
         "AUTH secret\r\nMULTI\r\nSET k \"a\\x41\" NX GET\r\nINCRBY k 2\r\nEXEC\r\nSCAN 0 MATCH [a-k]*\r\n";
     save("resp", "inline", format!("\x03{commands}").as_bytes());
     save("resp", "framed", b"\x83*3\r\n$4\r\nMSET\r\n$1\r\nk\r\n$1\r\n1\r\n*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n");
-    let hello =
-        [&[ebb_net::MAGIC, 6, 1, 1, 0][..], &1u64.to_le_bytes(), &2u32.to_le_bytes(), &[7; 28], SEPARATOR];
-    save("handshake", "hello", &hello.concat());
+    save("handshake", "hello", &[&[6, 40, 1, 1, 0, 1, 7, 2, 7, 0][..], &[7; 32]].concat());
     save("coordinator_log", "bootstrap", &bodies_of(&coordinator_log(), 16, usize::MAX));
     for writes in [3, 300] {
         let home = Home::new();

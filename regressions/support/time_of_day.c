@@ -1,4 +1,5 @@
 // Preloaded: a member's time of day is ahead by the seconds in the file $CLOCKS/HOST, a native 64-bit number.
+// With -DEVERY_ROLE, so is that of its host's other processes.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -14,7 +15,9 @@ static int (*real)(clockid_t, struct timespec *);
 static volatile int64_t *ahead;
 
 __attribute__((constructor)) static void start(int argc, char **argv) {
+#ifndef EVERY_ROLE
   if (argc < 4 || strcmp(argv[2], "member")) return;
+#endif
   for (int word = 3; word < argc; word++) {
     char host[64], path[4096], *found = strstr(argv[word], "/hosts/");
     if (!found || sscanf(found, "/hosts/%63[^/]", host) != 1) continue;

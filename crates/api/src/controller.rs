@@ -30,6 +30,8 @@ pub enum ControllerCall {
     List,
     /// Answered with the [`SharedIdentity`].
     Identity,
+    /// The same, from one controller to another, which need not lead.
+    Share,
     /// Does nothing if the controller is known. The first one turns a lone orchestrator into a replicated one.
     Add(ControllerPlace),
     /// Drops a controller that has stopped, by name.
@@ -73,11 +75,19 @@ impl ControllerPlace {
     }
 }
 
-/// What a new controller needs besides the token file.
-#[derive(Clone, Serialize, Deserialize)]
+/// What all controllers have, outside the store.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SharedIdentity {
+    pub authority: ebb_tls::Authority,
+    pub trust: ebb_tls::Trust,
     pub viewer_key: String,
-    /// A token from the first release can't issue a certificate of its own.
+    pub old: Option<OldSecrets>,
+}
+
+/// An earlier release's token, and the certificate and key that its token files expect.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct OldSecrets {
+    pub token: String,
     pub tls_pem: String,
 }
 

@@ -15,7 +15,10 @@ use crate::{Error, ErrorKind, Result};
 /// ```text
 /// orchestrator.pid
 /// stamp-*                 shows whether the home is a copy
-/// token                   the API token and the CA; copy it to other machines for `ebb agent --join`
+/// token                   an admin's token, and the authority's certificate
+/// recovery                the authority's key; a copy of it rebuilds a lost control machine
+/// identity.json           this controller's key and certificates
+/// clients.pem             only if a person put it here: the certificate and key that this machine shows to clients
 /// remote                  only after `ebb connect`: the URL of an orchestrator on another machine
 /// viewer-key              opens the web page and metrics, and nothing else
 /// controller-addresses    only if the orchestrator is replicated: where its controllers were last known to be
@@ -27,7 +30,7 @@ use crate::{Error, ErrorKind, Result};
 ///     raft/log            the same, once there are several
 ///     marks               a link to a folder in memory, by which a controller tells an old copy of that log
 ///     progress            the bytes that each cluster had copied when it last answered
-///     tls.pem             the API's certificate and key
+///     old-token  tls.pem  only in a home of an earlier release: its token, and the API's certificate for that
 ///     lock  orchestrator.log
 /// controllers/N/          a home like this one for each further controller on this machine
 /// releases/               the programs of the latest upgrade
@@ -75,6 +78,14 @@ impl Home {
 
     pub fn token_file(&self) -> PathBuf {
         self.root.join("token")
+    }
+
+    pub fn recovery_file(&self) -> PathBuf {
+        self.root.join("recovery")
+    }
+
+    pub fn old_token_file(&self) -> PathBuf {
+        self.orchestrator_dir().join("old-token")
     }
 
     pub fn remote_file(&self) -> PathBuf {
@@ -155,8 +166,8 @@ pub struct ControllerList(PathBuf);
 
 const LINEAGE_MARK: &str = ", lineage ";
 
-fn lineage_prefix(credentials: &Credentials) -> String {
-    format!("{LINEAGE_MARK}of {:016x} is ", xxhash_rust::xxh3::xxh3_64(credentials.token.as_bytes()))
+fn lineage_prefix(installation: u64) -> String {
+    format!("{LINEAGE_MARK}of {installation:016x} is ")
 }
 
 impl ControllerList {
@@ -168,10 +179,10 @@ impl ControllerList {
         Self::parse(&fs::read_to_string(&self.0).unwrap_or_default())
     }
 
-    /// The highest in which a leader has answered to this token. Another installation's means nothing here.
-    pub fn lineage(&self, credentials: &Credentials) -> Lineage {
+    /// The highest in which a leader of this installation has answered. Another's means nothing here.
+    pub fn lineage(&self, installation: u64) -> Lineage {
         let note = self.lineage_note();
-        note.strip_prefix(&lineage_prefix(credentials)).and_then(|it| it.trim().parse().ok()).unwrap_or(0)
+        note.strip_prefix(&lineage_prefix(installation)).and_then(|it| it.trim().parse().ok()).unwrap_or(0)
     }
 
     /// It follows the addresses, once there has been a recovery.
@@ -189,11 +200,12 @@ impl ControllerList {
     pub fn write_with(
         &self,
         addresses: &[SocketAddr],
-        credentials: &Credentials,
+        installation: u64,
         lineage: Lineage,
     ) -> io::Result<()> {
         self.update(addresses, || {
-            (lineage > self.lineage(credentials)).then(|| format!("{}{lineage}", lineage_prefix(credentials)))
+            (lineage > self.lineage(installation))
+                .then(|| format!("{}{lineage}", lineage_prefix(installation)))
         })
     }
 
@@ -229,6 +241,25 @@ pub struct Credentials {
 const TOKEN_PREFIX: &str = "ebb-token-v1 ";
 
 impl Credentials {
+    /// What a control machine's `token` has.
+    pub fn first_of(authority: &ebb_tls::Authority) -> Credentials {
+        Credentials {
+            token: crate::RootKey(authority.root_key).first_token(),
+            ca_pem: authority.certificate.clone(),
+        }
+    }
+
+    /// Whether an earlier release made it.
+    pub fn is_old(&self) -> bool {
+        ebb_tls::installation_of(&self.ca_pem).is_none()
+    }
+
+    /// An upgrade keeps it.
+    pub fn installation(&self) -> u64 {
+        ebb_tls::installation_of(&self.ca_pem)
+            .unwrap_or_else(|| xxhash_rust::xxh3::xxh3_64(self.token.as_bytes()))
+    }
+
     pub fn read(path: &Path) -> Result<Credentials> {
         let text = fs::read_to_string(path).map_err(|error| {
             let message =

@@ -12,6 +12,7 @@ mod diagnosis;
 mod error;
 mod fleet;
 mod home;
+mod identity;
 mod judgement;
 mod metrics;
 mod names;
@@ -27,12 +28,13 @@ pub mod words;
 
 pub use access::*;
 pub use backup::*;
-pub use client::{Client, Link, Touched, Watch};
+pub use client::{Client, Link, Login, Touched, Watch};
 pub use controller::*;
 pub use diagnosis::{ClientRow, Gathered, SlowRow, TopRow};
 pub use error::{Error, ErrorKind, Result};
 pub use fleet::{Action, Resize, Retirement, Selection};
 pub use home::{ControllerList, Credentials, Home};
+pub use identity::{AuthorityRecord, IDENTITY_PATH, IdentityCall, Issued};
 pub use judgement::{Harm, Safety, State};
 pub use metrics::{GatewayName, GatewayReport, OperatorMetrics, Passes};
 pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
@@ -47,5 +49,5 @@ pub use upgrade::*;
 
 #[cfg(test)]
 ebb_pins::pin! {
-    json: Request, Reply, Query, Delta, Error, VolumeLabel, OperatorLaunch, ControllerCall, ControllerLog, LogRequest;
+    json: Request, Reply, Query, Delta, Error, VolumeLabel, OperatorLaunch, ControllerCall, ControllerLog, LogRequest, IdentityCall, Issued, SharedIdentity;
 }

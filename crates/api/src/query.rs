@@ -19,7 +19,7 @@ pub const REQUEST_PATH: &str = "/rpc/v1/request";
 /// Where a [`Query`] is posted.
 pub const QUERY_PATH: &str = "/rpc/v1/query";
 /// The name in the orchestrator's certificate, whatever address it is reached at.
-pub const SERVER_NAME: &str = "orchestrator.ebb";
+pub const SERVER_NAME: &str = ebb_tls::API_NAME;
 /// How long the orchestrator holds a query that waits for news.
 pub const LONG_POLL: Duration = Duration::from_secs(10);
 

@@ -62,6 +62,11 @@ pub enum Request {
     Operate(Batch),
     /// From the orchestrator itself, again and again while a rollout is open.
     AdvanceRollouts,
+    /// The leader's own, to tell the hosts of the authority's id and of what its files say.
+    PublishTrust {
+        authority: u64,
+        trust: ebb_tls::Trust,
+    },
     /// Likewise while an upgrade may yet be rolled back, and whenever somebody asks about it.
     AdvanceUpgrade(Vec<crate::ControllerRow>),
     /// From each controller, agent and gateway, once there has been an upgrade.

@@ -5,13 +5,12 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter};
+use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Stream};
 use ebb_protocol::MemberId;
 use ebb_protocol::backup::{Cutter, Hold, KeptLog, ShardCut, cover_all};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use jiff::Timestamp;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::wire::{Answer, Ask, Keep};
@@ -39,8 +38,8 @@ struct Known {
 
 pub struct Connection {
     member: MemberId,
-    reader: FrameReader<OwnedReadHalf>,
-    writer: FrameWriter<OwnedWriteHalf>,
+    reader: FrameReader<Stream>,
+    writer: FrameWriter<Stream>,
 }
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! `ebb token`, `ebb user` and `ebb audit`.
+//! `ebb token`, `ebb user`, `ebb ca` and `ebb audit`.
 
 use anyhow::Result;
 use clap::{Subcommand, ValueEnum};
@@ -15,6 +15,14 @@ pub enum Access {
     /// Make or end a token, for a person, a program or a new host
     #[command(subcommand)]
     Token(Token),
+    /// Print the certificate of the authority, which TLS clients must trust
+    Ca {
+        /// Give the authority a new key instead. No connection is closed
+        #[arg(long)]
+        rotate: bool,
+        #[command(flatten)]
+        mode: DryRun,
+    },
     /// Show who changed what, read a secret or was denied, oldest first
     Audit {
         /// Only this far back, such as 12h or 90d [default: all]
@@ -63,6 +71,13 @@ pub enum Role {
 pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
     let client = Client::for_home(home)?;
     match action {
+        Access::Ca { rotate: true, mode } => {
+            change::show(client.rotate_authority(mode.dry_run).await?, format)
+        }
+        Access::Ca { rotate: false, .. } => {
+            let certificate = client.authority().await?;
+            format.print(&json!({ "certificate": certificate }), |_| certificate.clone())
+        }
         Access::Audit { since } => {
             format.print(&client.audit(since.map(|it| it.0)).await?[..], view::access::audit)
         }

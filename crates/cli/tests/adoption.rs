@@ -279,7 +279,7 @@ fn a_pause_holds_without_the_operator_and_says_how_far_it_was_saved() {
 }
 
 #[test]
-fn an_installation_that_has_lost_its_store_and_every_host_starts_afresh_only_without_its_token() {
+fn an_installation_that_has_lost_its_store_and_every_host_starts_afresh_only_without_its_keys() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     ebb.ok("down");
     fs::remove_file(ebb.home().join("orchestrator/store.redb")).unwrap();
@@ -288,7 +288,7 @@ fn an_installation_that_has_lost_its_store_and_every_host_starts_afresh_only_wit
     assert!(ebb.fails(1, "retire a-2").contains("not saved"));
 
     ebb.ok("down");
-    fs::remove_file(ebb.home().join("token")).unwrap();
+    ["token", "recovery"].into_iter().for_each(|file| fs::remove_file(ebb.home().join(file)).unwrap());
     ebb.ok("up");
     ebb.create("db", THREE);
 }

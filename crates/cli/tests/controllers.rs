@@ -75,7 +75,7 @@ impl Site {
     fn grow(spec: &str) -> Site {
         let (first, hosts, person) = (Ebb::new(), Ebb::extra(), Ebb::extra());
         let url = text(&first.json("up --hosts none --listen 127.0.0.11:0")["url"]).to_owned();
-        let token = hosts.home().join("token");
+        let token = person.home().join("given");
         fs::copy(first.home().join("token"), &token).unwrap();
         let agent = |zone| {
             let line =
@@ -138,7 +138,7 @@ fn a_shrink_finishes_after_the_leaders_machine_is_destroyed_and_every_pod_is_del
 
     // Its replacement takes its place, so that one more machine can be lost.
     let survivor = format!("https://{}", text(&leader(&site.person)["address"]));
-    site.controllers.push(join(&site.hosts, &survivor, "127.0.0.14"));
+    site.controllers.push(join(&site.person, &survivor, "127.0.0.14"));
     await_ready(&site.person, 3);
     let also_dead = site.destroy_leader();
     site.person.ok("scale db --members 7");
@@ -160,7 +160,7 @@ fn kubectl_goes_on_with_the_same_kubeconfig_whichever_controllers_machine_is_des
         dead.push(first);
         kubectl(&site.person, &format!("label cluster db round{round}=done"));
         let survivor = format!("https://{}", text(&leader(&site.person)["address"]));
-        site.controllers.push(join(&site.hosts, &survivor, &format!("127.0.0.2{round}")));
+        site.controllers.push(join(&site.person, &survivor, &format!("127.0.0.2{round}")));
         await_ready(&site.person, 3);
     }
     site.person.ok("down");

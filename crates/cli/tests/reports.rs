@@ -143,11 +143,14 @@ fn following_a_log_ends_once_its_member_is_gone() {
 }
 
 #[test]
-fn a_restored_token_alone_gives_a_new_orchestrator_the_old_identity() {
+fn the_recovery_file_alone_gives_a_new_orchestrator_the_old_identity() {
     let (old, new, remote) = (Ebb::new(), Ebb::extra(), Ebb::extra());
     old.ok("up --hosts none");
     let token = std::fs::read(old.home().join("token")).unwrap();
     std::fs::write(new.home().join("token"), &token).unwrap();
+    assert!(new.fails(1, "up --hosts none").contains("recovery"));
+    std::fs::remove_file(new.home().join("token")).unwrap();
+    std::fs::copy(old.home().join("recovery"), new.home().join("recovery")).unwrap();
     let url = new.json("up --hosts none")["url"].clone();
     assert_eq!(std::fs::read(new.home().join("token")).unwrap(), token);
     remote.ok(&format!("connect {} --token-file {}", text(&url), old.home().join("token").display()));

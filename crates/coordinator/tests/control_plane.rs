@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -11,16 +12,18 @@ use ebb_coordinator::{ControlPlane, LinkEvent};
 use ebb_net::admin::{AdminClient, AdminError, DirectCall, DirectReply};
 use ebb_net::cuts::{Cut, Cuts};
 use ebb_net::leader::Greeting;
-use ebb_net::{Channel, Endpoint, FrameReader, Handshake, OPERATOR};
+use ebb_net::{Channel, Endpoint, FrameReader, Handshake, OPERATOR, Socket, Stream};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Observation};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Registration, Report};
 use ebb_protocol::launch::{Directory, LAUNCH_FORMAT, MemberLaunch};
 use ebb_protocol::{BootId, ClusterId, DiskId, MemberConfig, MemberId};
+use ebb_tls::{Authority, Keyring};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
+static KEYRING: LazyLock<Keyring> = LazyLock::new(|| Authority::new(1, ebb_tls::now()).keyring("a"));
 const CLUSTER: ClusterId = ClusterId(7);
 const KEY: &str = "a key";
 const MEMBERS: u32 = 11;
@@ -44,6 +47,7 @@ fn launch(folder: &Path, member: MemberId, address: SocketAddr) -> MemberLaunch 
         directory: folder.join("directory.json"),
         config: MemberConfig::default(),
         password: String::new(),
+        host_folder: folder.into(),
         peer_key: KEY.into(),
     };
     [&launch.volume, &launch.marks].iter().for_each(|folder| std::fs::create_dir_all(folder).unwrap());
@@ -52,9 +56,9 @@ fn launch(folder: &Path, member: MemberId, address: SocketAddr) -> MemberLaunch 
 
 async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_map: Arc<AtomicBool>) {
     let (boot, listener) = (BootId(rand::random()), TcpListener::from_std(listener).unwrap());
-    let (control, mut events) = ControlPlane::start(&launch, boot, DiskId(1));
+    let (control, mut events) = ControlPlane::start(&launch, boot, DiskId(1), &KEYRING);
     let (endpoint, mut heartbeats) =
-        (Endpoint::for_member(&launch, boot), tokio::time::interval(HEARTBEAT_INTERVAL));
+        (Endpoint::for_member(&launch, boot, &KEYRING), tokio::time::interval(HEARTBEAT_INTERVAL));
     let MemberLaunch { member, address, config, .. } = launch;
     let registration = Registration {
         sharding: Default::default(),
@@ -101,7 +105,7 @@ impl Cluster {
             Directory { format: 1, coordinators: (1..=5).map(MemberId).collect(), ..Directory::default() };
         let mut cluster = Self {
             running: BTreeMap::new(),
-            admin: AdminClient::new(CLUSTER, KEY, directory.clone()),
+            admin: AdminClient::new(CLUSTER, KEY, &KEYRING, directory.clone()),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             folder: tempfile::tempdir().unwrap(),
             directory,
@@ -214,7 +218,7 @@ fn no_member_names_a_leader_once_the_quorum_is_lost() {
     let mut cluster = Cluster::new();
     let leader = cluster.wait_for_sessions().quorum.leader;
     cluster.stop(&ids(1..=5).into_iter().filter(|voter| *voter != leader).take(3).collect());
-    let endpoint = Endpoint::new(CLUSTER, OPERATOR, BootId(1), KEY);
+    let endpoint = Endpoint::new(CLUSTER, OPERATOR, BootId(1), KEY, &KEYRING);
     let names_none = async |member: MemberId| {
         let dialled = endpoint.dial(member, cluster.directory.members[&member], Channel::Admin).await;
         let greeting = FrameReader::new(dialled.unwrap().1).next().await;
@@ -245,7 +249,7 @@ fn everyone_finds_the_quorum_again_on_new_addresses_with_or_without_marks() {
 #[test]
 fn a_request_made_with_dead_addresses_goes_on_with_new_ones() {
     let (mut cluster, all) = (Cluster::new(), ids(1..=MEMBERS));
-    let mut admin = AdminClient::new(CLUSTER, KEY, cluster.directory.clone());
+    let mut admin = AdminClient::new(CLUSTER, KEY, &KEYRING, cluster.directory.clone());
     admin.set_timeout(Duration::from_secs(30));
     cluster.stop(&all);
     cluster.start(all);
@@ -322,7 +326,7 @@ fn coordinators_that_were_only_cut_off_give_way_to_a_restarted_quorum_and_keep_t
     cluster.stop(&ids(1..=MEMBERS));
     cluster.start(ids([7]));
     let (endpoint, address) =
-        (Endpoint::new(CLUSTER, OPERATOR, BootId(1), KEY), cluster.directory.members[&MemberId(7)]);
+        (Endpoint::new(CLUSTER, OPERATOR, BootId(1), KEY, &KEYRING), cluster.directory.members[&MemberId(7)]);
     let reply = cluster.runtime.block_on(endpoint.call(MemberId(7), address, &DirectCall::Inspect));
     assert_eq!(reply.unwrap(), DirectReply::Inspected(None, lineage));
 }
@@ -332,11 +336,15 @@ async fn a_call_that_comes_just_as_an_idle_coordinator_ends_is_answered() {
     let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (member, address) = (MemberId(1), listener.local_addr().unwrap());
     let (control, _events) =
-        ControlPlane::start(&launch(folder.path(), member, address), BootId(1), DiskId(1));
-    let connect = async || (TcpStream::connect(address).await.unwrap(), listener.accept().await.unwrap().0);
+        ControlPlane::start(&launch(folder.path(), member, address), BootId(1), DiskId(1), &KEYRING);
+    let plain = |stream: TcpStream| Stream::new(Socket::plain(stream.into_std().unwrap())).unwrap();
+    let connect = async || {
+        (plain(TcpStream::connect(address).await.unwrap()), plain(listener.accept().await.unwrap().0))
+    };
     let peer = Handshake { member: OPERATOR, boot: BootId(2), channel: Channel::Direct };
     let (near, far) = connect().await;
-    let (mut reader, mut writer) = Endpoint::new(CLUSTER, OPERATOR, peer.boot, KEY).framed(member, near);
+    let (mut reader, mut writer) =
+        Endpoint::new(CLUSTER, OPERATOR, peer.boot, KEY, &KEYRING).framed(member, near);
     writer.send(&DirectCall::Inspect).await.unwrap();
 
     // These say nothing, and are closed when it ends. So many make that take a while.
@@ -355,7 +363,7 @@ async fn a_call_that_comes_just_as_an_idle_coordinator_ends_is_answered() {
 fn a_wrong_key_or_cluster_finds_no_leader() {
     let cluster = Cluster::new();
     for (id, key) in [(CLUSTER, "another key"), (ClusterId(8), KEY)] {
-        let mut admin = AdminClient::new(id, key, cluster.directory.clone());
+        let mut admin = AdminClient::new(id, key, &KEYRING, cluster.directory.clone());
         admin.set_timeout(Duration::from_millis(500));
         let reply = cluster.runtime.block_on(admin.request(&AdminRequest::Observe));
         assert!(matches!(reply, Err(AdminError::NoLeader(_))));

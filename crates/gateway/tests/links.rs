@@ -1,6 +1,7 @@
 //! Which process a gateway's link goes to, when the map and the orchestrator give a member different addresses.
 
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use ebb_gateway::server::view::{MemberView, News, Presence, Question, View};
@@ -10,11 +11,13 @@ use ebb_net::{Channel, Endpoint, NetError};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use ebb_resp::Request;
+use ebb_tls::{Authority, Keyring};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+static KEYRING: LazyLock<Keyring> = LazyLock::new(|| Authority::new(1, ebb_tls::now()).keyring("a"));
 const CLUSTER: ClusterId = ClusterId(1);
 const MEMBER: MemberId = MemberId(1);
 const KEY: &str = "key";
@@ -39,7 +42,7 @@ async fn serve(
     mapped: watch::Receiver<SocketAddr>,
     in_charge: watch::Receiver<SocketAddr>,
 ) -> Result<(), NetError> {
-    let (myself, endpoint) = (stream.local_addr()?, Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY));
+    let (myself, endpoint) = (stream.local_addr()?, Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY, &KEYRING));
     if *in_charge.borrow() == myself {
         // So that it loses a race between two dials.
         sleep(Duration::from_millis(200)).await;
@@ -96,7 +99,7 @@ impl Client {
         let access = Access { cluster: CLUSTER, password: "secret".into(), peer_key: KEY.into() };
         let members = Members { addresses: [(MEMBER, listed)].into(), ..Members::default() };
         let mut gateway =
-            Gateway::start(Role::Endpoint, Limits::of_process(), &std::env::temp_dir()).unwrap();
+            Gateway::start(Role::Endpoint, Limits::of_process(), &std::env::temp_dir(), &KEYRING).unwrap();
         let entrance =
             Entrance { listeners: vec![listener.into_std().unwrap()], ..Entrance::adopting(address) };
         let _service = gateway.serve(access, entrance, members);
@@ -156,7 +159,7 @@ async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
     let (primaries, members) = (ids().map(Some).collect(), ids().map(member).collect());
     let view = View { version: 1, sharding: Sharding::even(MEMBERS as usize), primaries, members };
     tokio::spawn(async move {
-        let endpoint = Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY);
+        let endpoint = Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY, &KEYRING);
         let (peer, stream) = endpoint.accept(listener.accept().await?.0).await?;
         let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
         while reader.next::<Question>().await.is_ok() {

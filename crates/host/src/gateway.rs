@@ -149,7 +149,7 @@ pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
 }
 
 async fn next_settings(settings_file: &Path, known: &Settings) -> (Settings, Client) {
-    let place = |it: &Settings| (it.ip, it.url.clone(), it.token_file.clone());
+    let place = |it: &Settings| (it.ip, it.url.clone());
     loop {
         sleep(TIDY_EVERY).await;
         let file = settings_file.to_owned();
@@ -245,8 +245,10 @@ impl Front {
         files::keep_log_bounded(folder.join("log"))?;
         let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
+        let keyring = client.keyring().context("this machine has no identity yet")?;
         let mut front = Self {
-            gateway: Gateway::start(role, Limits::of_process(), &folder).context("cannot start a thread")?,
+            gateway: Gateway::start(role, Limits::of_process(), &folder, keyring)
+                .context("cannot start a thread")?,
             lock,
             news,
             has_let_go: false.into(),

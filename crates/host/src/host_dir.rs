@@ -10,6 +10,7 @@ use ebb_protocol::recovery::SET_ASIDE;
 
 /// ```text
 /// agent.json  lock  log
+/// identity.json           the host's key and certificates, and whom it trusts
 /// volumes/MEMBER.UID/     a member's state, and label.json, which says whose it is
 /// volumes/.trash-*/       destroyed volumes, while they are being removed
 /// volumes/set-aside/      what is left of destroyed volumes whose copies `ebb recover` passed over

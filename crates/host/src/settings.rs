@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use ebb_api::{Client, ControllerList, Home, validate_name};
+use ebb_api::{Client, ControllerList, Home, Login, validate_name};
+use ebb_tls::Keyring;
 use serde::{Deserialize, Serialize};
 
 use crate::{FORMAT, PortRange, files};
@@ -78,7 +79,7 @@ impl Setup {
         Ok(setup)
     }
 
-    pub fn agents(&self, home: &Home) -> Vec<Settings> {
+    pub fn agents(&self) -> Vec<Settings> {
         let agent = |zone: &String, number| Settings {
             format: FORMAT,
             name: format!("{zone}-{number}"),
@@ -86,7 +87,7 @@ impl Setup {
             ip: self.ip,
             ports: self.ports,
             url: None,
-            token_file: home.token_file(),
+            token_file: None,
         };
         self.hosts.0.iter().flat_map(|(zone, &count)| (1..=count).map(move |n| agent(zone, n))).collect()
     }
@@ -103,18 +104,21 @@ pub struct Settings {
     pub ports: PortRange,
     /// `None` for the orchestrator of this same home.
     pub url: Option<String>,
-    pub token_file: PathBuf,
+    /// Until the host has joined, after which it has an identity of its own.
+    pub token_file: Option<PathBuf>,
 }
 
 impl Settings {
     /// For the agent or its gateway. `file` is where these settings are.
     pub fn client(&self, file: &Path) -> Result<Client> {
+        self.client_with(file, Login::Identity(Keyring::of_host(&file.with_file_name(""))?))
+    }
+
+    pub(crate) fn client_with(&self, file: &Path, login: Login) -> Result<Client> {
         let folder = |up| file.ancestors().nth(up).context("the agent's file is not inside a home");
         Ok(match &self.url {
-            Some(url) => {
-                Client::for_url_with(url, &self.token_file, Some(ControllerList::in_folder(folder(1)?)))?
-            }
-            None => Client::for_home(&Home::new(folder(3)?)?)?,
+            Some(url) => Client::for_url_with(url, login, Some(ControllerList::in_folder(folder(1)?)))?,
+            None => Client::for_home_with(&Home::new(folder(3)?)?, login)?,
         })
     }
 }

@@ -30,9 +30,11 @@ impl Installation {
             bail!(Error::refused(message));
         }
         let client = Client::for_url(&options.url, &options.token_file)?;
-        ebb_host::block_on(async { Ok(client.ping().await?) })?;
+        // The file's may be from before a rotation.
+        let ca_pem = ebb_host::block_on(async { Ok(client.authority().await?) })?;
 
-        let (url, credentials) = (client.url()?, Credentials::read(&options.token_file)?);
+        let (url, credentials) =
+            (client.url()?, Credentials { ca_pem, ..Credentials::read(&options.token_file)? });
         files::create_private_dir(root)?;
         // In this order, a crash can't leave a token that `ebb up` would take for its own.
         ebb_files::replace(&self.home.remote_file(), url.as_bytes())

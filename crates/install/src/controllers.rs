@@ -5,10 +5,13 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ebb_api::{CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, Home};
+use ebb_api::{
+    CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, Home, SharedIdentity,
+};
 use ebb_host::memory::Memory;
 use ebb_host::process::{Found, Process, Role};
 use ebb_host::{Setup, files};
+use ebb_tls::{Authority, Holder};
 use tokio::time::{sleep, timeout};
 
 use super::up::{Awaited, PATIENCE, POLL, take};
@@ -32,7 +35,9 @@ impl Installation {
         let (Some(url), Some(token_file)) = (&options.join, &options.token_file) else { return Ok(None) };
         let (client, own) = (Client::for_url(url, token_file)?, Credentials::read(&self.home.token_file()));
         let root = self.home.root().display();
-        if own.is_ok_and(|own| Ok(own) != Credentials::read(token_file)) {
+        if own.is_ok_and(|own| {
+            Ok(own.installation()) != Credentials::read(token_file).map(|it| it.installation())
+        }) {
             bail!(Error::refused(format!(
                 "{root} belongs to another installation; choose another home with --home or EBB_HOME"
             )));
@@ -58,6 +63,9 @@ impl Installation {
         let homes = self.controller_homes(setup);
         let (present, new): (Vec<_>, Vec<_>) =
             homes.iter().partition(|home| **home == self.home || is_prepared(home));
+        if options.recover_controllers && present.len() == 1 {
+            self.make_authority_if_old()?;
+        }
         let may_be_copied = options.from_copy && self.may_controllers_be_copied(setup);
         let mut start = |home| self.start_controller(home, setup, running, report);
         let mut started = present.iter().copied().map(&mut start).collect::<Result<Vec<_>>>()?;
@@ -85,12 +93,20 @@ impl Installation {
         };
         for home in new {
             let ip = setup.listen.map_or(setup.ip, |listen| listen.ip());
-            enlist(home, &client, &Credentials::read(&self.home.token_file())?, (ip, 0).into(), setup)
-                .await?;
+            enlist(home, &client, (ip, 0).into(), setup).await?;
             started.push(self.start_controller(home, setup, running, report)?);
         }
         report.warnings.extend(notes);
         Ok((client, started))
+    }
+
+    /// Coming from an earlier release, the controller that would have made it may be among the lost.
+    fn make_authority_if_old(&self) -> Result<()> {
+        let old = Credentials::read(&self.home.token_file()).ok().filter(Credentials::is_old);
+        if let Some(old) = old.filter(|_| !self.home.recovery_file().exists()) {
+            Authority::new(old.installation(), ebb_tls::now()).write(&self.home.recovery_file())?;
+        }
+        Ok(())
     }
 
     /// Returns a warning, if there is cause for one.
@@ -150,6 +166,7 @@ impl Installation {
             let is_settled = self.home.address_file().exists() || started[0].check("", deadline).is_err();
             if is_settled
                 && let Ok(client) = Client::for_home(&self.home)
+                && client.keyring().is_some()
                 && let Ok(answer) = timeout(Duration::from_secs(2), client.ping()).await
             {
                 match answer {
@@ -182,13 +199,7 @@ fn note_surroundings(home: &Home, setup: &Setup) {
 }
 
 /// Adds a controller to the installation, and gives its home what it needs to start. Port 0 stands for any.
-pub(super) async fn enlist(
-    home: &Home,
-    client: &Client,
-    credentials: &Credentials,
-    listen: SocketAddr,
-    setup: &Setup,
-) -> Result<()> {
+pub(super) async fn enlist(home: &Home, client: &Client, listen: SocketAddr, setup: &Setup) -> Result<()> {
     let identity = client.shared_identity().await?;
     home.create()?;
     // An attempt that was cut short may have added it under the address that it chose then.
@@ -197,10 +208,16 @@ pub(super) async fn enlist(
     }
     client.add_controller(place_of(home, setup)?).await?;
     let addresses = Vec::from_iter(client.controllers().await?.iter().map(|row| row.address));
-    ebb_files::replace(&home.tls_file(), identity.tls_pem.as_bytes())?;
+    if let Some(old) = &identity.old {
+        ebb_files::replace(&home.tls_file(), old.tls_pem.as_bytes())?;
+        ebb_files::replace(&home.old_token_file(), old.token.as_bytes())?;
+    }
     ebb_files::replace(&home.viewer_key_file(), identity.viewer_key.as_bytes())?;
     home.controller_list().write(&addresses)?;
-    credentials.write(&home.token_file())?;
+    let SharedIdentity { authority, trust, .. } = identity;
+    authority.write(&home.recovery_file())?;
+    authority.identity(Holder::Controller, setup.ip, trust, ebb_tls::now())?.write(home.root())?;
+    Credentials::first_of(&authority).write(&home.token_file())?;
     let _ = std::fs::remove_file(home.remote_file());
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ebb_api::{Client, Cluster, Error, Filter, Objects, RecoveryRequest};
+use ebb_api::{Client, Cluster, Error, Filter, Login, Objects, RecoveryRequest};
 use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_host::Setup;
 use ebb_host::host_dir::{HostDir, children};
@@ -89,7 +89,8 @@ impl Installation {
     pub(super) fn check_twin_is_stopped(&self) -> Result<()> {
         let Ok(address) = read_address(&self.home) else { return Ok(()) };
         if TcpStream::connect_timeout(&address, ANSWER_WITHIN).is_ok()
-            && let Ok(client) = Client::for_url(&address.to_string(), &self.home.token_file())
+            && let Ok(login) = Login::of_home(&self.home)
+            && let Ok(client) = Client::for_url_with(&address.to_string(), login, None)
             && ebb_host::block_on(async { Ok(timeout(ANSWER_WITHIN, client.controller_log()).await??) })
                 .is_ok()
         {

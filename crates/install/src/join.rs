@@ -3,13 +3,14 @@
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use ebb_api::{Client, ControllerList, Credentials, validate_name};
+use ebb_api::{Client, ControllerList, Credentials, Login, validate_name};
 use ebb_host::host_dir::{HostDir, TAKE_OVER};
 use ebb_host::process::Role;
 use ebb_host::{FORMAT, PortRange, Settings, Setup, files};
+use ebb_tls::Keyring;
 
 use super::Installation;
 
@@ -18,7 +19,7 @@ pub struct JoinOptions {
     /// The orchestrator, as https://HOST:PORT
     #[arg(long, value_name = "URL")]
     pub join: String,
-    /// A copy of the file `token` in the orchestrator's home
+    /// What `ebb token create NAME --role join` printed. It is needed only until the host has joined
     #[arg(long, value_name = "FILE")]
     pub token_file: PathBuf,
     /// The zone that this machine is in
@@ -45,12 +46,18 @@ impl Installation {
         let name = options.name.unwrap_or_else(machine);
         validate_name("host", &name)?;
         validate_name("zone", &options.zone)?;
-        let token_file = std::path::absolute(&options.token_file)?;
-        let urls = Client::for_url(&options.join, &token_file)?.urls()?;
+        let (token_file, dir) =
+            (std::path::absolute(&options.token_file)?, HostDir(self.home.host_dir(&name)));
+        let own = Keyring::of_host(&dir.0).ok().map(Login::Identity);
+        // A service gives the same flags at each start, and the file was erased after the first.
+        let login =
+            Credentials::read(&token_file).map(Login::Token).or_else(|error| own.clone().ok_or(error))?;
+        let is_of_another_installation = own.is_some_and(|own| own.installation() != login.installation());
+        let token_file = matches!(login, Login::Token(_)).then_some(token_file);
+        let urls = Client::for_url_with(&options.join, login, None)?.urls()?;
         let ip = options.advertise.map_or_else(|| route_to(urls[0].trim_start_matches("https://")), Ok)?;
         let url = urls.join(",");
 
-        let dir = HostDir(self.home.host_dir(&name));
         files::create_private_dir(&dir.0)?;
         ensure!(files::lock_soon(&dir.lock())?.is_some(), "the agent of host {name} is already running");
         let marker = dir.0.join(TAKE_OVER);
@@ -58,9 +65,7 @@ impl Installation {
             true => files::write_json(&marker, &())?,
             false => drop(std::fs::remove_file(marker)),
         }
-        let token_of = |file: &Path| Credentials::read(file).ok();
-        let old = files::read_json::<Settings>(&dir.settings()).ok();
-        if old.is_some_and(|old| token_of(&old.token_file) != token_of(&token_file)) {
+        if is_of_another_installation {
             ControllerList::in_folder(&dir.0).write(&[])?;
         }
         let JoinOptions { zone, ports, .. } = options;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use ebb_api::{Client, ControllerList, ControllerLog, Error, ErrorKind, Home};
+use ebb_api::{Client, ControllerList, ControllerLog, Error, ErrorKind, Home, Login};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -42,7 +42,7 @@ impl Installation {
             let named = logs.values().flat_map(|(log, _)| log.controllers.clone());
             let mut calls = JoinSet::new();
             for address in named.chain(self.home.controller_list().read()).filter(|it| asked.insert(*it)) {
-                let client = Client::for_url(&address.to_string(), &self.home.token_file())?;
+                let client = Client::for_url_with(&address.to_string(), Login::of_home(&self.home)?, None)?;
                 calls.spawn(async move {
                     Some((address, (timeout(SEARCH, client.controller_log()).await.ok()?.ok()?, client)))
                 });

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use ebb_api::{Client, Credentials, Filter, OPERATOR_POD, Objects, Watch};
+use ebb_api::{Client, Filter, OPERATOR_POD, Objects, Watch};
 use ebb_host::host_dir::{HELD_DOWN, HostDir};
 use ebb_host::memory::Memory;
 use ebb_host::process::{Found, Process, Role};
 use ebb_host::{FORMAT, Layout, PortRange, Settings, Setup, files, gateway, limits};
+use ebb_tls::Identity;
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -42,7 +43,7 @@ pub struct UpOptions {
     /// Make this machine one more controller of the installation at https://HOST:PORT
     #[arg(long, value_name = "URL", requires = "token_file", conflicts_with = "controllers")]
     pub join: Option<String>,
-    /// With --join, a copy of the file `token` in that installation's home
+    /// With --join, an admin's token file, such as `token` in that installation's home
     #[arg(long, value_name = "FILE", requires = "join")]
     pub token_file: Option<PathBuf>,
     /// When most controllers are lost for good: go on from this one alone. Not remembered
@@ -179,8 +180,8 @@ impl Installation {
             self.home_stamp()
         };
         let setup = self.record_setup(options, !running.is_empty())?;
-        if let (Some(client), Some(token_file), Some(listen)) = (joining, &options.token_file, setup.listen) {
-            ebb_host::block_on(enlist(&self.home, &client, &Credentials::read(token_file)?, listen, &setup))?;
+        if let (Some(client), Some(listen)) = (joining, setup.listen) {
+            ebb_host::block_on(enlist(&self.home, &client, listen, &setup))?;
         }
         if setup.has_joined && !self.home.token_file().exists() {
             bail!(ebb_api::Error::refused(
@@ -219,15 +220,29 @@ impl Installation {
             agents.extend(self.start_agent(&settings, &mut running, &mut report)?.map(|it| (it, settings)));
         }
         for (agent, settings) in agents {
-            let client = settings.client(&HostDir(self.home.host_dir(&settings.name)).settings())?;
-            report.url = client.url()?;
-            ebb_host::block_on(async {
-                self.await_ready(&mut client.watch(Filter::All), &[agent], 0).await
+            report.url = ebb_host::block_on(async {
+                let client = self.await_identity(&settings, &agent).await?;
+                self.await_ready(&mut client.watch(Filter::All), &[agent], 0).await?;
+                Ok(client.url()?)
             })?;
             zones.insert(settings.zone);
             (report.hosts, report.zones) = (report.hosts + 1, zones.len());
         }
         Ok(report)
+    }
+
+    /// The agent may first have to get its certificates, or renew them.
+    async fn await_identity(&self, settings: &Settings, agent: &Awaited) -> Result<Client> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            if let Ok(client) = settings.client(&HostDir(self.home.host_dir(&settings.name)).settings())
+                && !client.ping().await.is_err_and(|error| error.kind == ebb_api::ErrorKind::Unauthorized)
+            {
+                return Ok(client);
+            }
+            agent.check(&format!("the agent of host {}", agent.name), deadline)?;
+            sleep(25 * POLL).await;
+        }
     }
 
     /// A further controller has no hosts, and listens where the others can reach it: on their port, if that is free.
@@ -288,7 +303,7 @@ impl Installation {
             )
         };
         // It serves from what it remembers, even if too few controllers are up to elect a leader.
-        if !self.home.controller_list().read().is_empty() && self.home.token_file().exists() {
+        if !self.home.controller_list().read().is_empty() && Identity::file_in(self.home.root()).exists() {
             start_endpoint()?;
         }
         let (client, controllers) =
@@ -300,7 +315,7 @@ impl Installation {
         let old_lease = if has_operator { 0 } else { watch.objects().lease.number };
 
         start_endpoint()?;
-        let (joined, own) = (self.joined_hosts()?, setup.agents(&self.home));
+        let (joined, own) = (self.joined_hosts()?, setup.agents());
         // A service that repeats `ebb up` has flags, and leaves those agents to services of their own.
         let is_due = |host: &&Settings| !options.has_settings() || own.iter().any(|it| it.name == host.name);
         for settings in joined.iter().filter(is_due) {

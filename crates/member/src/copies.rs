@@ -2,20 +2,19 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::io;
-use std::net::Shutdown;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ebb_net::{Channel, FrameReader, FrameWriter, Gate, Handshake};
+use ebb_net::{Channel, FrameReader, FrameWriter, Gate, Handshake, Socket, Stream};
 use ebb_protocol::capacity::Purpose;
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::{CopyRequest, CopyStream, Verdict};
-use ebb_storage::{Admission, DiskCopy, Export};
+use ebb_storage::{Admission, CopySocket, DiskCopy, Export};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::task::{JoinHandle, spawn_local};
 use tracing::{debug, info};
 
@@ -112,8 +111,9 @@ async fn fetch(
     let (purpose, space, gate) = (request.purpose, member.space.clone(), gate.reversed());
     let mut limits = Limits { shard, purpose, space, reservation: None, limiter, gate };
     let import = member.feed().store_mut().import(shard);
-    let work =
-        move |stream: &mut _| import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation));
+    let work = move |stream: &mut Blocking| {
+        import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation))
+    };
     on_own_thread(stream, work).await.map_err(CopyFailure::at_receiver)?
 }
 
@@ -141,7 +141,7 @@ impl Admission for Limits {
 
 /// Sends a shard's files to the peer that asks for them, for as long as that takes. Only the peer can tell a slow
 /// copy from a dead one, and it then asks again.
-pub async fn serve(member: Rc<Member>, peer: Handshake, mut stream: TcpStream) {
+pub async fn serve(member: Rc<Member>, peer: Handshake, mut stream: Stream) {
     let request = tokio::time::timeout(REQUEST_TIMEOUT, FrameReader::new(&mut stream).next()).await;
     let Ok(Ok(wanted @ FilesWanted { shard, .. })) = request else { return };
     let (to, sender) = (peer.member, member.clone());
@@ -156,7 +156,7 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, mut stream: TcpStream) {
     member.copies.tasks.borrow_mut().insert(name, task);
 }
 
-async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: TcpStream) -> io::Result<()> {
+async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: Stream) -> io::Result<()> {
     let (mut asked, mut trimmed, mut trimmed_at) = (Instant::now(), None, Instant::now());
     loop {
         // A trim is quicker than sending another shard's rows, so time in which trims get on doesn't count as waiting.
@@ -184,12 +184,12 @@ async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: Tc
 
 /// Dropping the future ends the work's reads and writes.
 async fn on_own_thread<T: Send + 'static>(
-    stream: TcpStream,
-    work: impl FnOnce(&mut std::net::TcpStream) -> T + Send + 'static,
+    stream: Stream,
+    work: impl FnOnce(&mut Blocking) -> T + Send + 'static,
 ) -> io::Result<T> {
-    let mut stream = stream.into_std()?;
-    stream.set_nonblocking(false)?;
-    let _hang_up = HangUpOnDrop(stream.try_clone()?);
+    let mut stream = Blocking(stream.into_socket());
+    rustix::io::ioctl_fionbio(&stream, false)?;
+    let _hang_up = HangUpOnDrop(stream.0.clone());
     let (done, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("copy".into()).spawn(move || {
         let _ = rustix::process::nice(NICENESS);
@@ -198,10 +198,40 @@ async fn on_own_thread<T: Send + 'static>(
     result.await.map_err(io::Error::other)
 }
 
-struct HangUpOnDrop(std::net::TcpStream);
+struct Blocking(Socket);
+
+impl CopySocket for Blocking {
+    fn is_encrypted(&self) -> bool {
+        self.0.session.is_some()
+    }
+}
+
+impl AsFd for Blocking {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Read for Blocking {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Write for Blocking {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct HangUpOnDrop(Socket);
 
 impl Drop for HangUpOnDrop {
     fn drop(&mut self) {
-        let _ = self.0.shutdown(Shutdown::Both);
+        self.0.hang_up();
     }
 }

@@ -2,12 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
-use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, Forward, Verdict};
-use ebb_net::{FrameReader, LinkSocket, NetError, frame};
+use ebb_net::{FrameReader, LinkSocket, NetError, Socket, frame};
 use ebb_resp::Request;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -72,7 +71,7 @@ impl Gateways {
     }
 }
 
-pub async fn serve(member: Rc<Member>, socket: OwnedFd) {
+pub async fn serve(member: Rc<Member>, socket: Socket) {
     let Ok(socket) = LinkSocket::new(socket) else { return };
     let gateways = &member.gateways;
     gateways.last_link.update(|last| last + 1);

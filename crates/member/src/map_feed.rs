@@ -9,7 +9,7 @@ use std::time::Duration;
 use ebb_gateway::server::view::{
     CHECK_IN_EVERY, KeyCount, LONGEST_POLL, MemberView, News, Presence, Question, View, Welcome,
 };
-use ebb_net::{Handshake, NetError};
+use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::control::Report;
 use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
@@ -19,7 +19,6 @@ use ebb_protocol::waits::SlowPart;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::Routing;
 use ebb_resp::old_receipt_key;
-use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 use tokio::task::coop::consume_budget;
 use tokio::time::{sleep, timeout};
@@ -100,7 +99,7 @@ pub async fn watch_gateway(member: Rc<Member>) {
     }
 }
 
-pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) -> Result<(), NetError> {
+pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(), NetError> {
     let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
     let mut changed = member.map_feed.changed.subscribe();
     changed.mark_changed();

@@ -67,7 +67,7 @@ impl Member {
             map_version: note::map_version(&launch).read(),
         });
         Self {
-            endpoint: Endpoint::for_member(&launch, boot),
+            endpoint: control.endpoint().clone(),
             control,
             map_feed: MapFeed::default(),
             node: RefCell::new(core),

@@ -3,10 +3,9 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use ebb_net::{FrameWriter, Handshake};
+use ebb_net::{FrameWriter, Handshake, Stream};
 use ebb_protocol::metrics::{Copies, Histogram, MemberMetrics, Requests};
 use ebb_protocol::store::Store;
-use tokio::net::TcpStream;
 
 use crate::member::Member;
 
@@ -31,7 +30,7 @@ impl DiskMeter {
     }
 }
 
-pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) {
+pub async fn serve(member: &Member, peer: Handshake, stream: Stream) {
     // Whoever hangs up has stopped wanting them.
     let _ = FrameWriter::new(stream, member.endpoint.gate(peer.member)).send(&read(member)).await;
 }

@@ -3,12 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_net::leader::SUSPICION;
-use ebb_net::{Channel, FrameReader, Handshake, LinkSocket, NetError, frame};
+use ebb_net::{Channel, FrameReader, Handshake, LinkSocket, NetError, Socket, frame};
 use ebb_protocol::map::Peer;
 use ebb_protocol::{BootId, MemberId};
 use ebb_replication::{Message, Routing};
@@ -134,7 +133,7 @@ async fn dial(member: Rc<Member>, to: MemberId, address: SocketAddr, link: Rc<Li
 }
 
 /// Takes a connection that a peer made.
-pub async fn serve(member: Rc<Member>, peer: Handshake, socket: OwnedFd) {
+pub async fn serve(member: Rc<Member>, peer: Handshake, socket: Socket) {
     let link = Rc::new(Link::default());
     let id = peer.member;
     {
@@ -153,7 +152,7 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, socket: OwnedFd) {
     member.peers.remove(id, &link);
 }
 
-async fn converse(member: &Member, peer: Handshake, socket: OwnedFd, link: &Link) {
+async fn converse(member: &Member, peer: Handshake, socket: Socket, link: &Link) {
     link.boot.set(Some(peer.boot));
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED.as_millis() as u32);
     let Ok(socket) = LinkSocket::new(socket) else { return };

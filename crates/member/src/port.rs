@@ -5,17 +5,17 @@
 
 use std::cell::OnceCell;
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
 use ebb_net::leader::PULSE_INTERVAL;
-use ebb_net::{Channel, Handshake, LocalListener, MAGIC, Place, Unauthenticated, relay};
+use ebb_net::{Channel, Handshake, LocalListener, MAGIC, NetError, Place, Stream, Unauthenticated, relay};
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::recovery::Survey;
+use ebb_tls::Keyring;
 use rustix::net::sockopt;
-use tokio::net::{TcpListener, TcpStream, UnixStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
@@ -37,13 +37,14 @@ struct Port {
 
 pub async fn listen(member: Rc<Member>, listener: TcpListener) {
     let revocations = Mutex::new(Revocations::open(&member));
-    // Before the first welcome, after which a peer looks for it.
-    match LocalListener::bind(member.launch.address) {
-        Ok(local) => drop(spawn_local(listen_locally(member.clone(), local))),
-        Err(error) => warn!("peers on this machine will use TCP, as no Unix socket can be made: {error}"),
-    }
+    spawn_local(member.endpoint.keyring().clone().keep_current());
     let (port, unauthenticated) =
         (Rc::new(Port { member, clients: OnceCell::new(), revocations }), Unauthenticated::default());
+    // Before the first connection is taken, after which a peer looks for it.
+    match LocalListener::bind(port.member.launch.address) {
+        Ok(local) => drop(spawn_local(listen_locally(port.clone(), local))),
+        Err(error) => warn!("peers on this machine will use TCP, as no Unix socket can be made: {error}"),
+    }
     loop {
         match listener.accept().await {
             Ok((stream, peer)) => {
@@ -56,25 +57,16 @@ pub async fn listen(member: Rc<Member>, listener: TcpListener) {
     }
 }
 
-async fn listen_locally(member: Rc<Member>, listener: LocalListener) {
+async fn listen_locally(port: Rc<Port>, listener: LocalListener) {
     let unauthenticated = Unauthenticated::default();
-    let greet = |member: Rc<Member>, stream: UnixStream, place: Place| async move {
-        match place.hold(member.endpoint.accept_local(stream)).await {
-            Some(Ok((peer, socket))) => {
-                drop(place);
-                serve_link(member, peer, socket).await;
-            }
-            Some(Err(error)) => debug!("refused a peer: {error}"),
-            None => {}
-        }
-    };
     loop {
         match listener.accept().await {
-            Ok(stream) => drop(spawn_local(greet(
-                member.clone(),
-                stream,
-                unauthenticated.enter(member.launch.address.ip()),
-            ))),
+            Ok(stream) => {
+                let (port, place) = (port.clone(), unauthenticated.enter(port.member.launch.address.ip()));
+                spawn_local(async move {
+                    port.serve_peer(place, port.member.endpoint.accept_local(stream)).await
+                });
+            }
             Err(error) => back_off(error).await,
         }
         yield_now().await;
@@ -84,14 +76,6 @@ async fn listen_locally(member: Rc<Member>, listener: LocalListener) {
 async fn back_off(error: std::io::Error) {
     warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
     sleep(Duration::from_millis(100)).await;
-}
-
-async fn serve_link(member: Rc<Member>, peer: Handshake, socket: OwnedFd) {
-    match peer.channel {
-        Channel::Shard => peers::serve(member, peer, socket).await,
-        Channel::Gateway => gateways::serve(member, socket).await,
-        channel => debug!("refused a peer: {channel:?} is served only over TCP"),
-    }
 }
 
 impl Port {
@@ -108,19 +92,24 @@ impl Port {
             }
             return;
         }
+        self.serve_peer(place, self.member.endpoint.accept(stream)).await;
+    }
+
+    async fn serve_peer(
+        &self,
+        place: Place,
+        handshake: impl Future<Output = Result<(Handshake, Stream), NetError>>,
+    ) {
         let member = self.member.clone();
-        let (peer, stream) = match place.hold(member.endpoint.accept(stream)).await {
+        let (peer, stream) = match place.hold(handshake).await {
             Some(Ok(accepted)) => accepted,
             Some(Err(error)) => return debug!("refused a peer: {error}"),
             None => return,
         };
         drop(place);
         match peer.channel {
-            Channel::Shard | Channel::Gateway => {
-                if let Ok(stream) = stream.into_std() {
-                    serve_link(member, peer, stream.into()).await;
-                }
-            }
+            Channel::Shard => peers::serve(member, peer, stream.into_socket()).await,
+            Channel::Gateway => gateways::serve(member, stream.into_socket()).await,
             Channel::Copy => copies::serve(member, peer, stream).await,
             Channel::Backup => drop(Box::pin(crate::backup::serve(member, peer, stream)).await),
             Channel::Relay => {
@@ -143,7 +132,7 @@ impl Port {
         let clients = match self.clients.get() {
             Some(clients) => clients,
             None => {
-                let started = start_gateway(&self.member.launch)?;
+                let started = start_gateway(&self.member.launch, self.member.endpoint.keyring())?;
                 self.clients.get_or_init(|| started)
             }
         };
@@ -151,7 +140,7 @@ impl Port {
     }
 }
 
-fn start_gateway(launch: &MemberLaunch) -> std::io::Result<Service> {
+fn start_gateway(launch: &MemberLaunch, keyring: &Keyring) -> std::io::Result<Service> {
     let access = Access {
         cluster: launch.cluster,
         password: launch.password.clone(),
@@ -162,7 +151,7 @@ fn start_gateway(launch: &MemberLaunch) -> std::io::Result<Service> {
         local: [launch.member].into(),
         endpoint: None,
     };
-    Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume)?.serve(
+    Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume, keyring)?.serve(
         access,
         Entrance::adopting(launch.address),
         members,

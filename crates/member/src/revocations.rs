@@ -5,10 +5,9 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use ebb_files::BlockFormat;
-use ebb_net::{Handshake, NetError};
+use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::Time;
 use ebb_protocol::lease::Revoked;
-use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tracing::warn;
 
@@ -57,7 +56,7 @@ pub async fn serve(
     member: &Member,
     revocations: &tokio::sync::Mutex<Revocations>,
     peer: Handshake,
-    stream: TcpStream,
+    stream: Stream,
 ) -> Result<(), NetError> {
     let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
     let revoked = reader.next().await?;

@@ -70,6 +70,7 @@ fn host_memory() -> u64 {
 }
 
 fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
+    let keyring = ebb_tls::Keyring::of_host(&launch.host_folder)?;
     let volume = Volume::lock(&launch.volume)?;
     let launch = MemberLaunch { volume: ".".into(), ..launch };
     huge_pages::suit_folder(&volume.data);
@@ -85,7 +86,7 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     runtime.enable_all().on_thread_park(move || lingering.linger());
     runtime.build_local(LocalOptions::default())?.block_on(async {
         let listener = inherited_listener().context("standard input is not a listening socket")?;
-        let (control, events) = ControlPlane::start(&launch, boot, store.disk_id());
+        let (control, events) = ControlPlane::start(&launch, boot, store.disk_id(), &keyring);
         let member = Rc::new(Member::new(launch, boot, store, control, wake));
         crate::backup::resume_keeping(&member);
         spawn_local(control::converse(member.clone(), events));

@@ -8,6 +8,7 @@ use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpe
 use ebb_protocol::launch::Directory;
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, lineage};
+use ebb_tls::Keyring;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -112,9 +113,9 @@ pub struct AdminClient {
 }
 
 impl AdminClient {
-    pub fn new(cluster: ClusterId, peer_key: &str, directory: Directory) -> Self {
+    pub fn new(cluster: ClusterId, peer_key: &str, keyring: &Keyring, directory: Directory) -> Self {
         Self {
-            endpoint: Endpoint::new(cluster, OPERATOR, BootId(rand::random()), peer_key),
+            endpoint: Endpoint::new(cluster, OPERATOR, BootId(rand::random()), peer_key, keyring),
             directory,
             known: Whereabouts::default(),
             highest: Highest::default(),

@@ -1,22 +1,24 @@
 //! The one place where a process dials and accepts its peers.
 
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::{BootId, ClusterId, MemberId};
-use tokio::io::AsyncWriteExt;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use ebb_tls::{Established, Holder, Keyring};
+use rustix::net::SendFlags;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 
 use crate::cuts::CutsFile;
-use crate::handshake::Identity;
+use crate::hello::{Hello, Party};
 use crate::link::connect_locally;
-use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, NetError};
+use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, NetError, Socket, Stream};
 
+/// The first byte of a peer's connection, before TLS. No client begins with it.
+pub const MAGIC: u8 = 0xEB;
 /// Stands for whoever holds the peer key but isn't a member.
 pub const OPERATOR: MemberId = MemberId(0);
 /// Stands for any gateway.
@@ -27,19 +29,57 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]
 pub struct Endpoint {
-    identity: Arc<Identity>,
+    party: Arc<Party>,
+    keyring: Keyring,
     cuts: Option<Arc<CutsFile>>,
     /// Where a member listens.
     own_ip: Option<IpAddr>,
 }
 
-impl Endpoint {
-    pub fn new(cluster: ClusterId, member: MemberId, boot: BootId, peer_key: &str) -> Self {
-        Self { identity: Arc::new(Identity::new(cluster, member, boot, peer_key)), cuts: None, own_ip: None }
+/// A connection whose ends have yet to say hello.
+struct Opening {
+    stream: Stream,
+    /// Whom the other end's certificate names. `None` on a Unix socket.
+    certified: Option<Holder>,
+    binding: [u8; 32],
+}
+
+impl Opening {
+    fn local(stream: UnixStream) -> Result<Self, NetError> {
+        Ok(Self {
+            stream: Stream::new(Socket::plain(stream.into_std()?))?,
+            certified: None,
+            binding: [0; 32],
+        })
     }
 
-    pub fn for_member(launch: &MemberLaunch, boot: BootId) -> Self {
-        let endpoint = Self::new(launch.cluster, launch.member, boot, &launch.peer_key);
+    fn secure(
+        stream: TcpStream,
+        Established { session, peer, binding }: Established,
+    ) -> Result<Self, NetError> {
+        let certified = Some(peer.ok_or(ebb_tls::Refusal::Unknown)?);
+        Ok(Self {
+            stream: Stream::new(Socket::plain(stream.into_std()?).under(session))?,
+            certified,
+            binding,
+        })
+    }
+}
+
+impl Endpoint {
+    pub fn new(
+        cluster: ClusterId,
+        member: MemberId,
+        boot: BootId,
+        peer_key: &str,
+        keyring: &Keyring,
+    ) -> Self {
+        let party = Arc::new(Party::new(cluster, member, boot, peer_key));
+        Self { party, keyring: keyring.clone(), cuts: None, own_ip: None }
+    }
+
+    pub fn for_member(launch: &MemberLaunch, boot: BootId, keyring: &Keyring) -> Self {
+        let endpoint = Self::new(launch.cluster, launch.member, boot, &launch.peer_key, keyring);
         endpoint.with_cuts_beside(&launch.directory).only_from(launch.address.ip())
     }
 
@@ -54,7 +94,11 @@ impl Endpoint {
     }
 
     pub fn member(&self) -> MemberId {
-        self.identity.member
+        self.party.member
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     /// Connects, and fails unless that very member of this cluster listens there. Gives up in 3 s.
@@ -63,43 +107,95 @@ impl Endpoint {
         member: MemberId,
         address: SocketAddr,
         channel: Channel,
-    ) -> Result<(Handshake, TcpStream), NetError> {
+    ) -> Result<(Handshake, Stream), NetError> {
         in_time(async {
             self.gate(member).opened().await;
+            if let Some(link) = self.dial_locally(member, address, channel).await {
+                return Ok(link);
+            }
             let mut stream = self.connect(address).await?;
-            Ok((self.identity.introduce(&mut stream, member, channel).await?, stream))
+            if channel.may_be_local()
+                && (address.ip().is_loopback() || address.ip() == stream.local_addr()?.ip())
+            {
+                // The port outlives its member, which may not have started yet. Once it has, it closes this connection.
+                stream.shutdown().await?;
+                let _ = stream.read_u8().await;
+                if let Some(link) = self.dial_locally(member, address, channel).await {
+                    return Ok(link);
+                }
+                stream = self.connect(address).await?;
+            }
+            rustix::net::send(&stream, &[MAGIC], SendFlags::MORE | SendFlags::NOSIGNAL)
+                .map_err(std::io::Error::from)?;
+            let established = ebb_tls::connect(&mut stream, &self.keyring.current().to_peers).await?;
+            self.introduce(Opening::secure(stream, established)?, member, channel).await
         })
         .await
     }
 
-    /// The same for a [`LinkSocket`](crate::LinkSocket), which is a Unix socket if the member is on this machine.
+    /// The same, for a caller that watches the socket itself.
     pub async fn dial_link(
         &self,
         member: MemberId,
         address: SocketAddr,
         channel: Channel,
-    ) -> Result<(Handshake, OwnedFd), NetError> {
-        let dial_locally = || async {
-            let mut stream = connect_locally(address).await?;
-            self.check_own_address()?;
-            let peer = self.identity.introduce(&mut stream, member, channel).await?;
-            Ok::<_, NetError>((peer, stream.into_std()?.into()))
-        };
-        in_time(async {
-            self.gate(member).opened().await;
-            if let Ok(link) = dial_locally().await {
-                return Ok(link);
-            }
-            let mut stream = self.connect(address).await?;
-            let (peer, confirmation) = self.identity.greet(&mut stream, member, channel).await?;
-            // The port outlives its member, which may only now have started.
-            if let Ok(link) = dial_locally().await {
-                return Ok(link);
-            }
-            stream.write_all(&confirmation).await?;
-            Ok((peer, stream.into_std()?.into()))
-        })
-        .await
+    ) -> Result<(Handshake, Socket), NetError> {
+        self.dial(member, address, channel).await.map(|(peer, stream)| (peer, stream.into_socket()))
+    }
+
+    async fn dial_locally(
+        &self,
+        member: MemberId,
+        address: SocketAddr,
+        channel: Channel,
+    ) -> Option<(Handshake, Stream)> {
+        let stream = channel.may_be_local().then(|| connect_locally(address))?.await.ok()?;
+        self.check_own_address().ok()?;
+        self.keyring.current();
+        self.introduce(Opening::local(stream).ok()?, member, channel).await.ok()
+    }
+
+    async fn introduce(
+        &self,
+        mut opening: Opening,
+        member: MemberId,
+        channel: Channel,
+    ) -> Result<(Handshake, Stream), NetError> {
+        self.say_hello(&mut opening, member, channel).await?;
+        match self.hear_hello(&mut opening).await? {
+            peer if peer.member == member => Ok((peer, opening.stream)),
+            _ => Err(NetError::Refused("the peer is another member")),
+        }
+    }
+
+    async fn welcome(&self, mut opening: Opening) -> Result<(Handshake, Stream), NetError> {
+        let peer = self.hear_hello(&mut opening).await?;
+        let gate = self.gate(peer.member);
+        gate.reversed().opened().await;
+        gate.opened().await;
+        self.say_hello(&mut opening, peer.member, peer.channel).await?;
+        Ok((peer, opening.stream))
+    }
+
+    async fn say_hello(&self, opening: &mut Opening, to: MemberId, channel: Channel) -> Result<(), NetError> {
+        let holder = self.keyring.last().identity.certificates.holder.clone();
+        self.party.hello(to, channel, holder, &opening.binding).send(&mut opening.stream).await
+    }
+
+    async fn hear_hello(&self, opening: &mut Opening) -> Result<Handshake, NetError> {
+        let hello = Hello::receive(&mut opening.stream).await?;
+        self.party.check(&hello, &opening.binding)?;
+        let holder = opening.certified.as_ref().unwrap_or(&hello.holder).clone();
+        self.keyring.admit(holder, &opening.stream.clone().into_socket().descriptor)?;
+        Ok(hello.sender())
+    }
+
+    /// Connects to another gateway, at its clients' port.
+    pub async fn dial_gateway(&self, address: SocketAddr) -> Result<Stream, NetError> {
+        let (mut stream, configs) = (self.connect(address).await?, self.keyring.current());
+        let established = ebb_tls::connect(&mut stream, &configs.to_peers).await?;
+        established.peer.iter().try_for_each(|holder| configs.identity.trust.check(holder))?;
+        Ok(Opening::secure(stream, established)?.stream)
     }
 
     async fn connect(&self, address: SocketAddr) -> Result<TcpStream, NetError> {
@@ -120,18 +216,20 @@ impl Endpoint {
         }
     }
 
-    /// Takes a connection whose first byte, still unread, is [`MAGIC`](crate::MAGIC). Reads nothing
-    /// past the handshake. Gives up in 3 s.
-    pub async fn accept(&self, mut stream: TcpStream) -> Result<(Handshake, TcpStream), NetError> {
-        stream.set_nodelay(true)?;
-        let peer = in_time(self.identity.receive(&mut stream, |peer| self.gate(peer))).await?;
-        Ok((peer, stream))
+    /// Takes a connection whose first byte, still unread, is [`MAGIC`]. Gives up in 3 s.
+    pub async fn accept(&self, mut stream: TcpStream) -> Result<(Handshake, Stream), NetError> {
+        in_time(async {
+            stream.set_nodelay(true)?;
+            stream.read_u8().await?;
+            let established = ebb_tls::accept(&mut stream, &self.keyring.current().for_peers).await?;
+            self.welcome(Opening::secure(stream, established)?).await
+        })
+        .await
     }
 
     /// The same for a connection from a [`LocalListener`](crate::LocalListener).
-    pub async fn accept_local(&self, mut stream: UnixStream) -> Result<(Handshake, OwnedFd), NetError> {
-        let peer = in_time(self.identity.receive(&mut stream, |peer| self.gate(peer))).await?;
-        Ok((peer, stream.into_std()?.into()))
+    pub async fn accept_local(&self, stream: UnixStream) -> Result<(Handshake, Stream), NetError> {
+        in_time(self.welcome(Opening::local(stream)?)).await
     }
 
     /// The way from this process to a peer.
@@ -144,16 +242,15 @@ impl Endpoint {
         self.gate(self.member()).disk_drag()
     }
 
-    pub fn framed(
-        &self,
-        peer: MemberId,
-        stream: TcpStream,
-    ) -> (FrameReader<OwnedReadHalf>, FrameWriter<OwnedWriteHalf>) {
-        let (source, sink) = stream.into_split();
-        (FrameReader::new(source), FrameWriter::new(sink, self.gate(peer)))
+    pub fn framed(&self, peer: MemberId, stream: Stream) -> (FrameReader<Stream>, FrameWriter<Stream>) {
+        (FrameReader::new(stream.clone()), FrameWriter::new(stream, self.gate(peer)))
     }
 }
 
-pub(crate) async fn in_time<T>(handshake: impl Future<Output = Result<T, NetError>>) -> Result<T, NetError> {
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| NetError::TimedOut)?
+/// A handshake's state has several kilobytes. In a box, it doesn't stay in the task of a link that lasts.
+pub(crate) fn in_time<T>(
+    handshake: impl Future<Output = Result<T, NetError>>,
+) -> impl Future<Output = Result<T, NetError>> {
+    let handshake = Box::pin(handshake);
+    async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| NetError::TimedOut)? }
 }

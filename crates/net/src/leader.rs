@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use ebb_protocol::launch::Directory;
 use serde::{Deserialize, Serialize};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::lineage::Highest;
 use crate::search::{Contact, Search, Whereabouts};
-use crate::{Channel, Endpoint, FrameReader, FrameWriter, NetError};
+use crate::{Channel, Endpoint, FrameReader, FrameWriter, NetError, Stream};
 
 /// A leader is never quiet for longer toward a session, or toward a request that it is working on.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,8 +38,8 @@ pub enum FromLeader<T> {
 pub struct LeaderLine {
     pub term: u64,
     pub known: Whereabouts,
-    pub reader: FrameReader<OwnedReadHalf>,
-    pub writer: FrameWriter<OwnedWriteHalf>,
+    pub reader: FrameReader<Stream>,
+    pub writer: FrameWriter<Stream>,
 }
 
 type Hint = (Contact, Whereabouts, oneshot::Sender<bool>);
@@ -127,7 +126,7 @@ pub enum Heard<T> {
 /// Waits for the leader's next word, and keeps `known` current. A leader that goes quiet is given up
 /// only for a newer one, or after a long time, so a busy machine doesn't cost a session.
 pub async fn listen<T, F>(
-    reader: &mut FrameReader<OwnedReadHalf>,
+    reader: &mut FrameReader<Stream>,
     known: &mut Whereabouts,
     find_newer: impl Fn(Whereabouts) -> F,
 ) -> Heard<T>

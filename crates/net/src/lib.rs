@@ -1,4 +1,4 @@
-//! Authenticated, framed connections between a cluster's processes.
+//! Encrypted, framed connections between a cluster's processes.
 //!
 //! Each process has one [`Endpoint`], through which it dials and accepts. A member has one port for
 //! clients and peers: a connection whose first byte is [`MAGIC`] belongs to [`Endpoint::accept`].
@@ -7,7 +7,7 @@ pub mod admin;
 pub mod cuts;
 mod endpoint;
 pub mod frame;
-mod handshake;
+mod hello;
 mod keepalive;
 pub mod leader;
 pub mod lineage;
@@ -15,16 +15,18 @@ mod link;
 mod occupants;
 pub mod relay;
 pub mod search;
+mod socket;
 mod stopwatch;
 mod unauthenticated;
 
 pub use cuts::Gate;
-pub use endpoint::{Endpoint, GATEWAY, OPERATOR};
+pub use endpoint::{Endpoint, GATEWAY, MAGIC, OPERATOR};
 pub use frame::{FrameError, FrameReader, FrameWriter};
-pub use handshake::{Channel, Handshake, MAGIC};
+pub use hello::{Channel, Handshake};
 pub use keepalive::keep_alive;
 pub use link::{LinkSocket, LocalListener};
 pub use occupants::{Occupants, open_file_limit};
+pub use socket::{Socket, Stream};
 pub use stopwatch::Stopwatch;
 pub use unauthenticated::{Place, Unauthenticated};
 
@@ -38,10 +40,14 @@ pub enum NetError {
     Closed,
     #[error("the peer didn't answer in time")]
     TimedOut,
-    #[error("the peer hung up in the handshake: it may be another member, or have another key or version")]
+    #[error(
+        "the peer hung up in the handshake: it may be another member or version, or this host was forgotten"
+    )]
     Declined,
     #[error("handshake refused: {0}")]
     Refused(&'static str),
+    #[error(transparent)]
+    Distrusted(#[from] ebb_tls::Refusal),
 }
 
 #[cfg(test)]

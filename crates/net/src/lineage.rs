@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::{Lineage, MemberId};
-use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::search::Contact;
-use crate::{Channel, Endpoint, NetError};
+use crate::{Channel, Endpoint, NetError, Stream};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -43,12 +42,7 @@ impl Highest {
     }
 
     /// Either end of [`Channel::Lineage`].
-    pub async fn exchange(
-        self,
-        endpoint: Endpoint,
-        peer: MemberId,
-        stream: TcpStream,
-    ) -> Result<(), NetError> {
+    pub async fn exchange(self, endpoint: Endpoint, peer: MemberId, stream: Stream) -> Result<(), NetError> {
         let (mut reader, mut writer) = endpoint.framed(peer, stream);
         let exchange = async {
             writer.send(&self.get()).await?;

@@ -5,16 +5,17 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use rustix::net::{RecvFlags, SendFlags, sockopt};
+use rustix::net::sockopt;
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::timeout;
+
+use crate::socket::{Socket, poll_read, watch};
 
 /// About what TCP's buffer grows to. A Unix socket's doesn't grow by itself.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -58,16 +59,10 @@ impl LocalListener {
 ///
 /// It is watched for room only while it is full. A Unix socket reports room each time that the other end reads, which
 /// would wake the sender for nothing.
-pub struct LinkSocket(AsyncFd<OwnedFd>);
-
-#[allow(unsafe_code)]
-fn watch(socket: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
-    // SAFETY: an owned descriptor stays open, and the same, until it is dropped.
-    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
-}
+pub struct LinkSocket(AsyncFd<Socket>);
 
 impl LinkSocket {
-    pub fn new(socket: OwnedFd) -> io::Result<Self> {
+    pub fn new(socket: Socket) -> io::Result<Self> {
         watch(socket, Interest::READABLE).map(Self)
     }
 
@@ -80,18 +75,19 @@ impl LinkSocket {
     pub async fn send_from(&self, bytes: &mut impl bytes::Buf, patience: Duration) -> io::Result<()> {
         let mut has_timed_out = false;
         while bytes.has_remaining() {
-            match rustix::net::send(&self.0, bytes.chunk(), SendFlags::NOSIGNAL) {
+            match self.0.get_ref().send(bytes.chunk()) {
                 Ok(count) => {
                     bytes.advance(count);
                     has_timed_out = false;
                 }
-                Err(rustix::io::Errno::AGAIN) if has_timed_out => return Err(ErrorKind::TimedOut.into()),
-                Err(rustix::io::Errno::AGAIN) => {
-                    let watched = watch(self.0.get_ref().try_clone()?, Interest::WRITABLE)?;
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+                Err(_) if has_timed_out => return Err(ErrorKind::TimedOut.into()),
+                Err(_) => {
+                    let watched =
+                        watch(Socket::plain(self.0.get_ref().descriptor.try_clone()?), Interest::WRITABLE)?;
                     // Room is reported only once there is much of it, so a slow reader gets one more try.
                     has_timed_out = timeout(patience, watched.writable()).await.ok().transpose()?.is_none();
                 }
-                Err(error) => return Err(error.into()),
             }
         }
         Ok(())
@@ -100,28 +96,6 @@ impl LinkSocket {
 
 impl AsyncRead for &LinkSocket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        loop {
-            let mut readiness = ready!(self.0.poll_read_ready(context))?;
-            let room = buffer.remaining();
-            #[allow(unsafe_code)]
-            // SAFETY: `recv` only writes to the bytes, and says how many it wrote.
-            let received = unsafe {
-                rustix::net::recv(&self.0, buffer.unfilled_mut(), RecvFlags::empty())
-                    .map(|(_, count)| count)
-                    .inspect(|&count| buffer.assume_init(count))
-            };
-            match received {
-                Ok(count) => {
-                    // A short read emptied the socket, so the system call that would say so can be saved.
-                    if 0 < count && count < room {
-                        readiness.clear_ready();
-                    }
-                    buffer.advance(count);
-                    return Poll::Ready(Ok(()));
-                }
-                Err(rustix::io::Errno::AGAIN) => readiness.clear_ready(),
-                Err(error) => return Poll::Ready(Err(error.into())),
-            }
-        }
+        poll_read(&self.0, context, buffer)
     }
 }

@@ -1,81 +1,84 @@
 //! Who gets a connection, over real sockets.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use ebb_net::cuts::{Cut, Cuts};
-use ebb_net::{Channel, Endpoint, Handshake, MAGIC, NetError};
+use ebb_net::{Channel, Endpoint, Handshake, NetError, Stream};
 use ebb_protocol::{BootId, ClusterId, MemberId};
+use ebb_tls::{Authority, Keyring};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 
+static AUTHORITY: LazyLock<Authority> = LazyLock::new(|| Authority::new(1, ebb_tls::now()));
 const DIALLER: MemberId = MemberId(1);
 const ACCEPTOR: MemberId = MemberId(2);
 
-type Outcome = Result<(Handshake, TcpStream), NetError>;
+type Outcome = Result<(Handshake, Stream), NetError>;
 
 fn endpoint(cluster: u64, member: MemberId, key: &str) -> Endpoint {
-    Endpoint::new(ClusterId(cluster), member, BootId(u64::from(member.0) * 11), key)
+    Endpoint::new(ClusterId(cluster), member, BootId(u64::from(member.0) * 11), key, &AUTHORITY.keyring("a"))
 }
 
 async fn connect(dialler: &Endpoint, wanted: MemberId) -> (Outcome, Outcome) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let accept = async { endpoint(7, ACCEPTOR, "key").accept(listener.accept().await?.0).await };
-    tokio::join!(dialler.dial(wanted, listener.local_addr().unwrap(), Channel::Copy), accept)
+    connect_to(&endpoint(7, ACCEPTOR, "key"), dialler, wanted).await
 }
 
-/// Sends these bytes and no more, and returns what the acceptor said before it refused.
-async fn answer_to(bytes: &[u8]) -> Vec<u8> {
+async fn connect_to(acceptor: &Endpoint, dialler: &Endpoint, wanted: MemberId) -> (Outcome, Outcome) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    stream.write_all(bytes).await.unwrap();
-    stream.shutdown().await.unwrap();
-    assert!(endpoint(7, ACCEPTOR, "key").accept(listener.accept().await.unwrap().0).await.is_err());
-    let mut answer = Vec::new();
-    stream.read_to_end(&mut answer).await.ok();
-    answer
-}
-
-async fn hello_of(dialler: &Endpoint, wanted: MemberId) -> Vec<u8> {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let record = async {
-        let mut hello = vec![0; 77];
-        listener.accept().await.unwrap().0.read_exact(&mut hello).await.unwrap();
-        hello
-    };
-    tokio::join!(dialler.dial(wanted, listener.local_addr().unwrap(), Channel::Admin), record).1
+    let accept = async { acceptor.accept(listener.accept().await?.0).await };
+    tokio::join!(dialler.dial(wanted, listener.local_addr().unwrap(), Channel::Raft), accept)
 }
 
 #[tokio::test]
 async fn each_side_learns_who_the_other_is_and_the_next_byte_stays_unread() {
     let (dialled, accepted) = connect(&endpoint(7, DIALLER, "key"), ACCEPTOR).await;
     let ((acceptor, mut near), (dialler, mut far)) = (dialled.unwrap(), accepted.unwrap());
-    assert_eq!(acceptor, Handshake { member: ACCEPTOR, boot: BootId(22), channel: Channel::Copy });
-    assert_eq!(dialler, Handshake { member: DIALLER, boot: BootId(11), channel: Channel::Copy });
+    assert_eq!(acceptor, Handshake { member: ACCEPTOR, boot: BootId(22), channel: Channel::Raft });
+    assert_eq!(dialler, Handshake { member: DIALLER, boot: BootId(11), channel: Channel::Raft });
     near.write_u8(42).await.unwrap();
     assert_eq!(far.read_u8().await.unwrap(), 42);
 }
 
 #[tokio::test]
-async fn a_wrong_key_cluster_or_member_gets_not_one_byte() {
+async fn a_wrong_key_cluster_or_member_gets_no_answer_to_its_hello() {
     for (cluster, key, wanted) in [(7, "other key", ACCEPTOR), (8, "key", ACCEPTOR), (7, "key", MemberId(3))]
     {
-        let dialler = endpoint(cluster, DIALLER, key);
-        assert!(matches!(
-            connect(&dialler, wanted).await,
-            (Err(NetError::Declined), Err(NetError::Refused(_)))
-        ));
-        assert_eq!(answer_to(&hello_of(&dialler, wanted).await).await, b"");
+        let outcomes = connect(&endpoint(cluster, DIALLER, key), wanted).await;
+        assert!(matches!(outcomes, (Err(NetError::Declined), Err(NetError::Refused(_)))));
     }
-    assert_eq!(answer_to(&[MAGIC; 4096]).await, b"");
-    assert_eq!(answer_to(&[MAGIC]).await, b"");
 }
 
 #[tokio::test]
-async fn a_repeated_hello_is_challenged_afresh_and_gets_no_connection() {
-    let hello = hello_of(&endpoint(7, DIALLER, "key"), ACCEPTOR).await;
-    let replay = [&hello[..], &hello[hello.len() - 32..]].concat();
-    assert_ne!(answer_to(&replay).await, answer_to(&replay).await);
+async fn the_clusters_key_opens_nothing_with_another_authoritys_certificate() {
+    let keyring = Authority::new(1, ebb_tls::now()).keyring("a");
+    let stranger = |member| Endpoint::new(ClusterId(7), member, BootId(1), "key", &keyring);
+    assert!(matches!(connect(&stranger(DIALLER), ACCEPTOR).await, (Err(_), Err(_))));
+    assert!(matches!(
+        connect_to(&stranger(ACCEPTOR), &endpoint(7, DIALLER, "key"), ACCEPTOR).await,
+        (Err(_), Err(_))
+    ));
+}
+
+#[tokio::test]
+async fn a_forgotten_host_loses_its_links_and_gets_no_more_in_either_direction() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut identity = AUTHORITY.keyring("b").last().identity.clone();
+    identity.write(folder.path()).unwrap();
+    let keyring = Keyring::of_controller(folder.path()).unwrap();
+    let (staying, forgotten) =
+        (Endpoint::new(ClusterId(7), ACCEPTOR, BootId(1), "key", &keyring), endpoint(7, DIALLER, "key"));
+    let (dialled, _accepted) = connect_to(&staying, &forgotten, ACCEPTOR).await;
+
+    identity.trust.generations.insert("a".into(), 1);
+    identity.write(folder.path()).unwrap();
+    assert!(matches!(
+        connect_to(&staying, &forgotten, ACCEPTOR).await,
+        (Err(_), Err(NetError::Distrusted(_)))
+    ));
+    assert!(matches!(connect_to(&forgotten, &staying, DIALLER).await.0, Err(NetError::Distrusted(_))));
+    assert!(dialled.unwrap().1.read_u8().await.is_err());
 }
 
 #[tokio::test]

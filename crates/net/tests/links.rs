@@ -2,19 +2,21 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use ebb_net::{Channel, Endpoint, LinkSocket, LocalListener};
+use ebb_net::{Channel, Endpoint, LinkSocket, LocalListener, MAGIC, Socket};
 use ebb_protocol::{BootId, ClusterId, MemberId};
+use ebb_tls::{Authority, Keyring};
 use rustix::net::{AddressFamily, sockopt};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
+static KEYRING: LazyLock<Keyring> = LazyLock::new(|| Authority::new(1, ebb_tls::now()).keyring("a"));
 const ACCEPTOR: MemberId = MemberId(2);
 
 fn endpoint(member: MemberId, key: &str) -> Endpoint {
-    Endpoint::new(ClusterId(7), member, BootId(1), key)
+    Endpoint::new(ClusterId(7), member, BootId(1), key, &KEYRING)
 }
 
 async fn port() -> (TcpListener, SocketAddr) {
@@ -23,22 +25,27 @@ async fn port() -> (TcpListener, SocketAddr) {
     (listener, address)
 }
 
-async fn dial(address: SocketAddr) -> OwnedFd {
+async fn dial(address: SocketAddr) -> Socket {
     endpoint(MemberId(1), "key").dial_link(ACCEPTOR, address, Channel::Shard).await.unwrap().1
 }
 
-async fn accept(listener: &TcpListener) -> Option<OwnedFd> {
-    let (_, stream) = endpoint(ACCEPTOR, "key").accept(listener.accept().await.unwrap().0).await.ok()?;
-    Some(stream.into_std().unwrap().into())
+async fn accept(listener: &TcpListener) -> Option<Socket> {
+    loop {
+        let (stream, mut first) = (listener.accept().await.unwrap().0, [0]);
+        if stream.peek(&mut first).await.is_ok() && first == [MAGIC] {
+            return Some(endpoint(ACCEPTOR, "key").accept(stream).await.ok()?.1.into_socket());
+        }
+    }
 }
 
-async fn accept_locally(listener: &LocalListener, key: &str) -> Option<OwnedFd> {
-    Some(endpoint(ACCEPTOR, key).accept_local(listener.accept().await.unwrap()).await.ok()?.1)
+async fn accept_locally(listener: &LocalListener, key: &str) -> Option<Socket> {
+    Some(endpoint(ACCEPTOR, key).accept_local(listener.accept().await.unwrap()).await.ok()?.1.into_socket())
 }
 
 /// Sends more than the socket's buffers hold, first with a reader and then with none.
-async fn exercise(near: OwnedFd, far: OwnedFd, family: AddressFamily) {
+async fn exercise(near: Socket, far: Socket, family: AddressFamily) {
     assert_eq!(sockopt::socket_domain(&near), Ok(family));
+    assert_eq!(near.session.is_some(), family == AddressFamily::INET);
     let [near, far] = [near, far].map(|socket| LinkSocket::new(socket).unwrap());
     let sent = Vec::from_iter((0..32 << 20).map(|place: u32| (place % 251) as u8));
     let (mut received, mut reader) = (vec![0; sent.len()], &far);
@@ -64,11 +71,12 @@ async fn so_is_one_that_starts_while_the_dial_waits_at_its_port() {
     let (port, address) = port().await;
     let start_late = async {
         let waiting = port.accept().await.unwrap().0;
-        let (local, member) = (LocalListener::bind(address).unwrap(), endpoint(ACCEPTOR, "key"));
-        tokio::join!(member.accept(waiting), accept_locally(&local, "key"))
+        let local = LocalListener::bind(address).unwrap();
+        assert_eq!(waiting.peek(&mut [0]).await.unwrap(), 0, "no handshake is spent on it");
+        drop(waiting);
+        accept_locally(&local, "key").await
     };
-    let (near, (over_tcp, far)) = tokio::join!(dial(address), start_late);
-    assert!(over_tcp.is_err());
+    let (near, far) = tokio::join!(dial(address), start_late);
     exercise(near, far.unwrap(), AddressFamily::UNIX).await;
 }
 

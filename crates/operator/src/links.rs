@@ -30,6 +30,7 @@ pub type Snapshots = watch::Receiver<Arc<Snapshot>>;
 /// What the operators of all clusters share.
 pub struct Session {
     pub client: Client,
+    pub keyring: ebb_tls::Keyring,
     pub lease: AtomicU64,
     /// Held while the lease is being raised.
     pub raising: Mutex<()>,
@@ -107,7 +108,7 @@ pub struct DatabaseLink {
 impl DatabaseLink {
     pub fn new(peer_key: &str, snapshots: Snapshots, session: Arc<Session>) -> Self {
         let cluster = snapshots.borrow().cluster.id;
-        let client = AdminClient::new(cluster, peer_key, Directory::default());
+        let client = AdminClient::new(cluster, peer_key, &session.keyring, Directory::default());
         DatabaseLink { client, snapshots, session, unanswered_since: None, backups: CatchUp::default() }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use ebb_api::{Client, ErrorKind, Filter, Objects, OperatorLaunch, Snapshot, Touched};
+use ebb_api::{Client, ErrorKind, Filter, Login, Objects, OperatorLaunch, Snapshot, Touched};
 use ebb_protocol::launch::LAUNCH_FORMAT;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
@@ -63,7 +63,8 @@ async fn take_the_lease(launch_file: &Path) -> anyhow::Result<Session> {
         launch.format == LAUNCH_FORMAT,
         "the launch file is from another version of ebb; restart the agent"
     );
-    let client = Client::for_url(&launch.url, &launch.token_file)?;
+    let keyring = ebb_tls::Keyring::of_host(&launch.host_folder)?;
+    let client = Client::for_url_with(&launch.url, Login::Identity(keyring.clone()), None)?;
     let lease = loop {
         match client.acquire_lease(Some(launch.pod_uid), 0).await {
             Err(error) if error.kind == ErrorKind::Unreachable => sleep(RETRY).await,
@@ -73,6 +74,7 @@ async fn take_the_lease(launch_file: &Path) -> anyhow::Result<Session> {
     tracing::info!("holding lease {lease}");
     Ok(Session {
         client,
+        keyring,
         lease: lease.into(),
         raising: Default::default(),
         version: Default::default(),

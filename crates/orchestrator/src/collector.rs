@@ -14,6 +14,7 @@ use ebb_protocol::{
     BootId, MemberId,
     metrics::{GatewayMetrics, Histogram, MemberMetrics},
 };
+use ebb_tls::Keyring;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use tokio::{
@@ -54,6 +55,7 @@ struct Window {
 }
 
 pub struct Collector {
+    keyring: Keyring,
     feed: Arc<Feed>,
     /// One for each connection to a member, over all clusters and callers.
     descriptors: Semaphore,
@@ -64,10 +66,10 @@ pub struct Collector {
 }
 
 impl Collector {
-    pub fn new(feed: Arc<Feed>) -> Self {
+    pub fn new(feed: Arc<Feed>, keyring: Keyring) -> Self {
         let descriptors = Semaphore::new((open_file_limit() / 8).min(Semaphore::MAX_PERMITS));
         let (windows, operator, gateways) = Default::default();
-        Collector { feed, descriptors, windows, operator, gateways, started: Instant::now() }
+        Collector { feed, keyring, descriptors, windows, operator, gateways, started: Instant::now() }
     }
 
     pub async fn members(&self, cluster: &str) -> Answers {
@@ -100,7 +102,10 @@ impl Collector {
         let running = pods
             .into_iter()
             .filter_map(|(member, pod)| Some((member, pod.status.pid.and(pod.status.address)?)));
-        Some((Endpoint::new(id, OPERATOR, BootId(rand::random()), &secret.peer_key), running.collect()))
+        Some((
+            Endpoint::new(id, OPERATOR, BootId(rand::random()), &secret.peer_key, &self.keyring),
+            running.collect(),
+        ))
     }
 
     /// Of all the requests that members answered since the last call. `None` at first, and without requests.

@@ -54,8 +54,13 @@ impl Service {
     fn members_of(&self, name: &str) -> Result<Members> {
         let objects = &self.feed.read().objects;
         let cluster = lookup::whole_cluster(objects, name)?;
-        let members =
-            Members::new(Endpoint::new(cluster.id, OPERATOR, BootId(0), &objects.secrets[name].peer_key));
+        let members = Members::new(Endpoint::new(
+            cluster.id,
+            OPERATOR,
+            BootId(0),
+            &objects.secrets[name].peer_key,
+            &self.issuer.keyring,
+        ));
         members.set_addresses(&objects.directory(name).members);
         Ok(members)
     }

@@ -13,6 +13,7 @@ mod controller;
 mod core;
 mod exports;
 mod feed;
+mod issuer;
 mod lookup;
 mod observer;
 mod probe;

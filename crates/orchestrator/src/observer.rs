@@ -18,6 +18,7 @@ use ebb_protocol::{
     admin::{Abstention, AdminReply, AdminRequest, Blockage, Hindrance, Observation},
     launch::Directory,
 };
+use ebb_tls::Keyring;
 
 use futures::future::{join, join_all};
 use tokio::{
@@ -61,6 +62,7 @@ pub enum Haste {
 }
 
 pub struct Observer {
+    keyring: Keyring,
     feed: Arc<Feed>,
     /// One for each question that has a connection of its own.
     askers: Semaphore,
@@ -108,16 +110,17 @@ struct Line {
 struct Contact {
     id: ClusterId,
     peer_key: String,
+    keyring: Keyring,
     directory: Directory,
 }
 
 impl Contact {
     fn endpoint(&self) -> Endpoint {
-        Endpoint::new(self.id, OPERATOR, BootId(rand::random()), &self.peer_key)
+        Endpoint::new(self.id, OPERATOR, BootId(rand::random()), &self.peer_key, &self.keyring)
     }
 
     fn client(&self) -> AdminClient {
-        AdminClient::new(self.id, &self.peer_key, self.directory.clone())
+        AdminClient::new(self.id, &self.peer_key, &self.keyring, self.directory.clone())
     }
 }
 
@@ -139,11 +142,11 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 }
 
 impl Observer {
-    pub fn new(feed: Arc<Feed>) -> Self {
+    pub fn new(feed: Arc<Feed>, keyring: Keyring) -> Self {
         let (lines, followed, last_words, probed, lossless) = Default::default();
         // A search for the leader dials every coordinator.
         let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
-        Observer { feed, askers, lines, followed, last_words, probed, lossless }
+        Observer { feed, keyring, askers, lines, followed, last_words, probed, lossless }
     }
 
     pub async fn observe(self: &Arc<Self>, cluster: &str) -> Option<Arc<Observation>> {
@@ -348,7 +351,12 @@ impl Observer {
         let Some(secret) = objects.secrets.get(name).filter(|_| started) else {
             return Err(Error::failed(format!("no member of {name} is running; see `ebb status {name}`")));
         };
-        Ok(Contact { id: cluster.id, peer_key: secret.peer_key.clone(), directory: objects.directory(name) })
+        Ok(Contact {
+            id: cluster.id,
+            peer_key: secret.peer_key.clone(),
+            keyring: self.keyring.clone(),
+            directory: objects.directory(name),
+        })
     }
 
     fn line(&self, contact: &Contact, evidence: Evidence, haste: Haste) -> SharedLine {

@@ -3,11 +3,12 @@
 use std::{fs::File, io, path::Path, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use ebb_api::{Home, Period};
+use ebb_api::{Home, Period, RootKey};
 
 use crate::{
     Entry, Settings,
     controller::{Controller, is_replicated},
+    issuer::Issuer,
     replica::{Rows, edits_of},
     server::Port,
     store::Store,
@@ -52,27 +53,28 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
     ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
     let alone = (!is_replicated(home)).then(|| open_store(home)).transpose()?;
     let port = Port::bind(home)?;
-    let settings = Settings { root_key: port.root_key(), ..settings };
-    let (controller, running) =
-        Controller::start(home, port.place(home), port.credentials(), settings, alone);
+    let issuer = Issuer::start(home, port.place(home)).await?;
+    let settings = Settings { root_key: RootKey(issuer.shared().authority.root_key), ..settings };
+    let (controller, running) = Controller::start(home, port.place(home), issuer.into(), settings, alone);
     Ok(async move {
         let _lock = lock;
         tokio::select! {
-            () = port.serve(controller) => Ok(()),
+            () = port.serve(controller.clone()) => Ok(()),
+            never = controller.keep_certificates_current() => match never {},
             outcome = running => outcome,
         }
     })
 }
 
-/// A new installation writes to its store before it creates its token. So an empty store beside a token was lost.
+/// A new installation writes to its store before it makes its keys. So an empty store beside a key was lost.
 fn open_store(home: &Home) -> Result<(Store, Rows)> {
     let (store, rows) = Store::open(&home.store_file())?;
-    let has_token = home.token_file().try_exists()?;
-    if has_token && !rows.is_empty() {
+    let has_key = home.token_file().try_exists()? || home.recovery_file().try_exists()?;
+    if has_key && !rows.is_empty() {
         return Ok((store, rows));
     }
     let version = rows.is_empty().then_some(Entry::Version(0));
-    let edits = edits_of([Entry::ReplacesLostStore(has_token)].iter().chain(&version));
+    let edits = edits_of([Entry::ReplacesLostStore(has_key)].iter().chain(&version));
     store.write(edits).map_err(|error| Store::explain(&home.store_file(), error))?;
     let rows = store.read()?;
     Ok((store, rows))

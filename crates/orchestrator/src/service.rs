@@ -23,6 +23,7 @@ use crate::{
     collector::Collector,
     core::{not_joined, select},
     feed::{Feed, host_of},
+    issuer::Issuer,
     last_look,
     lookup::{self, in_member_order, is_attended},
     observer::{Haste, Observer},
@@ -50,6 +51,7 @@ const WAIT_PER_SHARD: Duration = Duration::from_micros(40);
 
 pub struct Service {
     pub feed: Arc<Feed>,
+    pub issuer: Arc<Issuer>,
     pub relay: Relay,
     pub observer: Arc<Observer>,
     pub collector: Collector,
@@ -63,10 +65,11 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn new(feed: Arc<Feed>, writer: Writer) -> Self {
+    pub fn new(feed: Arc<Feed>, writer: Writer, issuer: Arc<Issuer>) -> Self {
         Service {
-            observer: Arc::new(Observer::new(feed.clone())),
-            collector: Collector::new(feed.clone()),
+            observer: Arc::new(Observer::new(feed.clone(), issuer.keyring.clone())),
+            collector: Collector::new(feed.clone(), issuer.keyring.clone()),
+            issuer,
             feed,
             history: History::default(),
             exports: Default::default(),
@@ -360,6 +363,7 @@ impl Service {
             self.collector.operator_on(name),
             self.operator.away_for(),
         );
+        status.warnings.extend(self.issuer.warning(&self.feed.read().objects));
         let lacking = self.lack_of_keepers();
         if status.converged { &mut status.warnings } else { &mut status.waiting_on }.extend(lacking);
         let silent = snapshot.cluster.endpoint.filter(|it| self.collector.endpoint_is_up(*it) == Some(false));

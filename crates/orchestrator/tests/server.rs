@@ -220,7 +220,13 @@ async fn an_oversized_request_is_refused_and_the_next_is_served() {
 #[tokio::test]
 async fn secrets_are_for_their_owner_and_a_home_has_one_orchestrator() {
     let Running { home, folder: _folder, .. } = Running::start().await;
-    for file in [home.token_file(), home.viewer_key_file(), home.tls_file(), home.store_file()] {
+    for file in [
+        home.token_file(),
+        home.viewer_key_file(),
+        home.recovery_file(),
+        home.root().join("identity.json"),
+        home.store_file(),
+    ] {
         assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{file:?}");
     }
     let second = ebb_orchestrator::start(&home, Settings::default()).await;

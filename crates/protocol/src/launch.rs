@@ -46,6 +46,9 @@ pub struct MemberLaunch {
     /// A [`Directory`] that the host keeps current, replacing it atomically. If the folder above `marks` has a
     /// [copy](Directory::copy_in), that one is newer.
     pub directory: PathBuf,
+    /// The folder that has its host's identity.
+    #[serde(default)]
+    pub host_folder: PathBuf,
     pub config: MemberConfig,
     pub password: String,
     pub peer_key: String,

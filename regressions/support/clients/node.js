@@ -1,12 +1,13 @@
 // node.js ioredis|redis URL NAME WAYS SEED SCANNED: a busy client for hand_overs.py.
 const [kind, url, name, ways, seed, scanned] = process.argv.slice(2);
-const library = require(kind), { hostname: host, port, password } = new URL(url);
+const library = require(kind), { hostname: host, port, password, protocol } = new URL(url);
+const isEncrypted = protocol === "rediss:";
 const SIZES = { idle: 1, lone: 1, pipeline: 200, transaction: 10, scan: 0, stream: 1000 };
 const sleep = ms => new Promise(done => setTimeout(done, ms));
 const report = fields => console.log(JSON.stringify(fields));
 
 const ioredis = () => {
-  const client = new library.Cluster([{ host, port: +port }], { redisOptions: { password } }).on("error", () => {});
+  const client = new library.Cluster([{ host, port: +port }], { redisOptions: { password, ...isEncrypted && { tls: {} } } }).on("error", () => {});
   return {
     client,
     async batch(isAtomic, keys) {
@@ -21,7 +22,7 @@ const ioredis = () => {
 };
 
 const nodeRedis = async () => {
-  const client = await library.createCluster({ rootNodes: [{ url }], defaults: { password } }).on("error", () => {}).connect();
+  const client = await library.createCluster({ rootNodes: [{ url }], defaults: { password, ...isEncrypted && { socket: { tls: true } } } }).on("error", () => {}).connect();
   return {
     client,
     batch(isAtomic, keys) {

@@ -88,6 +88,7 @@ impl Request {
             | Request::Destroy { .. } => Need::new(OperatorHost, "operate"),
             Request::SetEndpoint { .. }
             | Request::AdvanceRollouts
+            | Request::PublishTrust { .. }
             | Request::AdvanceUpgrade(_)
             | Request::NoteState { .. }
             | Request::NoteMoved { .. }
@@ -282,7 +283,7 @@ impl ControllerCall {
             ControllerCall::Inspect | ControllerCall::Recover { .. } => {
                 Need::new(Controller, "up --recover-controllers")
             }
-            ControllerCall::Admit(..) => Need::new(Controller, "control"),
+            ControllerCall::Admit(..) | ControllerCall::Share => Need::new(Controller, "control"),
         }
     }
 }

@@ -18,9 +18,7 @@ use tokio::{sync::watch, task::AbortHandle, time::sleep};
 
 use super::link::{Link, Location};
 use super::transport::{Answer, decode, exchange};
-use crate::{
-    CONTROLLER_PATH, ControllerCall, ControllerList, Credentials, Error, ErrorKind, LONG_POLL, Result,
-};
+use crate::{CONTROLLER_PATH, ControllerCall, ControllerList, Error, ErrorKind, LONG_POLL, Login, Result};
 
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -64,7 +62,7 @@ impl Leader {
 struct Shared {
     knowledge: watch::Sender<Knowledge>,
     file: Option<ControllerList>,
-    credentials: Arc<Credentials>,
+    login: Arc<Login>,
 }
 
 pub(super) struct Finder {
@@ -83,8 +81,8 @@ impl Drop for Asker {
 }
 
 impl Finder {
-    pub fn new(given: Vec<Link>, credentials: Arc<Credentials>, file: Option<ControllerList>) -> Self {
-        let shared = Arc::new(Shared { knowledge: watch::Sender::default(), file, credentials });
+    pub fn new(given: Vec<Link>, login: Arc<Login>, file: Option<ControllerList>) -> Self {
+        let shared = Arc::new(Shared { knowledge: watch::Sender::default(), file, login });
         let finder = Finder { given, shared, askers: Mutex::default() };
         finder.read_file();
         finder
@@ -93,7 +91,7 @@ impl Finder {
     /// Another process of this machine may have learnt more.
     pub fn read_file(&self) {
         self.shared.add(&self.shared.file.iter().flat_map(ControllerList::read).collect::<Vec<_>>());
-        let kept = self.shared.file.as_ref().map_or(0, |file| file.lineage(&self.shared.credentials));
+        let kept = self.shared.file.as_ref().map_or(0, |file| file.lineage(self.shared.login.installation()));
         self.shared.knowledge.send_if_modified(|knowledge| knowledge.raise(kept));
     }
 
@@ -150,7 +148,7 @@ impl Finder {
         askers.retain(|location, asker| wanted.contains(location) && !asker.0.is_finished());
         for location in &wanted {
             if !askers.contains_key(location) {
-                let link = Link::new(location.clone(), &self.shared.credentials)?;
+                let link = Link::new(location.clone(), &self.shared.login)?;
                 let task = tokio::spawn(self.shared.clone().keep_asking(link));
                 askers.insert(location.clone(), Asker(task.abort_handle()));
             }
@@ -202,10 +200,12 @@ impl Shared {
     /// Whether to follow a leader of this lineage. A new one is told to the controllers that it leaves out.
     fn follows(&self, lineage: Lineage, listed: &[SocketAddr]) -> bool {
         if self.knowledge.send_if_modified(|knowledge| knowledge.raise(lineage)) {
-            self.file.iter().for_each(|file| drop(file.write_with(listed, &self.credentials, lineage)));
+            self.file
+                .iter()
+                .for_each(|file| drop(file.write_with(listed, self.login.installation(), lineage)));
             let known = self.knowledge.borrow().controllers.clone();
             let left_out = known.into_iter().filter(|address| !listed.contains(address));
-            for link in left_out.flat_map(|address| Link::to(address, &self.credentials)) {
+            for link in left_out.flat_map(|address| Link::to(address, &self.login)) {
                 tokio::spawn(self.ask(&link));
             }
         }

@@ -1,11 +1,16 @@
 //! HTTPS to one controller.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{ClientBuilder, Method, RequestBuilder};
 
-use crate::{Credentials, Error, ErrorKind, Result, SERVER_NAME};
+use crate::{Error, ErrorKind, Login, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends a long poll soon after the controller's machine has rebooted, which closes no connection.
@@ -54,65 +59,81 @@ impl Resolve for Location {
 /// Clones share their connections.
 #[derive(Clone)]
 pub struct Link {
-    http: reqwest::Client,
+    /// With the edition of the login that it shows.
+    http: Arc<Mutex<(u64, reqwest::Client)>>,
     pub(super) location: Arc<Location>,
-    token: Arc<str>,
+    login: Arc<Login>,
+    server_name: &'static str,
+    is_http2: bool,
 }
 
 impl Link {
     /// Each call has a connection to itself, so that a relayed reply that nobody reads can't hold up a vote.
-    pub fn to(address: SocketAddr, credentials: &Credentials) -> Result<Self> {
-        Link::with(ClientBuilder::new().http1_only(), address.into(), credentials)
+    pub fn to(address: SocketAddr, login: &Login) -> Result<Self> {
+        Link::with(false, address.into(), login)
     }
 
     /// All calls share one connection. A call that times out doesn't close it, so pings must find it dead.
-    pub(super) fn new(location: Location, credentials: &Credentials) -> Result<Self> {
-        let http =
-            ClientBuilder::new().http2_keep_alive_interval(PING_AFTER).http2_keep_alive_timeout(PONG_WITHIN);
-        Link::with(http, location, credentials)
+    pub(super) fn new(location: Location, login: &Login) -> Result<Self> {
+        Link::with(true, location, login)
     }
 
-    fn with(http: ClientBuilder, location: Location, credentials: &Credentials) -> Result<Self> {
+    fn with(is_http2: bool, location: Location, login: &Login) -> Result<Self> {
         let location = Arc::new(location);
-        let build = || {
-            http.use_rustls_tls()
-                .add_root_certificate(reqwest::Certificate::from_pem(credentials.ca_pem.as_bytes())?)
-                .dns_resolver(location.clone())
-                .no_proxy()
-                .connect_timeout(CONNECT_TIMEOUT)
-                .tcp_keepalive(KEEPALIVE)
-                .tcp_keepalive_interval(KEEPALIVE)
-                .tcp_keepalive_retries(10)
-                .build()
-        };
-        let http = build().map_err(|error| {
-            let message =
-                format!("the token file's certificate is damaged ({}); copy it again", cause(&error));
-            Error::new(ErrorKind::Unauthorized, message)
-        })?;
-        Ok(Link { http, location, token: credentials.token.as_str().into() })
+        let http = Arc::new(Mutex::new((login.edition(), connector(is_http2, &location, login)?)));
+        Ok(Link { http, location, login: login.clone().into(), server_name: login.server_name(), is_http2 })
     }
 
-    /// A request that carries the token.
+    /// A request that carries the token, if there is one.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.request_for_another(method, path).bearer_auth(&self.token)
+        let request = self.request_for_another(method, path);
+        if let Login::Token(credentials) = &*self.login {
+            request.bearer_auth(&credentials.token)
+        } else {
+            request
+        }
     }
 
-    /// A request without the token, which has only the authority that its caller gives it.
+    /// A request without the token. After a renewal it takes a new connection, since the old one's certificate will end.
     pub fn request_for_another(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("https://{SERVER_NAME}{path}"))
+        let (edition, mut http) = (self.login.edition(), self.http.lock().expect("a panic ends the process"));
+        if http.0 != edition
+            && let Ok(renewed) = connector(self.is_http2, &self.location, &self.login)
+        {
+            *http = (edition, renewed);
+        }
+        http.1.request(method, format!("https://{}{path}", self.server_name))
     }
 
     pub fn explain(&self, error: &reqwest::Error) -> Error {
         let address = self.location.host_and_port().unwrap_or_else(|_| "its address".into());
         let cause = cause(error);
-        if cause.contains("certificate") {
-            let message = format!("the token file is not that of the orchestrator at {address} ({cause})");
+        if cause.contains("certificate") || cause.contains("UnknownCA") {
+            let shown =
+                if let Login::Token(_) = *self.login { "the token file" } else { "this machine's identity" };
+            let message = format!("{shown} is not that of the orchestrator at {address} ({cause})");
             return Error::new(ErrorKind::Unauthorized, message);
         }
         let message = format!("cannot reach the orchestrator at {address}: {cause}; `ebb up` starts it");
         Error::new(ErrorKind::Unreachable, message)
     }
+}
+
+fn connector(is_http2: bool, location: &Arc<Location>, login: &Login) -> Result<reqwest::Client> {
+    let mut tls = login.config()?;
+    tls.alpn_protocols = vec![if is_http2 { b"h2".into() } else { b"http/1.1".into() }];
+    ClientBuilder::new()
+        .use_preconfigured_tls(tls)
+        .http2_keep_alive_interval(PING_AFTER)
+        .http2_keep_alive_timeout(PONG_WITHIN)
+        .dns_resolver(location.clone())
+        .no_proxy()
+        .connect_timeout(CONNECT_TIMEOUT)
+        .tcp_keepalive(KEEPALIVE)
+        .tcp_keepalive_interval(KEEPALIVE)
+        .tcp_keepalive_retries(10)
+        .build()
+        .map_err(|error| Error::failed(format!("cannot set up HTTPS: {}", cause(&error))))
 }
 
 fn cause(error: &(dyn std::error::Error + 'static)) -> String {

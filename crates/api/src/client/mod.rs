@@ -3,6 +3,7 @@
 
 mod access;
 mod clock;
+mod identity;
 mod leader;
 mod link;
 mod programs;
@@ -18,6 +19,7 @@ use std::{
 
 use ebb_protocol::ClusterId;
 use ebb_protocol::traffic::{Findings, Grouping, Inquiry};
+pub use identity::Login;
 pub use link::Link;
 use link::Location;
 use serde::de::DeserializeOwned;
@@ -53,7 +55,8 @@ impl Client {
     /// A client of this home's orchestrator. It connects on first use.
     pub fn for_home(home: &Home) -> Result<Client> {
         if let Ok(url) = std::fs::read_to_string(home.remote_file()) {
-            return Client::for_url_with(url.trim(), &home.token_file(), Some(home.controller_list()));
+            let login = Login::Token(Credentials::read(&home.token_file())?);
+            return Client::for_url_with(url.trim(), login, Some(home.controller_list()));
         }
         let root = home.root().display();
         if home.hosts_dir().exists() && !home.orchestrator_dir().exists() {
@@ -66,10 +69,14 @@ impl Client {
             );
             return Err(Error::new(ErrorKind::Unreachable, message));
         }
-        let credentials = Credentials::read(&home.token_file())?;
+        Client::for_home_with(home, Login::of_home(home)?)
+    }
+
+    /// For a home that has an orchestrator of its own.
+    pub fn for_home_with(home: &Home, login: Login) -> Result<Client> {
         let given = vec![Location::File(home.address_file())];
         Ok(Client {
-            transport: Transport::new(given, credentials, Some(home.controller_list()))?,
+            transport: Transport::new(given, login, Some(home.controller_list()))?,
             clock: Default::default(),
         })
     }
@@ -82,11 +89,11 @@ impl Client {
 
     /// A client of the orchestrator at `https://HOST:PORT`, or just `HOST:PORT`, or at several with commas between.
     pub fn for_url(url: &str, token_file: &Path) -> Result<Client> {
-        Client::for_url_with(url, token_file, None)
+        Client::for_url_with(url, Login::Token(Credentials::read(token_file)?), None)
     }
 
     /// It also tries the controllers in `list`, and keeps that up to date.
-    pub fn for_url_with(urls: &str, token_file: &Path, list: Option<ControllerList>) -> Result<Client> {
+    pub fn for_url_with(urls: &str, login: Login, list: Option<ControllerList>) -> Result<Client> {
         let locate = |url: &str| {
             let address = url.trim().trim_start_matches("https://").trim_end_matches('/');
             let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
@@ -95,10 +102,7 @@ impl Client {
             )
         };
         let given = urls.split(',').map(locate).collect::<Result<_>>()?;
-        Ok(Client {
-            transport: Transport::new(given, Credentials::read(token_file)?, list)?,
-            clock: Default::default(),
-        })
+        Ok(Client { transport: Transport::new(given, login, list)?, clock: Default::default() })
     }
 
     /// `https://HOST:PORT`, of the first controller that the client was given.

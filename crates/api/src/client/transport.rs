@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::leader::Finder;
 use super::link::{Link, Location};
-use crate::{CONTROLLERS_HEADER, ControllerList, Credentials, Error, ErrorKind, Result};
+use crate::{CONTROLLERS_HEADER, ControllerList, Error, ErrorKind, Login, Result};
 
 /// How long a call waits for the controllers to elect a leader.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(8);
@@ -23,7 +23,7 @@ pub(super) enum Repeat {
 #[derive(Clone)]
 pub(super) struct Transport {
     pub finder: Arc<Finder>,
-    credentials: Arc<Credentials>,
+    pub login: Arc<Login>,
 }
 
 pub(super) struct Answer {
@@ -56,14 +56,14 @@ impl Answer {
 }
 
 impl Transport {
-    pub fn new(given: Vec<Location>, credentials: Credentials, file: Option<ControllerList>) -> Result<Self> {
-        let given = given.into_iter().map(|location| Link::new(location, &credentials));
-        let (given, credentials) = (given.collect::<Result<_>>()?, Arc::new(credentials));
-        Ok(Transport { finder: Arc::new(Finder::new(given, Arc::clone(&credentials), file)), credentials })
+    pub fn new(given: Vec<Location>, login: Login, file: Option<ControllerList>) -> Result<Self> {
+        let given = given.into_iter().map(|location| Link::new(location, &login));
+        let (given, login) = (given.collect::<Result<_>>()?, Arc::new(login));
+        Ok(Transport { finder: Arc::new(Finder::new(given, Arc::clone(&login), file)), login })
     }
 
     pub fn link_to(&self, controller: SocketAddr) -> Result<Link> {
-        Link::to(controller, &self.credentials)
+        Link::to(controller, &self.login)
     }
 
     pub async fn post<T: DeserializeOwned>(

@@ -268,7 +268,8 @@ pub struct OperatorLaunch {
     /// [`ebb_protocol::launch::LAUNCH_FORMAT`].
     pub format: u32,
     pub url: String,
-    pub token_file: PathBuf,
+    /// It has the host's identity.
+    pub host_folder: PathBuf,
     pub pod_uid: Uid,
 }
 

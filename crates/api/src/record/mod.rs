@@ -16,8 +16,8 @@ pub use migration::{migrate_label, records_of_old_row};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, ClusterSpec, Config, Host, Layout, Metadata, Objects, Place, Requests, Rollout, Secret, Uid,
-    Upgrade,
+    AuthorityRecord, Cluster, ClusterSpec, Config, Host, Layout, Metadata, Objects, Place, Requests, Rollout,
+    Secret, Uid, Upgrade,
 };
 
 /// Orders the copies of a [`RequestRecord`], without a clock.
@@ -57,6 +57,9 @@ pub enum Subject {
     Roster(ClusterId, Roster),
     Rollout(String, Option<Box<Rollout>>),
     Upgrade(Box<Upgrade>),
+    Authority(AuthorityRecord),
+    /// How often a host of this name has been forgotten. Each time ends its certificates.
+    Revocation(String, u64),
     Token(Box<crate::TokenRecord>),
 }
 
@@ -72,6 +75,8 @@ pub enum RecordKey {
     Roster(ClusterId),
     Rollout(String),
     Upgrade,
+    Authority,
+    Revocation(String),
     Token(String),
 }
 
@@ -87,6 +92,8 @@ impl Subject {
             Subject::Roster(cluster, _) => RecordKey::Roster(*cluster),
             Subject::Rollout(name, _) => RecordKey::Rollout(name.clone()),
             Subject::Upgrade(_) => RecordKey::Upgrade,
+            Subject::Authority(_) => RecordKey::Authority,
+            Subject::Revocation(host, _) => RecordKey::Revocation(host.clone()),
             Subject::Token(token) => RecordKey::Token(token.grant.name.clone()),
         }
     }
@@ -229,11 +236,12 @@ impl Objects {
         self.keepers().is_some_and(|keepers| keepers.contains(host))
     }
 
-    /// A keeper keeps every record. Any other host keeps its own, the upgrade, and those that lead a new store to the
+    /// A keeper keeps every record. Any other host keeps its own, the upgrade, whom to trust, and those that lead a new store to the
     /// keepers.
     pub fn keeps(&self, host: &str, key: &RecordKey) -> bool {
         match key {
             RecordKey::Term | RecordKey::Keepers | RecordKey::Upgrade => true,
+            RecordKey::Authority | RecordKey::Revocation(_) => true,
             RecordKey::Host(name) | RecordKey::Machine(name) if name == host => true,
             _ => self.is_keeper(host),
         }

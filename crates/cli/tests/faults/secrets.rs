@@ -92,10 +92,11 @@ async fn a_wrong_password_token_key_or_cluster_id_gets_nothing_on_any_port() {
             assert!(!page.contains(" 200 ") && !page.contains("private"), "{page}");
         }
     }
-    for MemberLaunch { cluster, member, address, peer_key, .. } in &launches {
+    for MemberLaunch { cluster, member, address, peer_key, host_folder, .. } in &launches {
         assert!(ports.contains(address));
+        let keyring = ebb_tls::Keyring::of_host(host_folder).unwrap();
         let dial = async |cluster, key: &str, channel| {
-            Endpoint::new(cluster, OPERATOR, BootId(1), key).dial(*member, *address, channel).await
+            Endpoint::new(cluster, OPERATOR, BootId(1), key, &keyring).dial(*member, *address, channel).await
         };
         assert!(dial(*cluster, peer_key, Channel::Admin).await.is_ok());
         for channel in [Channel::Shard, Channel::Copy, Channel::Raft, Channel::Admin, Channel::Metrics] {

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 
 use ebb_net::leader::{FromLeader, Greeting, PULSE_INTERVAL};
-use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Gate, Handshake, NetError, frame};
+use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Gate, Handshake, NetError, Stream, frame};
 use serde::Serialize;
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
@@ -48,7 +46,7 @@ impl Callers {
         }
     }
 
-    pub fn accept(&mut self, peer: Handshake, stream: TcpStream, greeting: &Greeting) {
+    pub fn accept(&mut self, peer: Handshake, stream: Stream, greeting: &Greeting) {
         self.last_id += 1;
         let (id, events) = (self.last_id, self.events.clone());
         let inward = self.endpoint.gate(peer.member).reversed();
@@ -113,7 +111,7 @@ impl Callers {
 async fn receive(
     id: CallerId,
     peer: Handshake,
-    mut reader: FrameReader<OwnedReadHalf>,
+    mut reader: FrameReader<Stream>,
     inward: Gate,
     events: &Events,
 ) -> Result<(), NetError> {
@@ -136,7 +134,7 @@ async fn receive(
 async fn transmit(
     mut frames: mpsc::UnboundedReceiver<Vec<u8>>,
     mut pulses: Interval,
-    mut writer: FrameWriter<OwnedWriteHalf>,
+    mut writer: FrameWriter<Stream>,
 ) -> Result<(), NetError> {
     pulses.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut batch = Vec::new();

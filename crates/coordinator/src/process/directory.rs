@@ -49,6 +49,7 @@ mod tests {
             directory: disk.path().join("cluster.json"),
             config: Default::default(),
             password: String::new(),
+            host_folder: Default::default(),
             peer_key: String::new(),
         };
         let led_by = |member| Directory { coordinators: vec![MemberId(member)], ..Directory::default() };

@@ -5,9 +5,8 @@ use std::time::{Duration, Instant};
 
 use ebb_net::leader::{Heard, LeaderLine, find_leader, listen};
 use ebb_net::search::{Backoff, Whereabouts};
-use ebb_net::{Channel, FrameWriter, NetError};
+use ebb_net::{Channel, FrameWriter, NetError, Stream};
 use ebb_protocol::control::Report;
-use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::directory::DirectoryFile;
@@ -122,7 +121,7 @@ impl Link {
 
 async fn send_reports(
     reports: &mut UnboundedReceiver<Report>,
-    mut writer: FrameWriter<OwnedWriteHalf>,
+    mut writer: FrameWriter<Stream>,
 ) -> Result<(), NetError> {
     let (mut batch, mut is_registered) = (Vec::new(), false);
     while reports.recv_many(&mut batch, usize::MAX).await > 0 {

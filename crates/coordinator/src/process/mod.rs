@@ -17,12 +17,12 @@ use std::time::{Duration, Instant};
 use ebb_net::leader::Greeting;
 use ebb_net::lineage::Highest;
 use ebb_net::search::{Contact, Whereabouts};
-use ebb_net::{Channel, Endpoint, Handshake, NetError};
+use ebb_net::{Channel, Endpoint, Handshake, NetError, Stream};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::launch::{Directory, MemberLaunch};
 use ebb_protocol::{BootId, DiskId, Lineage, MemberId};
+use ebb_tls::Keyring;
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 
 use directory::DirectoryFile;
@@ -102,8 +102,9 @@ impl ControlPlane {
         launch: &MemberLaunch,
         boot: BootId,
         disk: DiskId,
+        keyring: &Keyring,
     ) -> (Self, mpsc::UnboundedReceiver<LinkEvent>) {
-        let endpoint = Endpoint::for_member(launch, boot);
+        let endpoint = Endpoint::for_member(launch, boot, keyring);
         let shared = Arc::new(Shared {
             launch: launch.clone(),
             disk,
@@ -124,8 +125,12 @@ impl ControlPlane {
         (Self { shared, reports, service: Arc::new(Mutex::new(service)), directory }, incoming)
     }
 
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.shared.endpoint
+    }
+
     /// Takes a connection on any channel that isn't the member's own.
-    pub fn accept(&self, peer: Handshake, stream: TcpStream) {
+    pub fn accept(&self, peer: Handshake, stream: Stream) {
         match peer.channel {
             Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),
             Channel::Session | Channel::Admin => drop(tokio::spawn(self.clone().keep_posted(peer, stream))),
@@ -179,10 +184,9 @@ impl ControlPlane {
     }
 
     /// Tells a caller where the leader is until it hangs up, or until this member leads.
-    async fn keep_posted(self, peer: Handshake, mut stream: TcpStream) -> Result<(), NetError> {
+    async fn keep_posted(self, peer: Handshake, mut stream: Stream) -> Result<(), NetError> {
         let mut beliefs = self.shared.belief.subscribe();
-        let (mut source, sink) = stream.split();
-        let mut writer = ebb_net::FrameWriter::new(sink, self.shared.endpoint.gate(peer.member));
+        let mut writer = ebb_net::FrameWriter::new(stream.clone(), self.shared.endpoint.gate(peer.member));
         loop {
             let belief = beliefs.borrow_and_update().clone();
             if belief.serving {
@@ -193,16 +197,17 @@ impl ControlPlane {
             writer.send(&Greeting::Elsewhere(belief.for_others(lineage))).await?;
             tokio::select! {
                 _ = beliefs.changed() => {}
-                _ = source.read_u8() => return Ok(()),
+                _ = stream.read_u8() => return Ok(()),
                 () = tokio::time::sleep(2 * ebb_net::leader::LONGEST_SILENCE) => return Ok(()),
             }
         }
     }
 
-    fn pass_to_service(&self, peer: Handshake, stream: TcpStream) {
-        let Ok(stream) = stream.into_std() else { return };
+    fn pass_to_service(&self, peer: Handshake, stream: Stream) {
         let mut service = self.service.lock().unwrap_or_else(PoisonError::into_inner);
-        service.get_or_insert_with(|| ServiceThread::spawn(self.shared.clone())).pass((peer, stream));
+        service
+            .get_or_insert_with(|| ServiceThread::spawn(self.shared.clone()))
+            .pass((peer, stream.into_socket()));
     }
 }
 

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_director::ClusterMap;
-use ebb_net::{Channel, FrameReader, NetError};
+use ebb_net::{Channel, FrameReader, NetError, Stream};
 use ebb_protocol::MemberId;
 use ebb_protocol::launch::Directory;
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -117,7 +116,7 @@ impl Peers {
         self.outbound.insert(member, Outbound { queue, unanswered_since: None, _task: task });
     }
 
-    pub fn accept(&mut self, from: MemberId, stream: TcpStream) {
+    pub fn accept(&mut self, from: MemberId, stream: Stream) {
         let events = self.events.clone();
         let task = Task::spawn(async move {
             let _ = receive(from, FrameReader::new(stream), &events).await;
@@ -127,11 +126,7 @@ impl Peers {
     }
 }
 
-async fn receive(
-    from: MemberId,
-    mut reader: FrameReader<TcpStream>,
-    events: &Events,
-) -> Result<(), NetError> {
+async fn receive(from: MemberId, mut reader: FrameReader<Stream>, events: &Events) -> Result<(), NetError> {
     events.send(Event::Announced(from, reader.next().await?));
     loop {
         events.send(Event::Input(Input::Raft(RaftInput::Peer { from, message: reader.next().await? })));
@@ -151,7 +146,7 @@ async fn transmit(
         return Ok(());
     }
     let ((_, stream), _) = futures::future::select_ok(dials).await?;
-    let (mut source, sink) = stream.into_split();
+    let (mut source, sink) = (stream.clone(), stream);
     let mut writer = ebb_net::FrameWriter::new(sink, shared.endpoint.gate(member));
     writer.push(&shared.launch.address)?;
     let mut batch = Vec::new();

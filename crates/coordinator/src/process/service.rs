@@ -11,12 +11,11 @@ use ebb_consensus::io::Disk;
 use ebb_net::admin::{DirectCall, DirectReply};
 use ebb_net::leader::{FromLeader, Greeting};
 use ebb_net::search::Whereabouts;
-use ebb_net::{Channel, Handshake, NetError};
+use ebb_net::{Channel, Handshake, NetError, Socket, Stream};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::Report;
 use ebb_protocol::launch::{COORDINATOR_MARK, TAKEN_OVER};
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -31,7 +30,7 @@ const LONGEST_GATHERING: Duration = Duration::from_millis(5);
 /// Three members' shares of a busy host. With more, a leader that is never idle starves them until it fails them over.
 const NICENESS: i32 = -5;
 
-type Arrival = (Handshake, std::net::TcpStream);
+type Arrival = (Handshake, Socket);
 
 #[allow(clippy::large_enum_variant, reason = "nearly every event is an input")]
 pub(super) enum Event {
@@ -210,7 +209,7 @@ impl Service {
 
     fn accept(&mut self, (peer, stream): Arrival) {
         self.core.handle(self.started.elapsed(), Input::Connected);
-        let Ok(stream) = TcpStream::from_std(stream) else { return };
+        let Ok(stream) = Stream::new(stream) else { return };
         match (peer.channel, self.core.serving_term()) {
             (Channel::Raft, _) => self.peers.accept(peer.member, stream),
             (Channel::Direct, _) => {
@@ -318,7 +317,7 @@ impl Service {
 async fn answer_directly(
     shared: Arc<Shared>,
     peer: MemberId,
-    stream: TcpStream,
+    stream: Stream,
     events: Events,
 ) -> Result<(), NetError> {
     let (mut reader, mut writer) = shared.endpoint.framed(peer, stream);

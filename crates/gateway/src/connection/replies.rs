@@ -57,6 +57,8 @@ enum Place {
 pub struct Replies {
     /// Ready for the socket.
     pub output: BytesMut,
+    /// How much of its front the socket may have sealed without taking it. That must not change.
+    pub promised_bytes: usize,
     /// How many bytes have entered it, and where its long replies are among those.
     entered: usize,
     long_replies: VecDeque<Range<usize>>,
@@ -86,6 +88,7 @@ impl Default for Replies {
         let (output, long_replies, places) = Default::default();
         Self {
             output,
+            promised_bytes: 0,
             entered: 0,
             long_replies,
             places,
@@ -232,10 +235,11 @@ impl Replies {
     pub fn drop_long(&mut self) {
         let (old, mut kept_from) = (std::mem::take(&mut self.output), 0);
         let sent = self.entered - old.len();
-        if self.long_replies.back().is_none_or(|reply| reply.start < sent) {
+        let fixed = sent + self.promised_bytes;
+        if self.long_replies.back().is_none_or(|reply| reply.start < fixed) {
             self.output = old;
         } else {
-            for reply in self.long_replies.drain(..).filter(|reply| reply.start >= sent) {
+            for reply in self.long_replies.drain(..).filter(|reply| reply.start >= fixed) {
                 self.output.extend_from_slice(&old[kept_from..reply.start - sent]);
                 self.output.extend_from_slice(REPLY_DROPPED);
                 kept_from = reply.end - sent;

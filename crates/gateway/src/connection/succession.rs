@@ -41,6 +41,10 @@ pub struct Snapshot {
     scanned_ago: Option<Duration>,
     /// Of its client.
     pub(crate) introductions: Vec<Introduction>,
+    /// Its TLS session, as that saved itself.
+    pub(crate) tls: Option<String>,
+    /// Its first byte, which says whether it speaks TLS, has yet to come.
+    pub(crate) is_silent: bool,
     #[serde(skip)]
     unparsed: Bytes,
     #[serde(skip)]
@@ -98,6 +102,8 @@ impl<S> Connection<S> {
             is_refusing: self.is_refusing(),
             scanned_ago: self.replies.open_scan.map(|(_, at)| now.saturating_sub(at)),
             introductions: Vec::new(),
+            tls: None,
+            is_silent: false,
             session: self.session,
             awaited_greeting: is_greeted.then(|| self.greeting.is_awaited()),
             has_sent_a_write: self.has_sent_a_write,

@@ -5,7 +5,6 @@ use std::net::IpAddr;
 use ebb_protocol::Time;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_resp::{Inspection, Request, Server, Session};
-use mio::net::TcpStream;
 
 use super::ServiceId;
 use super::inquiries::{Asker, inspect};
@@ -13,6 +12,7 @@ use super::loops::Placement;
 use super::service::Service;
 use super::slot_map::Viewer;
 use super::spill::Spill;
+use super::tcp::{ClientSocket, Stage};
 use crate::block::SidePort;
 use crate::connection::{Backend, Charge, Connection, KeptReplies};
 use crate::forward::{ClientId, Patience, Submission, Tag};
@@ -20,7 +20,7 @@ use crate::moves::Moves;
 use crate::ranking::Source;
 
 pub struct Client {
-    pub connection: Connection<TcpStream>,
+    pub connection: Connection<ClientSocket>,
     pub source: Source,
     pub service: ServiceId,
     pub placement: Placement,
@@ -36,7 +36,7 @@ pub struct Client {
 
 impl Client {
     pub fn new(
-        socket: TcpStream,
+        socket: ClientSocket,
         (address, side_port): (IpAddr, Option<SidePort>),
         service: ServiceId,
         placement: Placement,
@@ -56,6 +56,14 @@ impl Client {
             alarm: None,
             spill: None,
         }
+    }
+
+    /// Due once it is known how its bytes are to be read.
+    pub fn open(&mut self, session: Option<ebb_tls::Session>) {
+        let Connection { socket, replies, is_readable, is_writable, .. } = &mut self.connection;
+        replies.promised_bytes = session.is_some().into();
+        (socket.inner.session, socket.stage) = (session.map(Into::into), Stage::Open);
+        (*is_readable, *is_writable) = (true, true);
     }
 
     pub fn start_requests(
@@ -141,7 +149,8 @@ mod tests {
         let mut peer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (socket, _) = listener.accept().unwrap();
         std::thread::spawn(move || io::copy(&mut peer, &mut io::sink()));
-        let mut client = Connection::new(TcpStream::from_std(socket), 1, Time::ZERO);
+        let mut client =
+            Connection::new(ClientSocket::new(ebb_net::Socket::plain(socket), Stage::Open), 1, Time::ZERO);
         (0..100_000).for_each(|_| client.replies.push_refusal(NO_ROOM, false));
         client.write(Time::ZERO).unwrap();
         assert!(client.is_idle());

@@ -2,21 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, relay};
+use ebb_net::{
+    Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, Socket, Stream, relay,
+};
 use ebb_protocol::{BootId, MemberId};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::detours::{self, DETOUR_LASTS, LateAnswers};
+use super::handshakes::Handshakes;
 use super::loops::{LoopId, Loops};
 use super::post::Post;
 use super::probe::Sightings;
@@ -64,12 +65,13 @@ pub struct Contacts {
     pub sightings: Sightings,
     pub dials: Arc<Dials>,
     pub spills: Arc<Spills>,
+    pub handshakes: Arc<Handshakes>,
     pub loops: Arc<Loops>,
     pub outlook: watch::Sender<Outlook>,
     pub kept_replies: KeptReplies,
     pub statistics: Statistics,
     keys: std::sync::Mutex<BTreeMap<MemberId, KeyCount>>,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     pub runtime: Handle,
     count_turn: Mutex<()>,
     /// Since when each of these members has refused dials, and not been tried through others.
@@ -103,15 +105,15 @@ impl Asked {
 
 /// What becomes a link.
 pub struct Connection {
-    pub socket: OwnedFd,
+    pub socket: Socket,
     pub address: SocketAddr,
     pub permit: OwnedSemaphorePermit,
 }
 
 /// A connection on which a member answers [`Question`]s.
 pub struct Line {
-    pub reader: FrameReader<OwnedReadHalf>,
-    writer: FrameWriter<OwnedWriteHalf>,
+    pub reader: FrameReader<Stream>,
+    writer: FrameWriter<Stream>,
 }
 
 impl Line {
@@ -131,7 +133,13 @@ impl Contacts {
         let outlook = Outlook { endpoint: members.borrow().endpoint, ..Outlook::default() };
         Self {
             role: gateway.role,
-            endpoint: Endpoint::new(access.cluster, GATEWAY, BootId(rand::random()), &access.peer_key),
+            endpoint: Endpoint::new(
+                access.cluster,
+                GATEWAY,
+                BootId(rand::random()),
+                &access.peer_key,
+                &gateway.handshakes.keyring,
+            ),
             post: Post::new(
                 Moves::new(address, gateway.role == Role::Host, rand::random()),
                 &access.peer_key,
@@ -144,6 +152,7 @@ impl Contacts {
             sightings: Sightings::default(),
             dials: gateway.dials.clone(),
             spills: gateway.spills.clone(),
+            handshakes: gateway.handshakes.clone(),
             loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
             outlook: watch::Sender::new(outlook),
             kept_replies: KeptReplies::default(),
@@ -262,8 +271,8 @@ impl Contacts {
     async fn either_way(
         &self,
         member: MemberId,
-        direct: impl Future<Output = Option<(OwnedFd, SocketAddr)>>,
-    ) -> Option<(OwnedFd, SocketAddr)> {
+        direct: impl Future<Output = Option<(Socket, SocketAddr)>>,
+    ) -> Option<(Socket, SocketAddr)> {
         if self.detours.borrow().contains(&member)
             && let Ok(Some(relayed)) = timeout(RELAY_AFTER, self.dial_through_others(member)).await
         {
@@ -292,7 +301,7 @@ impl Contacts {
 
     /// For a member that is out of reach, perhaps only from this host. The link has the relay's address, and so gives
     /// way to a direct one as soon as there can be one.
-    async fn dial_through_others(&self, member: MemberId) -> Option<(OwnedFd, SocketAddr)> {
+    async fn dial_through_others(&self, member: MemberId) -> Option<(Socket, SocketAddr)> {
         let Members { addresses, local, .. } = self.members.borrow().clone();
         let mut relays =
             Vec::from_iter(addresses.into_iter().filter(|(id, _)| *id != member && !local.contains(id)));

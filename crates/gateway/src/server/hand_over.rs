@@ -6,10 +6,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ebb_net::NetError;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tracing::info;
@@ -102,7 +102,8 @@ fn post(contacts: &Arc<Contacts>, letters: impl IntoIterator<Item = Letter>) -> 
         let contacts = contacts.clone();
         tokio::spawn(async move {
             let outcome = timeout(DELIVER_WITHIN, deliver(&contacts, to, letters)).await;
-            if matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
+            if matches!(outcome, Ok(Err(NetError::Io(error))) if error.kind() == io::ErrorKind::ConnectionRefused)
+            {
                 contacts.post.moves(|moves, _| moves.note_death(to));
             }
         })
@@ -110,11 +111,11 @@ fn post(contacts: &Arc<Contacts>, letters: impl IntoIterator<Item = Letter>) -> 
     by_gateway.into_iter().map(send).collect()
 }
 
-async fn deliver(contacts: &Contacts, to: SocketAddr, letters: Vec<Letter>) -> io::Result<()> {
+async fn deliver(contacts: &Contacts, to: SocketAddr, letters: Vec<Letter>) -> Result<(), NetError> {
     let mut requests = ebb_resp::command(&["AUTH", &contacts.access.password]).to_vec();
     letters.iter().for_each(|letter| requests.extend(contacts.post.sign(letter)));
     requests.extend(ebb_resp::command(&["QUIT"]));
-    let mut socket = TcpStream::connect(to).await?;
+    let mut socket = contacts.endpoint.dial_gateway(to).await?;
     socket.write_all(&requests).await?;
-    socket.take(MOST_REPLY_BYTES).read_to_end(&mut Vec::new()).await.map(drop)
+    Ok(socket.take(MOST_REPLY_BYTES).read_to_end(&mut Vec::new()).await.map(drop)?)
 }

@@ -2,16 +2,14 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 
 use bytes::{Buf, BytesMut};
-use ebb_net::frame;
+use ebb_net::{Socket, frame};
 use ebb_protocol::{MemberId, Time};
 use ebb_resp::Request;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags, recv, send};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServiceId;
@@ -32,7 +30,7 @@ pub struct Link {
     pub has_hung_up: bool,
     /// When the first request since the last answer was sent.
     asked_at: Option<Time>,
-    socket: OwnedFd,
+    socket: Socket,
     /// It is watched for room only then, since a Unix socket reports room each time that the member reads.
     is_full: bool,
     input: BytesMut,
@@ -91,10 +89,10 @@ impl Link {
 
     pub fn write(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         while self.written < self.output.len() {
-            match send(&self.socket, &self.output[self.written..], SendFlags::NOSIGNAL) {
+            match self.socket.send(&self.output[self.written..]) {
                 Ok(count) => self.written += count,
-                Err(Errno::AGAIN) => break,
-                Err(error) => return Err(error.into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
             }
         }
         let is_full = self.written < self.output.len();
@@ -111,11 +109,11 @@ impl Link {
 
     /// Reads once.
     pub fn read(&mut self, scratch: &mut [u8], mut receive: impl FnMut(Answer)) -> io::Result<()> {
-        let count = match recv(&self.socket, &mut *scratch, RecvFlags::empty()) {
-            Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok((count, _)) => count,
-            Err(Errno::AGAIN) => 0,
-            Err(error) => return Err(error.into()),
+        let count = match self.socket.receive(&mut &mut *scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error),
         };
         self.is_readable = count == scratch.len() || count > 0 && self.has_hung_up;
         self.input.extend_from_slice(&scratch[..count]);

@@ -13,6 +13,7 @@ mod detours;
 mod event_loop;
 mod feed;
 mod hand_over;
+mod handshakes;
 mod inquiries;
 mod link;
 mod loops;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::traffic::{Findings, Inquiry};
 use ebb_protocol::{ClusterId, MemberId};
+use ebb_tls::Keyring;
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -43,6 +45,7 @@ use tokio::task::AbortHandle;
 
 pub use self::budget::Limits;
 use self::contacts::{Connection, Contacts, Dials};
+use self::handshakes::Handshakes;
 use self::loops::{Placement, Threads};
 use self::spill::Spills;
 pub use self::succession::Passed;
@@ -102,6 +105,7 @@ pub struct Gateway {
     threads: Arc<Threads>,
     dials: Arc<Dials>,
     spills: Arc<Spills>,
+    handshakes: Arc<Handshakes>,
     last_service: ServiceId,
 }
 
@@ -121,6 +125,12 @@ enum Event {
     Close,
     /// An adopted one comes with its permit.
     Client(TcpStream, SocketAddr, Placement, Option<OwnedSemaphorePermit>),
+    /// A client's handshake has ended.
+    Secured {
+        key: usize,
+        number: u64,
+        session: io::Result<Box<ebb_tls::Session>>,
+    },
     /// [`Contacts::outlook`] has changed.
     News,
     /// Every connection is to obey the plan.
@@ -151,13 +161,14 @@ enum Event {
 
 impl Gateway {
     /// The folder is for nameless files, which hold stopped clients' replies.
-    pub fn start(role: Role, limits: Limits, folder: &Path) -> io::Result<Self> {
+    pub fn start(role: Role, limits: Limits, folder: &Path, keyring: &Keyring) -> io::Result<Self> {
         let (threads, dials) = (Arc::new(Threads::start(limits)?), Arc::new(Dials::new(limits)));
         Ok(Self {
             role,
             threads,
             dials,
             spills: Arc::new(Spills::new(folder.into(), limits)),
+            handshakes: Arc::new(Handshakes::new(keyring.clone(), limits.loops)),
             last_service: 0,
         })
     }

@@ -4,7 +4,6 @@
 //! No event loop waits for the file. If the disk fails or hangs, the bytes stay in memory, and count there.
 
 use std::io::{self, Seek, Write};
-use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +19,7 @@ use super::service::Service;
 use super::{Event, Limits};
 
 const MOST_BYTES: usize = 4 << 30;
-/// Each takes three descriptors.
+/// Each takes two descriptors.
 const CONNECTIONS_PER_FILE: usize = 32;
 const CHUNK_BYTES: usize = 64 << 10;
 
@@ -59,7 +58,7 @@ impl Spill {
         let permits = bytes.div_ceil(contacts.spills.bytes_per_permit) as u32;
         let room = contacts.spills.room.clone().try_acquire_many_owned(permits).ok()?;
         let _runtime = service.contacts.runtime.enter();
-        let socket = LinkSocket::new(client.connection.socket.as_fd().try_clone_to_owned().ok()?).ok()?;
+        let socket = LinkSocket::new(client.connection.socket.inner.clone()).ok()?;
         let output = client.connection.lend_output();
         let recall = Arc::new(Notify::new());
         let recalled = recall.clone();

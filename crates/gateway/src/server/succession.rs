@@ -25,7 +25,7 @@ pub(super) type Courier = Arc<dyn Fn(Passed) + Send + Sync>;
 pub(super) enum Step {
     ShareListeners(oneshot::Sender<Option<Vec<OwnedFd>>>),
     PassOn(Courier),
-    Inherit(TcpStream, Placement, Box<Snapshot>),
+    Inherit(TcpStream, Placement, Box<(Snapshot, Option<ebb_tls::Session>)>),
 }
 
 impl Gateway {
@@ -96,10 +96,13 @@ impl Service {
 
     pub fn inherit(&self, Passed { socket, state }: Passed) -> io::Result<()> {
         let (mut snapshot, placement) = (Snapshot::decode(&state)?, self.contacts.loops.place());
+        let session = snapshot.tls.take().map(|saved| ebb_tls::Session::restore(&saved)).transpose()?;
         let introductions = std::mem::take(&mut snapshot.introductions);
         self.contacts.post.moves(|moves, now| moves.predecessors.inherit(introductions, now));
         let (id, socket) = (placement.in_loop, TcpStream::from(socket));
-        self.contacts.loops.tell(id, Event::Succession(Step::Inherit(socket, placement, snapshot.into())));
+        self.contacts
+            .loops
+            .tell(id, Event::Succession(Step::Inherit(socket, placement, (snapshot, session).into())));
         Ok(())
     }
 }

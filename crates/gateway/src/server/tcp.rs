@@ -1,25 +1,115 @@
-//! What only the kernel knows of a connection.
+//! A client's socket, plain or under TLS, and what only the kernel knows of it.
 
-use std::io;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use mio::net::TcpStream;
+use ebb_tls::MOST_RECORD_BYTES;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use rustix::net::{RecvFlags, getpeername, getsockname, recv};
 
+use super::handshakes::Handshake;
 use crate::connection::Socket;
 
-impl Socket for TcpStream {
-    fn silence(&self) -> io::Result<Duration> {
-        Ok(Duration::from_millis(info(self)?.tcpi_last_data_recv.into()))
+/// A client that stops reading may leave this much sealed and unsent, which no budget counts.
+const MOST_SEALED_BYTES: usize = 2 * MOST_RECORD_BYTES;
+
+pub struct ClientSocket {
+    pub inner: ebb_net::Socket,
+    pub stage: Stage,
+    /// The session's count of bytes at the last write.
+    received_before: u64,
+}
+
+pub enum Stage {
+    /// Its first byte will say whether it speaks TLS.
+    Silent,
+    Handshake(#[expect(dead_code, reason = "it ends when it is dropped")] Handshake),
+    Open,
+}
+
+impl ClientSocket {
+    pub fn new(inner: ebb_net::Socket, stage: Stage) -> Self {
+        Self { inner, stage, received_before: 0 }
     }
 
+    pub fn peer_addr(&self) -> io::Result<SocketAddr> {
+        Ok(getpeername(&self.inner)?.ok_or(ErrorKind::NotConnected)?.try_into()?)
+    }
+
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(getsockname(&self.inner)?.try_into()?)
+    }
+
+    /// Due before each read.
+    pub fn wants_a_handshake(&mut self) -> bool {
+        let mut first = [0];
+        if matches!(self.stage, Stage::Silent)
+            && recv(&self.inner, &mut first, RecvFlags::PEEK) != Err(rustix::io::Errno::AGAIN)
+        {
+            self.stage = Stage::Open;
+        }
+        first == [ebb_tls::FIRST_BYTE]
+    }
+
+    pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(
+            &mut SourceFd(&self.inner.as_raw_fd()),
+            token,
+            Interest::READABLE | Interest::WRITABLE,
+        )
+    }
+
+    pub fn deregister(&self, registry: &Registry) {
+        let _ = registry.deregister(&mut SourceFd(&self.inner.as_raw_fd()));
+    }
+}
+
+impl Read for ClientSocket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.stage {
+            Stage::Open => self.inner.read(buffer),
+            Stage::Silent | Stage::Handshake(_) => Err(ErrorKind::WouldBlock.into()),
+        }
+    }
+}
+
+impl Write for ClientSocket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match (&self.stage, &self.inner.session) {
+            (Stage::Handshake(_), _) => Err(ErrorKind::WouldBlock.into()),
+            (_, Some(session)) => {
+                self.received_before = session.received_bytes();
+                self.inner.send(&bytes[..bytes.len().min(MOST_SEALED_BYTES)])
+            }
+            (_, None) => self.inner.send(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Socket for ClientSocket {
+    fn silence(&self) -> io::Result<Duration> {
+        Ok(Duration::from_millis(info(&self.inner)?.tcpi_last_data_recv.into()))
+    }
+
+    /// Under TLS a send is cut after a full record. Where the network has cut it, no length shows that it has ended.
     fn segment_bytes(&self) -> io::Result<usize> {
-        Ok(info(self)?.tcpi_snd_mss as usize)
+        let segment = info(&self.inner)?.tcpi_snd_mss;
+        let Some(session) = &self.inner.session else { return Ok(segment as usize) };
+        let is_cut = session.has_unread()
+            || (session.received_bytes() - self.received_before).is_multiple_of(segment.into());
+        Ok(if is_cut { 1 } else { MOST_RECORD_BYTES })
     }
 }
 
 #[allow(unsafe_code)]
-fn info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
+fn info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct is all integers, and the kernel writes at most `length` bytes of it.
     let (result, info) = unsafe {

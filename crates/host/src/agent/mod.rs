@@ -7,6 +7,7 @@ mod checksummed;
 mod directories;
 mod disk;
 mod host;
+mod identity;
 mod label;
 mod place;
 mod pod;
@@ -65,6 +66,7 @@ struct Agent {
     labelling: Semaphore,
     saving_pods: Semaphore,
     reporter: Reporter,
+    renewal: identity::Renewal,
     trash: Trash,
     /// Told whenever a member runs here, or a seal is asked for, which only a gateway can confirm.
     needs_gateway: Notify,
@@ -85,6 +87,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         }
     }
 
+    identity::obtain(&settings, &home, &dir).await?;
     let client = settings.client(settings_file)?;
     version::await_consent(&client, &home, &dir).await?;
     let origins = place::origins(&dir, &volume::labels(&dir))?;
@@ -104,6 +107,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         labelling: Semaphore::new(LABELS_AT_ONCE),
         saving_pods: Semaphore::new(PODS_SAVED_AT_ONCE),
         reporter: Reporter::default(),
+        renewal: Default::default(),
         trash: Trash::start(&dir)?,
         needs_gateway: Notify::new(),
         home: home.clone(),
@@ -128,6 +132,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     tokio::select! {
         never = resume_pods => never,
         never = follower.follow_in_place(&agent.client) => never,
+        never = identity::keep_current(&agent) => never,
         outcome = stay_joined(&agent, &host) => outcome,
     }
 }
@@ -148,10 +153,15 @@ async fn stay_joined(agent: &Arc<Agent>, host: &RefCell<Host>) -> Result<()> {
             Ok(_) => {
                 info!("joined as host {} in zone {}", agent.settings.name, agent.settings.zone);
                 let _ = std::fs::remove_file(agent.dir.0.join(TAKE_OVER));
-                let error = follow(agent, host).await;
+                let (error, ()) = tokio::join!(follow(agent, host), identity::spend_token(agent));
+                agent.renewal.follow(None);
                 (last_error, ever_joined, lost) = (String::new(), true, Instant::now());
                 error
             }
+            Err(error) if error.kind == ErrorKind::Unauthorized => match identity::restore(agent).await {
+                Ok(()) => ebb_api::Error::failed("this host's certificates had ended, and it has new ones"),
+                Err(error) => error,
+            },
             Err(error) => error,
         };
         is_hopeless |=
@@ -237,6 +247,9 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
             match watch.next().await {
                 Ok(touched) => {
                     agent.news.tell(&watch);
+                    if touched.records || touched.everything {
+                        agent.renewal.follow(Some(watch.objects()));
+                    }
                     agent.reporter.follow(watch.objects());
                     host.borrow_mut().sync(watch.objects(), &touched, watch.cursor());
                     if watch.objects().hosts.get(name).is_some_and(|it| it.gateway.seal.is_some()) {

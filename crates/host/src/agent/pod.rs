@@ -69,6 +69,7 @@ impl MemberPlan {
             volume: agent.dir.volumes().join(volume.folder_name()),
             marks: Default::default(),
             directory: agent.dir.directory(volume.cluster_id),
+            host_folder: Default::default(),
             config: config.into(),
             password: secret.password.clone(),
             peer_key: secret.peer_key.clone(),
@@ -299,7 +300,7 @@ fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod, program: &Path) -> R
     let launch = OperatorLaunch {
         format: LAUNCH_FORMAT,
         url: agent.client.urls()?.join(","),
-        token_file: agent.settings.token_file.clone(),
+        host_folder: agent.dir.0.clone(),
         pod_uid: pod.metadata.uid,
     };
     write_launch(dir, &launch)?;
@@ -318,6 +319,7 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan, program: &
     volume::create(&plan.launch.volume)?;
     let listener = listen(agent, plan)?;
     plan.new_address = false;
+    plan.launch.host_folder = agent.dir.0.clone();
     plan.launch.address = listener.local_addr()?;
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
     write_launch(dir, &plan.launch)?;

@@ -149,10 +149,12 @@ fn become_the_noted_program(unit: &Unit, upgrade: &Upgrade) -> Result<()> {
 pub fn follow_as_controller(home: &Path) -> Result<()> {
     let unit = Unit::new(Role::Orchestrator, home)?;
     let follow = async move {
-        // A new installation has no token yet.
+        // A new installation has no identity yet.
         let client = loop {
             sleep(RECONNECT).await;
-            if let Ok(client) = Client::for_home(&unit.home) {
+            if let Ok(client) = Client::for_home(&unit.home)
+                && client.keyring().is_some()
+            {
                 break client;
             }
         };

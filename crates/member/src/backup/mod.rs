@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use ebb_backup::wire::{Answer, Ask};
 use ebb_backup::{Archive, Error, Result};
-use ebb_net::{Handshake, NetError};
+use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::backup::{Hold, ShardCut};
 use ebb_storage::Export;
-use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -68,7 +67,7 @@ async fn archive(member: &Member, url: &str) -> Result<Archive> {
     Ok(archive)
 }
 
-pub async fn serve(member: Rc<Member>, peer: Handshake, stream: TcpStream) -> Result<(), NetError> {
+pub async fn serve(member: Rc<Member>, peer: Handshake, stream: Stream) -> Result<(), NetError> {
     let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
     let mut session = Session { member, cut: None, held_trees: Vec::new(), rows: None };
     loop {

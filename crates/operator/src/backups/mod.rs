@@ -26,7 +26,7 @@ enum Work {
 
 pub async fn tend(mut link: OrchestratorLink, peer_key: String, catch_up: CatchUp) -> Failure {
     let cluster = link.snapshots.borrow().cluster.id;
-    let members = Members::new(Endpoint::new(cluster, OPERATOR, BootId(0), &peer_key));
+    let members = Members::new(Endpoint::new(cluster, OPERATOR, BootId(0), &peer_key, &link.session.keyring));
     let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
     loop {
         let snapshot = link.snapshots.borrow_and_update().clone();

@@ -66,6 +66,10 @@ impl Currency {
         Currency { has_read_the_keepers, patience_ends: Instant::now() + REJOINED_WITHIN, new_tokens }
     }
 
+    pub fn is_established(&self) -> bool {
+        *self.has_read_the_keepers.borrow()
+    }
+
     pub(super) fn note_new(&self, token: &str) {
         if !*self.has_read_the_keepers.borrow() {
             self.new_tokens.lock().expect("a panic ends the process").insert(Verifier::of(token));

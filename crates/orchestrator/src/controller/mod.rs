@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::Context;
-use ebb_api::{ControllerLog, ControllerPlace, ControllerRow, Credentials, Error, Home, Link, Result};
+use ebb_api::{ControllerLog, ControllerPlace, ControllerRow, Error, Home, Link, Login, Result};
 use ebb_consensus::io::Disk;
 use ebb_protocol::{Lineage, lineage};
 use runner::{Job, Runner};
@@ -25,6 +25,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     Settings,
+    issuer::Issuer,
     replica::{Amendment, Call, Replica, Rows, Salvage, name_of, not_leader},
     store::{self, Store},
 };
@@ -50,7 +51,7 @@ pub struct Standing {
 pub struct Controller {
     pub home: Home,
     place: ControllerPlace,
-    credentials: Credentials,
+    pub issuer: Arc<Issuer>,
     pub settings: Settings,
     clock: crate::clock::WallClock,
     standing: watch::Sender<Standing>,
@@ -80,7 +81,7 @@ impl Controller {
     pub fn start(
         home: &Home,
         place: ControllerPlace,
-        credentials: Credentials,
+        issuer: Arc<Issuer>,
         settings: Settings,
         alone: Option<(Store, Rows)>,
     ) -> (Arc<Self>, impl Future<Output = anyhow::Result<()>> + use<>) {
@@ -88,7 +89,7 @@ impl Controller {
         let controller = Arc::new(Controller {
             home: home.clone(),
             place,
-            credentials,
+            issuer,
             settings,
             clock: Default::default(),
             standing: watch::Sender::default(),
@@ -244,6 +245,17 @@ impl Controller {
         self.standing().rows.into_iter().map(with_version).collect()
     }
 
+    /// While it believes that it leads.
+    pub fn service(&self) -> Option<Arc<crate::service::Service>> {
+        self.standing.borrow().term.as_ref().map(|term| term.service.clone())
+    }
+
+    pub async fn keep_certificates_current(&self) -> std::convert::Infallible {
+        let others =
+            || self.standing().addresses.into_iter().skip(1).map(|it| (it, self.link_to(it))).collect();
+        self.issuer.keep_current(others, || self.service()).await
+    }
+
     pub fn standing(&self) -> Standing {
         self.standing.borrow().clone()
     }
@@ -295,7 +307,8 @@ impl Controller {
             None if store.exists() => Store::open(&store).map_err(failed)?.1,
             None => Rows::new(),
         };
-        let highest = highest.max(self.home.controller_list().lineage(&self.credentials));
+        let highest =
+            highest.max(self.home.controller_list().lineage(self.issuer.shared().authority.installation));
         let highest = highest.max(lineage::reached_by(SystemTime::now()));
         self.call(Call::Recover { spare, highest }).await
     }
@@ -315,6 +328,9 @@ impl Controller {
         if let Some(link) = links.get(&address) {
             return Ok(link.clone());
         }
-        Ok(links.entry(address).or_insert(Link::to(address, &self.credentials)?).clone())
+        Ok(links
+            .entry(address)
+            .or_insert(Link::to(address, &Login::Identity(self.issuer.keyring.clone()))?)
+            .clone())
     }
 }

@@ -1,4 +1,4 @@
-//! Raft's messages between controllers, over the API's own port and under its token.
+//! Raft's messages between controllers, over the API's own port.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 

@@ -43,7 +43,7 @@ impl Term {
         let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
         let feed = Arc::new(Feed::new(core.objects().clone(), history, boot, controller.clock.clone()));
         let (writer, failure) = Writer::spawn(core, save, feed.clone(), clock);
-        let service = Arc::new(Service::new(feed, writer));
+        let service = Arc::new(Service::new(feed, writer, controller.issuer.clone()));
         let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });
         let (standing, own_ip) = (controller.standing.subscribe(), controller.place.endpoint_ip);
         let controllers = standing.clone();

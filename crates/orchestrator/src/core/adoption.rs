@@ -56,7 +56,11 @@ impl Transaction<'_> {
         self.put_record(record.clone());
         let changes = self.changes_made();
         match record.subject {
-            Subject::Term | Subject::Upgrade(_) | Subject::Token(_) => {}
+            Subject::Term
+            | Subject::Authority(_)
+            | Subject::Revocation(..)
+            | Subject::Upgrade(_)
+            | Subject::Token(_) => {}
             Subject::Keepers(keepers) => self.list_keepers(&keepers),
             Subject::Host(name, asked) => {
                 if let Some(host) = self.objects().hosts.get(&name).cloned() {

@@ -262,6 +262,7 @@ impl Transaction<'_> {
         }
         let name = hosts.join(", ");
         self.edit_hosts(hosts, |host| host.forgotten = true)?;
+        hosts.iter().for_each(|host| self.end_identity(host));
         self.restore_listed_volumes(Some(&name));
         let mut outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
         for host in hosts {

@@ -27,6 +27,7 @@ mod rebalance;
 mod rebase;
 mod records;
 mod recovery;
+mod revocations;
 mod roll_call;
 mod rollouts;
 mod saved;
@@ -299,6 +300,10 @@ impl Transaction<'_> {
             Request::NoteMoved { cluster, moved } => self.note_moved(cluster, moved).map(|()| None)?,
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
             Request::AdvanceUpgrade(controllers) => Some(Reply::Upgrade(self.advance_upgrade(&controllers)?)),
+            Request::PublishTrust { authority, trust } => {
+                self.publish_trust(authority, trust);
+                None
+            }
             Request::Daemon(report) => {
                 self.note_daemon(*report);
                 None

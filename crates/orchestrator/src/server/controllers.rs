@@ -64,7 +64,7 @@ async fn answer(front: &Front, caller: &Caller, call: ControllerCall) -> Result<
             json(controller.confirmed_term().await.map(|_| lineage)?)
         }
         ControllerCall::List => json(controller.confirmed_term().await.map(|_| controller.rows())?),
-        ControllerCall::Identity => json(&front.shared_identity),
+        ControllerCall::Identity | ControllerCall::Share => json(&*controller.issuer.shared()),
         ControllerCall::Add(place) => json(controller.change(Amendment::Add(place)).await?),
         ControllerCall::Forget(name) => json(controller.change(Amendment::Forget(name)).await?),
         ControllerCall::Inspect => json(controller.log().await?),

@@ -63,7 +63,7 @@ async fn pass(
     let name = Path::<String>::from_request_parts(&mut head, &()).await;
     let need = need(name.as_ref().map_or("", |name| name));
     let admit = async {
-        let caller = caller_of(&front, &head)?;
+        let caller = caller_of(&head)?;
         Ok((leader::admit(&front, &caller, &need).await?, caller))
     };
     let (grant, caller) = match admit.await {
@@ -85,7 +85,7 @@ async fn pass(
 
 /// A controller that relays a request doesn't lend it its certificate. A link can't carry a header, so a token may also
 /// be the query.
-fn caller_of(front: &Front, head: &Parts) -> Result<Caller> {
+fn caller_of(head: &Parts) -> Result<Caller> {
     if let Some(certified) = head.extensions.get::<Caller>().filter(|_| !leader::is_relayed(head)) {
         return Ok(certified.clone());
     }
@@ -94,5 +94,5 @@ fn caller_of(front: &Front, head: &Parts) -> Result<Caller> {
     let token = bearer.or_else(|| head.uri.query()?.as_bytes().strip_prefix(b"key="));
     let advice = "this needs a token; `ebb token create` makes one, and `ebb ui` a link to the web page";
     let token = Verifier::of(token.ok_or_else(|| Error::new(ErrorKind::Unauthorized, advice))?);
-    Ok(if token == front.machines_token { Caller::Controller } else { Caller::Bearer(token) })
+    Ok(Caller::Bearer(token))
 }

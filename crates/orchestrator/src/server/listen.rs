@@ -22,13 +22,14 @@ use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tower_layer::Layer;
 
-use super::unsent::Unsent;
+use super::{certified::Shown, unsent::Unsent};
+use crate::issuer::Issuer;
 
 /// Its name in a TLS handshake.
-pub const HTTP2: &[u8] = b"h2";
+const HTTP2: &[u8] = b"h2";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a client keeps an idle connection, so that no request is sent into a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -91,7 +92,7 @@ impl Caller {
 }
 
 /// Serves `secure` over TLS. Browsers don't know our CA, so this machine alone may also have `plain`, without TLS.
-pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plain: Router) {
+pub async fn serve(listener: TcpListener, issuer: Arc<Issuer>, secure: Router, plain: Router) {
     let (unauthenticated, unsent) = (Unauthenticated::default(), Unsent::new(MOST_UNSENT_BYTES));
     let seats = Arc::new(Semaphore::new((open_file_limit() / 2).min(Semaphore::MAX_PERMITS)));
     loop {
@@ -106,7 +107,7 @@ pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plai
             }
         };
         let _ = stream.set_nodelay(true);
-        let (tls, secure, plain, unsent) = (tls.clone(), secure.clone(), plain.clone(), unsent.clone());
+        let (issuer, secure, plain, unsent) = (issuer.clone(), secure.clone(), plain.clone(), unsent.clone());
         let caller = Arc::new(Caller {
             place: unauthenticated.enter(peer.ip()),
             seats: seats.clone(),
@@ -115,10 +116,12 @@ pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plai
         tokio::spawn(async move {
             let serve = async {
                 if is_plain_and_local(&stream).await {
-                    converse(stream, false, plain, &caller, unsent).await;
-                } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+                    converse(stream, false, Shown::new(peer.ip(), &[]), plain, &caller, unsent).await;
+                } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, accept(&issuer, stream)).await {
                     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2);
-                    converse(stream, is_http2, secure, &caller, unsent).await;
+                    let shown =
+                        Shown::new(peer.ip(), stream.get_ref().1.peer_certificates().unwrap_or_default());
+                    converse(stream, is_http2, shown, secure, &caller, unsent).await;
                 }
             };
             caller.place.hold(serve).await;
@@ -126,6 +129,12 @@ pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plai
         // A displaced connection closes when its task next runs.
         tokio::task::yield_now().await;
     }
+}
+
+async fn accept(issuer: &Issuer, stream: TcpStream) -> std::io::Result<TlsStream<TcpStream>> {
+    let mut config = issuer.keyring.last().for_api(issuer.shared().old.as_ref().map(|old| &*old.tls_pem))?;
+    config.alpn_protocols = vec![HTTP2.into(), b"http/1.1".into()];
+    TlsAcceptor::from(Arc::new(config)).accept(stream).await
 }
 
 async fn is_plain_and_local(stream: &TcpStream) -> bool {
@@ -139,6 +148,7 @@ async fn is_plain_and_local(stream: &TcpStream) -> bool {
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
+    shown: Shown,
     router: Router,
     caller: &Arc<Caller>,
     unsent: Arc<Unsent>,
@@ -148,6 +158,7 @@ async fn converse(
         let close = close.clone();
         map_response(move |response| std::future::ready(unsent.clone().count(response, close.clone())))
     };
+    let router = Extension(Arc::new(shown)).layer(router);
     let service = TowerToHyperService::new(count.layer(Extension(caller.clone()).layer(router)));
     let serve = async {
         if is_http2 {

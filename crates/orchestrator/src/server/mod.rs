@@ -1,5 +1,6 @@
 //! HTTP: who may call, and which paths there are.
 
+mod certified;
 mod controllers;
 mod gate;
 mod identity;
@@ -15,10 +16,8 @@ mod viewer;
 use std::sync::Arc;
 
 use axum::{extract::DefaultBodyLimit, http::StatusCode, middleware::from_fn_with_state};
-use ebb_api::{Caller, ControllerPlace, Credentials, ErrorKind, Grant, Home, RootKey, SharedIdentity};
-use ebb_protocol::users::Verifier;
+use ebb_api::{Caller, ControllerPlace, ErrorKind, Grant, Home};
 use gate::Routes;
-use identity::Identity;
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -65,10 +64,7 @@ impl App {
 
 struct Front {
     controller: Arc<Controller>,
-    shared_identity: SharedIdentity,
     home_tokens: HomeTokens,
-    /// The home's `token`, by which every machine is known.
-    machines_token: Verifier,
     /// For questions to the leader, which strangers can cause.
     admissions: Semaphore,
     /// Where a browser on this machine finds the web page.
@@ -77,45 +73,37 @@ struct Front {
 
 /// The API's port, bound but not yet served.
 pub struct Port {
-    identity: Identity,
     listener: tokio::net::TcpListener,
     address: std::net::SocketAddr,
 }
 
 impl Port {
     pub fn bind(home: &Home) -> anyhow::Result<Port> {
-        let identity = Identity::load_or_create(home)?;
         // Other controllers know this one by its address.
         let listener = listen::bind_remembered(&home.address_file(), home.raft_log().exists())?;
         let address = listener.local_addr()?;
         tracing::info!("listening on {address}");
-        Ok(Port { identity, listener, address })
+        Ok(Port { listener, address })
     }
 
     pub fn place(&self, home: &Home) -> ControllerPlace {
         ControllerPlace::in_home(home, self.address)
     }
 
-    pub fn credentials(&self) -> Credentials {
-        self.identity.credentials.clone()
-    }
-
-    pub fn root_key(&self) -> RootKey {
-        RootKey(RootKey([0; 32]).derive(&self.identity.credentials.token))
-    }
-
     pub async fn serve(self, controller: Arc<Controller>) {
-        let Port { identity: Identity { credentials, shared, tls }, listener, mut address } = self;
+        let (Port { listener, mut address }, shared) = (self, controller.issuer.shared());
         if address.ip().is_unspecified() {
             address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
         }
         let root_key = controller.settings.root_key.clone();
         let front = Arc::new(Front {
-            home_tokens: HomeTokens::new(root_key, shared.viewer_key.clone(), None),
-            machines_token: Verifier::of(credentials.token),
+            home_tokens: HomeTokens::new(
+                root_key,
+                shared.viewer_key.clone(),
+                shared.old.clone().map(|old| old.token),
+            ),
             admissions: Semaphore::new(leader::ADMISSIONS_AT_ONCE),
             page_address: address,
-            shared_identity: shared,
             controller,
         });
         let relayed = |routes: Routes| {
@@ -123,6 +111,7 @@ impl Port {
         };
         let viewer = viewer::limited(relayed(viewer::routes())).guarded(&front, rpc::failure);
         let rpc = rpc::routes()
+            .merge(identity::routes())
             .map(|it| it.route_layer(from_fn_with_state(front.clone(), leader::lead_or_refuse)))
             .merge(controllers::routes(&front))
             .merge(programs::routes(ebb_release::Programs::of(&front.controller.home)))
@@ -130,7 +119,9 @@ impl Port {
             .guarded(&front, rpc::failure);
         let kube = relayed(kube::routes()).guarded(&front, kube::failure);
         let api = rpc.merge(kube).layer(DefaultBodyLimit::max(LARGEST_BODY));
-        listen::serve(listener, tls, viewer.clone().merge(api).fallback(kube::no_such_path), viewer).await
+        let secure = viewer.clone().merge(api).fallback(kube::no_such_path);
+        let secure = secure.layer(from_fn_with_state(front.controller.clone(), certified::identify));
+        listen::serve(listener, front.controller.issuer.clone(), secure, viewer).await
     }
 }
 

@@ -27,12 +27,12 @@ pub fn encode_as(format: u32, value: &impl Serialize) -> Vec<u8> {
     block_of(format).encode(value)
 }
 
-pub fn read<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
+pub fn read<T: DeserializeOwned>(input: &mut (impl Read + ?Sized)) -> io::Result<T> {
     read_as(FORMAT, input)
 }
 
-pub fn read_as<T: DeserializeOwned>(format: u32, input: &mut impl Read) -> io::Result<T> {
-    let body = block_of(format).read_body(input, MAX_BYTES).map_err(|broken| match broken {
+pub fn read_as<T: DeserializeOwned>(format: u32, mut input: &mut (impl Read + ?Sized)) -> io::Result<T> {
+    let body = block_of(format).read_body(&mut input, MAX_BYTES).map_err(|broken| match broken {
         Broken::Io(error) => error,
         Broken::Tag(tag) => {
             let found = u32::from_le_bytes(tag);
@@ -43,7 +43,7 @@ pub fn read_as<T: DeserializeOwned>(format: u32, input: &mut impl Read) -> io::R
     postcard::from_bytes(&body).map_err(|error| invalid(error.to_string()))
 }
 
-pub fn read_array<const N: usize>(input: &mut impl Read) -> io::Result<[u8; N]> {
+pub fn read_array<const N: usize>(input: &mut (impl Read + ?Sized)) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     input.read_exact(&mut bytes)?;
     Ok(bytes)

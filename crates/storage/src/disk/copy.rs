@@ -11,8 +11,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
-use std::net::TcpStream;
+use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -25,6 +24,7 @@ use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, invalid, read_array};
+use super::copy_socket::{CopySocket, FileSender, joins_two_machines};
 use super::direct::open_for_small_reads;
 use super::import::Admission;
 use super::jobs::{Report, Reporter};
@@ -99,8 +99,7 @@ impl Export {
     }
 
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
-    pub fn send(mut self, stream: &mut TcpStream, admission: &mut dyn Admission) -> io::Result<()> {
-        stream.set_nodelay(true)?;
+    pub fn send(mut self, stream: &mut dyn CopySocket, admission: &mut dyn Admission) -> io::Result<()> {
         if joins_two_machines(stream)? {
             // The kernel doubles it.
             rustix::net::sockopt::set_socket_send_buffer_size(&*stream, BYTES_IN_FLIGHT / 2)?;
@@ -166,12 +165,7 @@ impl Export {
     }
 }
 
-pub(super) fn joins_two_machines(stream: &TcpStream) -> io::Result<bool> {
-    let peer = stream.peer_addr()?.ip();
-    Ok(!peer.is_loopback() && peer != stream.local_addr()?.ip())
-}
-
-fn send_rows(memtables: &[Arc<Memtable>], stream: &mut TcpStream) -> io::Result<()> {
+fn send_rows(memtables: &[Arc<Memtable>], stream: &mut dyn CopySocket) -> io::Result<()> {
     let mut rows = newest_rows(memtable_rows(memtables, 0))
         .flatten()
         .map(|row| (row.rank != rank_of(&row.key), row.key, row.value));
@@ -192,12 +186,12 @@ pub(super) fn row_bytes(key: &Bytes, value: &Option<Value>) -> usize {
 fn send_file(
     file: &File,
     range: std::ops::Range<u64>,
-    stream: &TcpStream,
+    stream: &mut dyn CopySocket,
     admission: &mut dyn Admission,
 ) -> io::Result<()> {
     let mut residency = (range.end > PIECE_BYTES).then(|| Residency::of(file, range.end));
     let mut restore_up_to = |offset| residency.iter_mut().for_each(|it| it.restore_up_to(offset));
-    let (mut offset, mut asked_up_to) = (range.start, range.start);
+    let (mut offset, mut asked_up_to, mut sender) = (range.start, range.start, FileSender::new(stream));
     while offset < range.end {
         let piece = admission.admit((range.end - offset).min(PIECE_BYTES) as usize)?;
         // The disk reads the next part while this one is sent.
@@ -206,7 +200,7 @@ fn send_file(
             let _ = rustix::fs::fadvise(file, asked_up_to, ahead, rustix::fs::Advice::WillNeed);
             asked_up_to += bytes.get();
         }
-        if rustix::io::retry_on_intr(|| rustix::fs::sendfile(stream, file, Some(&mut offset), piece))? == 0 {
+        if sender.send(file, &mut offset, piece)? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         restore_up_to((offset / UNCACHE_BYTES).saturating_sub(1) * UNCACHE_BYTES);

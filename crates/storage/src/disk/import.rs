@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, Write};
-use std::net::TcpStream;
+use std::io::{self, Seek};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,9 +17,8 @@ use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::block;
-use super::copy::{
-    BYTES_IN_FLIGHT, FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, joins_two_machines, row_bytes,
-};
+use super::copy::{BYTES_IN_FLIGHT, FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, row_bytes};
+use super::copy_socket::{CopySocket, joins_two_machines};
 use super::direct::{self, Appender, BLOCK_BYTES};
 use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
@@ -92,8 +90,7 @@ impl Admission for Unlimited {}
 
 impl Import {
     /// Blocks until the copy is durable.
-    pub fn receive(self, stream: &mut TcpStream, admission: &mut dyn Admission) -> Result<DiskCopy> {
-        stream.set_nodelay(true).map_err(at_source)?;
+    pub fn receive(self, stream: &mut dyn CopySocket, admission: &mut dyn Admission) -> Result<DiskCopy> {
         if joins_two_machines(stream).map_err(at_source)? {
             // Or a stream that is made to wait would go on filling megabytes of buffer.
             rustix::net::sockopt::set_socket_recv_buffer_size(&*stream, 2 * BYTES_IN_FLIGHT)
@@ -133,7 +130,7 @@ impl Import {
         })
     }
 
-    fn read_offer(&self, stream: &mut TcpStream) -> Result<Offer> {
+    fn read_offer(&self, stream: &mut dyn CopySocket) -> Result<Offer> {
         let offer = loop {
             match block::read::<Opening>(stream).map_err(at_source)?.map_err(CopyFailure::at_source)? {
                 Some(offer) => break offer,
@@ -237,7 +234,7 @@ impl Import {
 struct Attempt<'a> {
     import: &'a Import,
     parts: &'a mut Parts,
-    stream: &'a mut TcpStream,
+    stream: &'a mut dyn CopySocket,
     admission: &'a mut dyn Admission,
     /// Whole parts that have passed their checksum.
     unsynced: Vec<(u128, File)>,

@@ -10,6 +10,7 @@ mod backlog;
 mod backup;
 mod block;
 mod copy;
+mod copy_socket;
 mod direct;
 mod entry;
 mod expiry;
@@ -61,6 +62,7 @@ use ebb_protocol::store::{ReadError, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
 pub use self::copy::Export;
+pub use self::copy_socket::CopySocket;
 use self::flushes::Flushes;
 use self::housekeeping::{Activity, CATCH_UP_SLICE_BYTES, Housekeeping};
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};

@@ -1,11 +1,11 @@
 //! Taking, serving and closing clients' sockets.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::metrics::GatewayMetrics;
-use mio::Interest;
+use ebb_tls::Session;
 use mio::net::TcpStream;
 use rustix::net::sockopt;
 
@@ -17,6 +17,7 @@ use crate::forward::ClientId;
 use crate::server::admission::{IDLE, Login};
 use crate::server::client::Client;
 use crate::server::loops::Placement;
+use crate::server::tcp::{ClientSocket, Stage};
 use crate::server::{Event, ServiceId};
 
 const CLIENT_READ_BYTES: usize = 64 << 10;
@@ -55,19 +56,20 @@ impl EventLoop {
     pub(super) fn add_client(
         &mut self,
         service: ServiceId,
-        mut socket: TcpStream,
+        socket: TcpStream,
         peer: SocketAddr,
         placement: Placement,
     ) {
-        let (key, both) = (self.sockets.clients.vacant_key(), Interest::READABLE | Interest::WRITABLE);
+        let key = self.sockets.clients.vacant_key();
         let _ = socket.set_nodelay(true);
         let _ =
             sockopt::set_socket_keepalive(&socket, true).and(sockopt::set_tcp_keepidle(&socket, PROBE_AFTER));
-        if let Err(error) = self.poll.registry().register(&mut socket, token(CLIENT, key), both) {
-            return self.log("cannot watch a client", error);
-        }
         let main = self.services[&service].contacts.address.port();
         let side_port = socket.local_addr().ok().and_then(|local| SidePort::of(local.port(), main));
+        let socket = ClientSocket::new(ebb_net::Socket::plain(socket), Stage::Silent);
+        if let Err(error) = socket.register(self.poll.registry(), token(CLIENT, key)) {
+            return self.log("cannot watch a client", error);
+        }
         self.sockets.clients.insert(Client::new(
             socket,
             (peer.ip(), side_port),
@@ -85,6 +87,37 @@ impl EventLoop {
         }
     }
 
+    fn begin_handshake(&mut self, key: usize) {
+        let client = &mut self.sockets.clients[key];
+        let (contacts, in_loop, number) =
+            (&self.services[&client.service].contacts, self.id, client.placement.number);
+        let (socket, loops) = (&mut client.connection.socket, contacts.loops.clone());
+        let done = move |session: io::Result<_>| {
+            loops.tell(in_loop, Event::Secured { key, number, session: session.map(Box::new) })
+        };
+        match contacts.handshakes.start(socket.inner.clone(), done) {
+            Ok(handshake) => socket.stage = Stage::Handshake(handshake),
+            Err(error) => self.end_handshake(key, number, Err(error)),
+        }
+    }
+
+    pub(super) fn end_handshake(&mut self, key: usize, number: u64, session: io::Result<Box<Session>>) {
+        let Some(client) = self.sockets.clients.get_mut(key).filter(|it| it.placement.number == number)
+        else {
+            return;
+        };
+        match session {
+            Ok(session) => {
+                client.open(Some(*session));
+                self.sockets.review(key);
+            }
+            Err(error) => {
+                self.close_client(key, None);
+                self.log("a client's TLS handshake failed", error);
+            }
+        }
+    }
+
     pub(super) fn metrics_of(&mut self, client: usize) -> &mut GatewayMetrics {
         let service = self.sockets.clients[client].service;
         &mut self.services.get_mut(&service).expect("a service outlives its clients").metrics
@@ -95,6 +128,9 @@ impl EventLoop {
     }
 
     pub(super) fn serve_client(&mut self, key: usize, has_waited: bool) {
+        if self.sockets.clients.get_mut(key).is_some_and(|it| it.connection.socket.wants_a_handshake()) {
+            self.begin_handshake(key);
+        }
         let Sockets { clients, budget, pacer, now, .. } = &mut self.sockets;
         let Some(client) = clients.get_mut(key).filter(|client| client.is_due) else { return };
         let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
@@ -174,10 +210,10 @@ impl EventLoop {
     }
 
     pub(super) fn remove_client(&mut self, key: usize) -> Client {
-        let mut client = self.sockets.clients.remove(key);
-        if client.spill.is_some() {
-            // Its second descriptor would keep it in the poll.
-            let _ = self.poll.registry().deregister(&mut client.connection.socket);
+        let client = self.sockets.clients.remove(key);
+        if client.connection.socket.inner.is_shared() {
+            // A spill or a handshake would keep it in the poll for a moment.
+            client.connection.socket.deregister(self.poll.registry());
         }
         self.admission.leave(key);
         self.sockets.budget.recharge(client.service, client.charge, Charge::default());

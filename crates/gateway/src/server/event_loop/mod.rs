@@ -251,6 +251,7 @@ impl EventLoop {
                 self.rounds.forget(id);
             }
             Event::Client(socket, peer, placement, _turn) => self.add_client(id, socket, peer, placement),
+            Event::Secured { key, number, session } => self.end_handshake(key, number, session),
             Event::News => {}
             Event::Succession(step) => self.take_step(id, step),
             Event::Dialled(member, None) => service.feed(now).link_closed(member),

@@ -8,6 +8,7 @@ use crate::forward::ClientId;
 use crate::server::ServiceId;
 use crate::server::spill::Spill;
 use crate::server::succession::{Passed, Step};
+use crate::server::tcp::Stage;
 
 /// After this long, a connection moves even in the middle of a pipeline or a hand-over.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
@@ -29,11 +30,15 @@ impl EventLoop {
                     .for_each(|it| _ = self.poll.registry().deregister(it));
                 self.couriers.insert(id, (courier, self.sockets.now + OVERDUE_AFTER));
             }
-            Step::Inherit(socket, placement, snapshot) => {
+            Step::Inherit(socket, placement, state) => {
+                let (snapshot, session) = *state;
                 let (key, Ok(peer)) = (self.sockets.clients.vacant_key(), socket.peer_addr()) else { return };
                 self.add_client(id, socket, peer, placement);
                 if let Some(client) = self.sockets.clients.get_mut(key) {
-                    client.connection.restore(*snapshot, self.sockets.now);
+                    if !snapshot.is_silent {
+                        client.open(session);
+                    }
+                    client.connection.restore(snapshot, self.sockets.now);
                     let post = &self.services[&id].contacts.post;
                     post.moves(|moves, now| client.connection.restore_watches(client.source, moves, now));
                     // One that isn't served for a minute would otherwise be closed as a stranger.
@@ -55,6 +60,13 @@ impl EventLoop {
         for key in Vec::from_iter(self.sockets.clients.iter().map(|(key, _)| key)) {
             let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);
             let Some((courier, overdue_at)) = self.couriers.get(&client.service).cloned() else { continue };
+            // A handshake can't move. One that is stuck has sent no request that could be repeated.
+            if matches!(client.connection.socket.stage, Stage::Handshake(_)) {
+                if now >= overdue_at {
+                    self.close_client(key, None);
+                }
+                continue;
+            }
             let unread_for = if client.connection.is_writable {
                 Duration::ZERO
             } else {
@@ -75,10 +87,13 @@ impl EventLoop {
             let introductions =
                 post.moves(|moves, now| moves.predecessors.introductions(client.source..=client.source, now));
             let client = self.remove_client(key);
-            let (mut socket, mut snapshot) = client.connection.into_parts(now);
+            let (socket, mut snapshot) = client.connection.into_parts(now);
             snapshot.introductions = introductions;
-            let _ = self.poll.registry().deregister(&mut socket);
-            courier(Passed { socket: socket.into(), state: snapshot.encode() });
+            socket.deregister(self.poll.registry());
+            snapshot.is_silent = matches!(socket.stage, Stage::Silent);
+            let (socket, session) = socket.inner.into_parts().expect("it has no spill and no handshake");
+            snapshot.tls = session.map(ebb_tls::Session::save);
+            courier(Passed { socket, state: snapshot.encode() });
         }
     }
 }

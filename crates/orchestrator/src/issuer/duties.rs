@@ -1,0 +1,151 @@
+//! What keeps certificates current. Every controller copies from the others. A leader also tells the hosts what to trust,
+//! and finishes a rotation once nobody needs the old key.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ebb_api::{Error, Link, Objects, Outcome, Request, Result, SharedIdentity, words};
+use ebb_tls::{Seconds, Trust};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Issuer, lock};
+use crate::service::Service;
+
+const ROUND: Duration = Duration::from_secs(1);
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+
+impl Issuer {
+    /// `others` gives the other controllers, and `leading` this one's service while it leads.
+    pub async fn keep_current(
+        &self,
+        others: impl Fn() -> Vec<(SocketAddr, Result<Link>)>,
+        leading: impl Fn() -> Option<std::sync::Arc<Service>>,
+    ) -> Infallible {
+        let (mut stepped, mut last_error) = (Instant::now(), None);
+        loop {
+            sleep(ROUND).await;
+            let round = async {
+                let are_all_current = self.copy_from(others()).await?;
+                let Some(service) = leading() else { return Ok(()) };
+                let steps = stepped.elapsed().as_secs() >= Trust::STEP_EVERY;
+                if steps {
+                    stepped = Instant::now();
+                }
+                self.lead(&service, steps, are_all_current).await
+            };
+            let error = round.await.err();
+            if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+                tracing::warn!("{error}");
+            }
+            last_error = error;
+        }
+    }
+
+    /// Returns whether they all have this controller's authority.
+    async fn copy_from(&self, others: Vec<(SocketAddr, Result<Link>)>) -> Result<bool> {
+        let ask =
+            async |link: &Result<Link>| timeout(ANSWER_WITHIN, link.as_ref().ok()?.share()).await.ok()?.ok();
+        let answers: Vec<Option<SharedIdentity>> = join_all(others.iter().map(|(_, link)| ask(link))).await;
+        if !others.is_empty() {
+            self.keep_latecomers(|it| {
+                others.iter().zip(&answers).any(|(other, answer)| other.0 == *it && answer.is_none())
+            });
+        }
+        self.update(|authority, trust| {
+            for other in answers.iter().flatten() {
+                trust.merge(&other.trust);
+                if (other.authority.steps, other.authority.id) > (authority.steps, authority.id) {
+                    *authority = other.authority.clone();
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(answers.iter().all(|it| it.as_ref().is_some_and(|it| it.authority == self.shared().authority)))
+    }
+
+    async fn lead(&self, service: &Service, steps_time: bool, are_controllers_current: bool) -> Result<()> {
+        let (published, id) = {
+            let objects = &service.feed.read().objects;
+            (objects.trust(), objects.authority().id)
+        };
+        self.update(|authority, trust| {
+            trust.merge(&published);
+            if steps_time {
+                trust.time = trust.time.max(authority.created);
+                trust.time = trust.next_time(service.clock());
+            }
+            let is_known = are_controllers_current && id == authority.id;
+            if authority.is_rotating()
+                && is_known
+                && self.laggards(&service.feed.read().objects).is_empty()
+                && service.currency.is_established()
+            {
+                tracing::info!("the authority's old key is no longer trusted");
+                *authority = authority.without_old_key();
+                lock(&self.renewed).clear();
+            }
+            Ok(())
+        })
+        .await?;
+        let shared = self.shared();
+        if (&shared.trust, shared.authority.id) != (&published, id) {
+            service
+                .request(Request::PublishTrust {
+                    authority: shared.authority.id,
+                    trust: shared.trust.clone(),
+                })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// The hosts that may have only certificates of the old key.
+    fn laggards(&self, objects: &Objects) -> Vec<String> {
+        let (id, renewed) = (self.shared().authority.id, lock(&self.renewed));
+        let hosts = objects.hosts.iter().filter(|(_, host)| !host.forgotten).map(|(name, _)| name.clone());
+        hosts.filter(|name| !renewed.contains(&(id, name.clone()))).collect()
+    }
+
+    pub async fn rotate(&self, dry_run: bool) -> Result<Outcome> {
+        let mut was_rotating = false;
+        self.update(|authority, _| {
+            was_rotating = authority.is_rotating();
+            if !was_rotating && !dry_run {
+                *authority = authority.with_new_key()?;
+            }
+            Ok(())
+        })
+        .await?;
+        if was_rotating {
+            return Err(Error::refused(
+                "the last rotation has not finished; `ebb status` says what it waits for",
+            ));
+        }
+        let message = match dry_run {
+            true => "would give the authority a new key",
+            false => {
+                "the authority has a new key, and drops the old one once every machine has renewed. Copy the \
+                 control machine's `recovery` file again, and give clients what `ebb ca` now prints"
+            }
+        };
+        Ok(Outcome { messages: vec![message.into()], ..Outcome::default() })
+    }
+
+    /// For `status`.
+    pub fn warning(&self, objects: &Objects) -> Option<String> {
+        let laggards = self.shared().authority.is_rotating().then(|| self.laggards(objects))?;
+        let awaited = if laggards.is_empty() { "every controller".into() } else { words::list(&laggards) };
+        Some(format!(
+            "the authority's old key is trusted until it has heard from {awaited}; `ebb forget` any that are gone"
+        ))
+    }
+}
+
+impl Service {
+    pub fn clock(&self) -> Seconds {
+        self.feed.now().as_second().max(0) as Seconds
+    }
+}

@@ -1,0 +1,135 @@
+//! A controller's copy of the authority, and the identity that it gives itself from that.
+//!
+//! Neither is in the store, since controllers need them to elect a leader. Only a leader changes the authority, and the
+//! others copy the latest that any of them has.
+
+mod duties;
+mod founding;
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ebb_api::{ControllerList, Credentials, Error, Home, Issued, Objects, Result, SharedIdentity};
+use ebb_tls::{Application, Authority, Holder, Identity, Keyring, Seconds, Trust};
+
+pub struct Issuer {
+    home: Home,
+    /// Where this machine serves the clusters' endpoints.
+    ip: IpAddr,
+    pub keyring: Keyring,
+    shared: Mutex<Arc<SharedIdentity>>,
+    /// Held while files are written.
+    saving: tokio::sync::Mutex<()>,
+    /// The hosts that have shown a certificate of the newest key, each with the authority's id at the time.
+    renewed: Mutex<BTreeSet<(u64, String)>>,
+    /// Controllers of an earlier release that have yet to fetch the authority, with nothing to show but its token.
+    latecomers: Mutex<Vec<SocketAddr>>,
+    /// This run began with nothing but an earlier release's token, so it can't know which hosts there were.
+    pub began_from_old_token: bool,
+}
+
+fn lock<T>(it: &Mutex<T>) -> MutexGuard<'_, T> {
+    it.lock().expect("a panic ends the process")
+}
+
+impl Issuer {
+    pub fn shared(&self) -> Arc<SharedIdentity> {
+        lock(&self.shared).clone()
+    }
+
+    /// A controller's own file has the revocations that an old store lacks.
+    pub fn trust(&self, objects: &Objects) -> Trust {
+        let mut trust = objects.trust();
+        trust.merge(&self.shared().trust);
+        trust
+    }
+
+    pub fn issue(
+        &self,
+        host: &str,
+        application: &Application,
+        trust: Trust,
+        clock: Seconds,
+    ) -> Result<Issued> {
+        let holder = Holder::Host { name: host.into(), generation: trust.generation_of(host) };
+        let certificates = self.shared().authority.issue(holder, application, &trust, clock);
+        let certificates =
+            certificates.map_err(|error| Error::failed(format!("cannot make a certificate: {error}")))?;
+        Ok(Issued { certificates, trust })
+    }
+
+    pub fn note_renewed(&self, authority: u64, host: &str) {
+        lock(&self.renewed).insert((authority, host.into()));
+    }
+
+    pub fn is_latecomer(&self, source: IpAddr) -> bool {
+        lock(&self.latecomers)
+            .iter()
+            .any(|it| it.ip() == source || it.ip().is_loopback() && source.is_loopback())
+    }
+
+    /// Whatever else is due is done too, such as renewing this controller's certificates.
+    async fn update(
+        &self,
+        change: impl FnOnce(&mut Authority, &mut Trust) -> std::io::Result<()>,
+    ) -> Result<()> {
+        let _turn = self.saving.lock().await;
+        let update = async {
+            let (known, mut shared) = (self.shared(), SharedIdentity::clone(&self.shared()));
+            change(&mut shared.authority, &mut shared.trust)?;
+            let is_due = self.keyring.last().identity.is_due(shared.authority.id, self.ip, ebb_tls::now());
+            if shared != *known || is_due {
+                let (home, ip) = (self.home.clone(), self.ip);
+                let saved =
+                    tokio::task::spawn_blocking(move || save(&home, ip, &shared).map(|()| shared)).await??;
+                self.keyring.current();
+                *lock(&self.shared) = saved.into();
+            }
+            std::io::Result::Ok(())
+        };
+        update
+            .await
+            .map_err(|error| Error::failed(format!("cannot save this controller's certificates: {error}")))
+    }
+
+    fn keep_latecomers(&self, stays: impl Fn(&SocketAddr) -> bool) {
+        let mut latecomers = lock(&self.latecomers);
+        if latecomers.extract_if(.., |it| !stays(it)).count() > 0 {
+            // If this fails, the next run finds the same out again.
+            let _ = latecomers_file(&self.home).write(&latecomers);
+        }
+    }
+}
+
+fn latecomers_file(home: &Home) -> ControllerList {
+    ControllerList::in_folder(&home.orchestrator_dir())
+}
+
+/// Writes only what differs, so that a controller starts on a full disk. The other files follow from the recovery file.
+fn save(
+    home: &Home,
+    ip: IpAddr,
+    SharedIdentity { authority, trust, .. }: &SharedIdentity,
+) -> std::io::Result<()> {
+    if Authority::read(&home.recovery_file()).ok().as_ref() != Some(authority) {
+        authority.write(&home.recovery_file())?;
+    }
+    let is_current = |it: &Identity| {
+        it.certificates.authorities.starts_with(&authority.certificate)
+            && !it.is_due(authority.id, ip, ebb_tls::now())
+    };
+    let kept = Keyring::of_controller(home.root()).ok().map(|keyring| keyring.last().identity.clone());
+    let identity = match kept.clone().map(|it| it.with_trust(trust.clone())).filter(is_current) {
+        Some(identity) => identity,
+        None => authority.identity(Holder::Controller, ip, trust.clone(), ebb_tls::now())?,
+    };
+    if kept.as_ref() != Some(&identity) {
+        identity.write(home.root())?;
+    }
+    let first = Credentials::first_of(authority);
+    if Credentials::read(&home.token_file()).as_ref() != Ok(&first) {
+        first.write(&home.token_file())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! Which machine a request is from. A connection may outlast its certificate, so each request is judged by itself.
+
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, Weak};
+
+use axum::{
+    Extension,
+    extract::{Request, State},
+    http::header,
+    middleware::Next,
+    response::Response,
+};
+use ebb_api::{CONTROLLER_PATH, Caller, Error, ErrorKind, IDENTITY_PATH};
+use ebb_protocol::users::Verifier;
+use ebb_tls::rustls::pki_types::CertificateDer;
+use ebb_tls::{Configs, Holder, Refusal};
+
+use crate::{controller::Controller, issuer::Issuer};
+
+/// What a connection showed in its handshake.
+pub struct Shown {
+    source: IpAddr,
+    chain: Vec<CertificateDer<'static>>,
+    /// With what it was judged by.
+    verdict: Mutex<(Weak<Configs>, Result<Holder, Refusal>)>,
+}
+
+/// Marks a request whose certificate is good only for getting another.
+#[derive(Clone, Copy)]
+pub struct Expired;
+
+impl Shown {
+    pub fn new(source: IpAddr, chain: &[CertificateDer<'static>]) -> Self {
+        Self { source, chain: chain.into(), verdict: Mutex::new((Weak::new(), Err(Refusal::Unknown))) }
+    }
+
+    fn holder(&self, issuer: &Issuer) -> Result<Holder, Refusal> {
+        let (configs, mut last) =
+            (issuer.keyring.last(), self.verdict.lock().expect("a panic ends the process"));
+        if last.0.as_ptr() != Arc::as_ptr(&configs) {
+            *last = (Arc::downgrade(&configs), configs.judge(&self.chain));
+            if let Ok(Holder::Host { name, .. }) = &last.1
+                && configs.is_by_newest_key(&self.chain)
+            {
+                issuer.note_renewed(configs.identity.certificates.issuer, name);
+            }
+        }
+        last.1.clone()
+    }
+}
+
+/// Adds a machine's [`Caller`] to the request. The gate judges a request that has none by its token.
+pub async fn identify(
+    State(controller): State<Arc<Controller>>,
+    Extension(shown): Extension<Arc<Shown>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let (issuer, path) = (&controller.issuer, request.uri().path());
+    let (holder, is_expired) = match (!shown.chain.is_empty()).then(|| shown.holder(issuer)) {
+        None if path == CONTROLLER_PATH
+            && issuer.is_latecomer(shown.source)
+            && has_old_token(&request, issuer) =>
+        {
+            (Holder::Controller, false)
+        }
+        None => return next.run(request).await,
+        Some(Ok(holder)) => (holder, false),
+        // It must be able to find the leader.
+        Some(Err(Refusal::Expired(holder))) if [IDENTITY_PATH, CONTROLLER_PATH].contains(&path) => {
+            (holder, true)
+        }
+        Some(Err(refusal)) => return refuse(refusal),
+    };
+    let caller = match holder {
+        Holder::Controller => Caller::Controller,
+        // The controller's own file follows the store only after a moment.
+        Holder::Host { name, generation } => match controller.service() {
+            Some(service) if generation < service.feed.read().objects.generation_of(&name) => {
+                return refuse(Refusal::Forgotten(name));
+            }
+            _ => Caller::Host(name),
+        },
+    };
+    request.extensions_mut().insert(caller);
+    if is_expired {
+        request.extensions_mut().insert(Expired);
+    }
+    next.run(request).await
+}
+
+fn has_old_token(request: &Request, issuer: &Issuer) -> bool {
+    let bearer =
+        request.headers().get(header::AUTHORIZATION).and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
+    bearer
+        .zip(issuer.shared().old.as_ref())
+        .is_some_and(|(given, old)| Verifier::of(given) == Verifier::of(&old.token))
+}
+
+fn refuse(refusal: Refusal) -> Response {
+    let advice = match refusal {
+        Refusal::Expired(_) => "",
+        Refusal::Unknown | Refusal::Forgotten(_) => "; to join again, give `ebb agent` a new token",
+    };
+    super::rpc::failure(Error::new(ErrorKind::Unauthorized, format!("{refusal}{advice}")))
+}
