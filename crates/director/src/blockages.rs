@@ -104,7 +104,7 @@ impl Observer<'_> {
             );
         }
         let mut blocked = self.rooms.blocked_writes(self.view);
-        blocked.extend(self.blocked_leases());
+        blocked.extend(self.blocked_leases().or_else(|| self.blocked_notes()));
         blocked.extend(self.blocked_commits());
         blocked.extend(self.blocked_shards());
         blocked.extend(self.blocked_drain());
@@ -133,6 +133,18 @@ impl Observer<'_> {
         (!view.has_most_members()).then(|| Blockage {
             shards: view.map.records().map(|record| record.id).collect(),
             members: view.map.weights().members().filter(|member| !view.roster.is_up(*member)).collect(),
+            ..blockage(Hindrance::Minority, text)
+        })
+    }
+
+    fn blocked_notes(&self) -> Option<Blockage> {
+        let view = self.view;
+        view.roster.awaits_notes_since?;
+        let text = "new members, and shards with two replicas, wait for more of the earlier members; bring those back, or \
+                    `ebb forget` hosts that are gone for good";
+        (!view.map.have_noters_noted(|member| view.roster.is_up(member))).then(|| Blockage {
+            shards: view.unfinished.iter().copied().collect(),
+            members: view.map.noters().filter(|member| !view.roster.is_up(*member)).collect(),
             ..blockage(Hindrance::Minority, text)
         })
     }

@@ -93,6 +93,10 @@ pub(crate) enum Step {
     Returned(MemberId, Vec<ShardId>),
     /// The member has these entries of proposed epochs, which a lost commit may have activated.
     MustReach(MemberId, Vec<(ShardId, Position)>),
+    /// Today's members are to keep the notes of the map's version.
+    NameNoters,
+    /// Those who keep them now have noted this version, which named the next.
+    SeatNoters(u64),
 }
 
 /// A shard that goes on without witnesses.

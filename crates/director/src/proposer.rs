@@ -10,13 +10,14 @@ use crate::RequestId;
 use crate::command::{Command, ForcedEpoch, ShardStep, Step};
 
 /// While this many commands are on their way, further steps gather into one large batch.
-const COMMANDS_IN_FLIGHT: usize = 3;
+pub(crate) const COMMANDS_IN_FLIGHT: usize = 3;
 
 /// Whom to tell, or what to look at again, once a step has been applied or refused.
 pub(crate) enum Sequel {
     Nothing,
     Steer(ShardId),
     Planned,
+    NotersNamed,
     Reply(RequestId, AdminReply),
 }
 
@@ -51,6 +52,7 @@ impl Proposer {
         let sequel = match &step {
             Step::Shard(shard, _) | Step::GoBack(ForcedEpoch { shard, .. }, _) => Sequel::Steer(*shard),
             Step::Plan { .. } => Sequel::Planned,
+            Step::NameNoters => Sequel::NotersNamed,
             _ => Sequel::Nothing,
         };
         self.gathered.push((step, sequel));
@@ -74,6 +76,13 @@ impl Proposer {
         if !self.commits.is_empty() {
             let commits = std::mem::take(&mut self.commits).into_iter().collect();
             self.push(Step::Committed(commits));
+        }
+    }
+
+    /// By a command that changes nothing, unless another is on its way.
+    pub fn raise_version(&mut self) {
+        if self.gathered.is_empty() && self.in_flight.is_empty() {
+            self.push(Step::Committed(Vec::new()));
         }
     }
 

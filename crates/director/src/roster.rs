@@ -89,6 +89,7 @@ pub(crate) struct Roster {
     pub has_met_most: bool,
     /// The latest version of the map of which most are known to have synced a note.
     pub noted_by_most: u64,
+    pub awaits_notes_since: Option<Time>,
     /// The map's record of commits may be behind.
     pub commits_lag: bool,
 }
@@ -134,6 +135,7 @@ impl Roster {
             gatherer: None,
             has_met_most: false,
             noted_by_most: 0,
+            awaits_notes_since: None,
             commits_lag: false,
         };
         for (&id, member) in &map.members {

@@ -130,7 +130,7 @@ impl<'a> Situation<'a> {
     /// it running. Only `ebb recover` calls on one.
     pub fn may_join(&self, member: MemberId) -> bool {
         self.roster.is(member, |it| it.is_up() && it.standing != Standing::Retired)
-            && (self.decision.is_some() || !self.map.is_proved(member))
+            && (self.decision.is_some() || !(self.map.is_proved(member) || self.map.is_newcomer(member)))
     }
 
     /// A stand-in's log is of use only with another zone's tree that connects to it, and a recovery may have left none.

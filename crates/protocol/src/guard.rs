@@ -10,6 +10,8 @@ pub enum Guard {
     DisksConfirmTheMap,
     ProposalsMayHaveServed,
     ShortEpochsAreNoted,
+    NewMembersAreNoted,
+    NotesPassUncommittedVersions,
     CopiesTakeNewIds,
     BootIds,
     ActivationBeforeServing,
@@ -116,7 +118,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 110] = [
+    pub const ALL: [Guard; 112] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -124,6 +126,8 @@ impl Guard {
         Guard::DisksConfirmTheMap,
         Guard::ProposalsMayHaveServed,
         Guard::ShortEpochsAreNoted,
+        Guard::NewMembersAreNoted,
+        Guard::NotesPassUncommittedVersions,
         Guard::CopiesTakeNewIds,
         Guard::BootIds,
         Guard::ActivationBeforeServing,

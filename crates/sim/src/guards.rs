@@ -11,9 +11,11 @@ use crate::{Broken, Summary, fleet, salvage};
 
 /// These take faults that random runs would hardly ever line up. The tests of `replication`, `director` and `orchestrator` do,
 /// with each guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 15] = [
+pub const STAGED_ELSEWHERE: [Guard; 17] = [
     Guard::ProposalsMayHaveServed,
     Guard::ShortEpochsAreNoted,
+    Guard::NewMembersAreNoted,
+    Guard::NotesPassUncommittedVersions,
     Guard::ThirdKeepsItsEntries,
     Guard::FinalizeIsSavedFirst,
     Guard::PassesFollowTheExclusion,
@@ -237,6 +239,8 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::ThirdKeepsItsEntries
         | Guard::ProposalsMayHaveServed
         | Guard::ShortEpochsAreNoted
+        | Guard::NewMembersAreNoted
+        | Guard::NotesPassUncommittedVersions
         | Guard::LearnerAwaitsReplicas
         | Guard::PassesFollowTheExclusion
         | Guard::OnlyReplicasOnDiskVouch

@@ -74,8 +74,7 @@ pub struct Director {
     met: BTreeSet<MemberId>,
     /// The latest epoch in which any of those knew of a commit, of any shard.
     newest_commit: EpochNumber,
-    /// The highest that any shard has had.
-    version_to_note: u64,
+    notes: notes::Notes,
     sessions: BTreeMap<SessionId, MemberId>,
     contenders: BTreeMap<MemberId, Contender>,
     /// To be steered at the next poll.
@@ -105,7 +104,7 @@ impl Director {
             inherited_version: (!map.shards.is_empty()).then(|| map.version()),
             met: BTreeSet::new(),
             newest_commit: 0,
-            version_to_note: 0,
+            notes: notes::Notes::new(map),
             sessions: BTreeMap::new(),
             contenders: BTreeMap::new(),
             dirty: BTreeSet::new(),
@@ -165,6 +164,7 @@ impl Director {
         if sweeping {
             self.sweep(map);
         }
+        self.name_noters(map, sweeping);
         self.gather_notes(map);
         for (member, shard) in self.publisher.publish(self.facts.view(map), &mut self.actions) {
             self.facts.stop_watching(member, shard);
@@ -364,6 +364,7 @@ impl Director {
         for (index, sequel) in self.proposer.applied(outcome.command).into_iter().enumerate() {
             match sequel {
                 Sequel::Nothing => {}
+                Sequel::NotersNamed => self.notes.is_naming = false,
                 Sequel::Steer(shard) => {
                     self.facts.known_mut(shard).in_flight = false;
                     self.facts.unfinished.insert(shard);

@@ -31,8 +31,7 @@ impl Director {
         if let Some(active) = active.filter(|_| epochs.0 != before.0) {
             known.timeouts = 0;
             let needs_notes = !active.epoch.takes_writes() && Guard::ShortEpochsAreNoted.holds();
-            known.version_to_note = if needs_notes { map.version() } else { 0 };
-            self.version_to_note = self.version_to_note.max(known.version_to_note);
+            known.version_to_note = if needs_notes { self.notes.need_for_an_epoch(map) } else { 0 };
             known.filled.clear();
             known.clear_faults(|member, fault| match fault {
                 Fault::Unfit => true,

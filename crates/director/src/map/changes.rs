@@ -80,6 +80,9 @@ impl ClusterMap {
         }
         for spec in specs {
             outcome.members.insert(spec.id);
+            if !self.members.contains_key(&spec.id) {
+                self.note_newcomer(spec.id);
+            }
             let newcomer = || Member::new(spec.clone());
             self.members.entry(spec.id).or_insert_with(newcomer).spec.capacity_bytes = spec.capacity_bytes;
         }
@@ -135,7 +138,9 @@ impl ClusterMap {
             self.check_enough_zones(|member| wanted(member) == Standing::Active)?;
         }
         self.exclusion_version += 1;
-        self.proved.retain(|member| excluded.contains(member));
+        for member in Vec::from_iter(self.proved.extract_if(.., |member| !excluded.contains(member))) {
+            self.note_newcomer(member);
+        }
         for member in self.members.values_mut().filter(|member| member.standing != wanted(member)) {
             member.standing = wanted(member);
             self.exclusions.insert(member.spec.id, Exclusion(self.version));

@@ -2,6 +2,7 @@
 //! so every rule that safety rests on is checked again here, in log order.
 
 mod changes;
+mod noters;
 mod passed_over;
 mod recovery;
 mod rivals;
@@ -86,6 +87,8 @@ pub struct ClusterMap {
     /// See [`ebb_protocol::map::Caveat::MustReach`].
     pub(crate) must_reach: BTreeMap<ShardId, Position>,
     pub(crate) continued: BTreeMap<ShardId, Continued>,
+    /// `None` until a leader has named the first.
+    pub(crate) noters: Option<noters::Noters>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,9 +142,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 22 fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 23 fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 22]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 23]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -292,6 +295,8 @@ impl ClusterMap {
                 }
                 // Every shard was at an impasse, so the decisions cover them all.
                 self.unconfirmed.take_if(|_| shards.len() == self.shards.len());
+                // A person has given up those who don't answer, so no newcomer waits for them.
+                self.noters = None;
                 let shards =
                     shards.into_iter().map(|(salvage, _, decision)| (salvage, Forced::From(decision)));
                 self.recover(newest_epoch, shards, outcome)
@@ -327,6 +332,8 @@ impl ClusterMap {
             Step::PassOver(replicas) => self.pass_over(replicas, outcome),
             Step::Returned(member, shards) => self.clear_passed_over(member, shards, outcome),
             Step::MustReach(holder, entries) => self.require_entries(holder, entries, outcome),
+            Step::NameNoters => self.name_noters(),
+            Step::SeatNoters(named_at) => self.seat_noters(named_at, outcome),
             Step::Disown => self.disown_shards(outcome),
             Step::HeardOf(count) => self.hear_of(count, outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
@@ -404,7 +411,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=22).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=23).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

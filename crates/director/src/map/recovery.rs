@@ -71,7 +71,7 @@ impl ClusterMap {
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
         (self.plan_basis, self.rival) = (0, None);
         self.unwritten.clear();
-        (self.unconfirmed, self.must_reach, self.continued) = Default::default();
+        (self.unconfirmed, self.must_reach, self.continued, self.noters) = Default::default();
         self.given_up_ranks.clear();
     }
 

@@ -3,16 +3,17 @@
 //! One coordinator's log may have been an old snapshot, so any of the last commits may be lost. But an epoch that took
 //! writes is on disks in three zones. With one of those old and one zone unheard, the third still shows it. A member
 //! that registers has ended every earlier lineage's epochs, so no more can open behind the leader's back. An epoch that
-//! only served reads is on fewer disks, but most members have noted the version of a map that has it.
+//! only served reads is on fewer disks, but the [noters](super::noters) have noted the version of a map that has it.
+//! So they have if it is on a member that this map doesn't know.
 //!
 //! An epoch that the map lacks stops every shard for `ebb recover`. One that the map has only as a proposal may have been
 //! activated, so its shard's next primary must reach the furthest entry that anyone has of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use ebb_protocol::control::Registration;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::lease::Weights;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::Continued;
 use ebb_protocol::{DiskId, Lineage, MemberId, ShardId};
@@ -23,8 +24,8 @@ use crate::command::{Outcome, Step};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Unconfirmed {
-    /// The map's before the restart.
-    version: u64,
+    /// Those that the restarts have leapt over.
+    lost_versions: Vec<Range<u64>>,
     /// Those that haven't registered since on the disk that they had, if they had one.
     pub unheard: BTreeMap<MemberId, Option<DiskId>>,
 }
@@ -43,12 +44,17 @@ impl ClusterMap {
     }
 
     pub fn restart_unaided(&mut self, lineage: Lineage) {
-        let mut unconfirmed = Unconfirmed { version: self.version, unheard: self.possible_holders() };
-        // A disk that was emptied before an earlier restart still proves nothing.
-        unconfirmed.unheard.extend(self.unconfirmed.take().into_iter().flat_map(|earlier| earlier.unheard));
-        self.unconfirmed = Some(unconfirmed).filter(|_| Guard::DisksConfirmTheMap.holds());
+        let (version, mut unheard, mut lost_versions) = (self.version, self.possible_holders(), Vec::new());
+        if let Some(earlier) = self.unconfirmed.take() {
+            // A disk that was emptied before an earlier restart still proves nothing.
+            unheard.extend(earlier.unheard);
+            lost_versions = earlier.lost_versions;
+        }
         self.note_ancestors(0);
         self.leap(self.records().map(shards::latest_epoch).fold(lineage, u64::max));
+        lost_versions.push(version + 1..self.version);
+        self.unconfirmed =
+            Guard::DisksConfirmTheMap.holds().then_some(Unconfirmed { lost_versions, unheard });
         let earlier = std::mem::take(&mut self.continued);
         for record in self.shards.iter().map(|shard| &shard.record) {
             let (active, until) =
@@ -75,16 +81,10 @@ impl ClusterMap {
     /// Whether an epoch could have served with no trace but on these members, and on one zone's old disks.
     fn may_hide_an_epoch<T>(&self, unheard: &BTreeMap<MemberId, T>) -> bool {
         let zone_of = |id: MemberId| Some(&self.members.get(&id)?.spec.zone);
-        let weights = self.weights_of_notes();
-        let has_all_notes = |old| weights.most(|it| zone_of(it) == Some(old) || unheard.contains_key(&it));
+        let has_all_notes =
+            |old| self.may_have_all_notes(|it| zone_of(it) == Some(old) || unheard.contains_key(&it));
         BTreeSet::from_iter(unheard.keys().copied().filter_map(zone_of)).len() > 1
-            || BTreeSet::from_iter(weights.members().filter_map(zone_of)).into_iter().any(has_all_notes)
-    }
-
-    /// Unlike a lease's, these count leavers, since an exclusion may be among the lost commits.
-    pub(crate) fn weights_of_notes(&self) -> Weights {
-        let members = self.members.iter().filter(|(id, _)| self.may_have_weight(**id));
-        Weights::new(members.map(|(id, it)| (*id, &it.spec.zone)))
+            || BTreeSet::from_iter(self.member_ids().filter_map(zone_of)).into_iter().any(has_all_notes)
     }
 
     pub(crate) fn is_refuted_by(&self, registration: &Registration) -> bool {
@@ -96,7 +96,7 @@ impl ClusterMap {
         };
         entries_shown_by(registration).any(is_unknown)
             || registration.sharding.count() > self.shards.len()
-            || (unconfirmed.version + 1..self.epoch_floor).contains(&registration.map_version)
+            || unconfirmed.lost_versions.iter().any(|lost| lost.contains(&registration.map_version))
     }
 
     /// For a registration that doesn't refute the map. It must be applied first.

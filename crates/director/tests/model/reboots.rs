@@ -1,8 +1,9 @@
 //! A shard's three replicas restart with no marks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_director::ClusterMap;
+use ebb_director::{ClusterMap, Command};
 use ebb_protocol::MemberId;
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::Change;
@@ -388,6 +389,89 @@ fn no_unaided_restart_forgets_an_epoch_that_served_reads() {
     assert_eq!(forgets_a_read_only_epoch(), [false, false]);
     Guard::switch_off(Some(Guard::ShortEpochsAreNoted));
     assert_eq!(forgets_a_read_only_epoch(), [true, true]);
+}
+
+/// All are down but two replicas, whose machines have the coordinators' majority, and newcomers take their places. Gives
+/// whether a write is taken, though the map from before would restart with one of the two dead and the other rolled back.
+fn forgets_a_write_on_a_newcomer() -> bool {
+    let mut cluster = Cluster::new(&[1; 5], 1, MIB);
+    cluster.run_for(seconds(3));
+    let (before, replicas) = (cluster.map.clone(), &cluster.epochs().next().unwrap().replicas);
+    let [dead, old] = [0, 1].map(|place| replicas[place].member);
+    let others = Vec::from_iter(cluster.ids().into_iter().filter(|it| ![dead, old].contains(it)));
+    others.iter().for_each(|member| cluster.kill(*member));
+    cluster.grow(&[1; 5]);
+    cluster.run_for(seconds(10));
+    let is_written = cluster.is_writable();
+    cluster.member(old).synced_map_version = 0;
+    assert!(may_restart(&cluster, &before, &[dead]));
+    if !is_written {
+        cluster.assert_blocked_by("`ebb forget`");
+        cluster.change(Change::GiveUp(others.into_iter().collect()));
+        assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
+    }
+    is_written
+}
+
+#[test]
+fn no_unaided_restart_forgets_a_member_that_took_writes() {
+    assert!(!forgets_a_write_on_a_newcomer());
+    Guard::switch_off(Some(Guard::NewMembersAreNoted));
+    assert!(forgets_a_write_on_a_newcomer());
+}
+
+#[test]
+fn three_zones_are_enough_to_let_newcomers_in_though_most_members_are_down() {
+    let mut cluster = Cluster::new(&[3; 5], 1, MIB);
+    cluster.run_for(seconds(3));
+    let epoch = cluster.epochs().next().unwrap().clone();
+    cluster.ids().into_iter().filter(|it| epoch.replica(*it).is_none()).for_each(|it| cluster.kill(it));
+    cluster.grow(&[3; 5]);
+    cluster.run_for(seconds(1));
+    cluster.kill(epoch.replicas[2].member);
+    assert!(cluster.run_until(Cluster::is_writable) < seconds(1));
+}
+
+/// As `forgets_a_read_only_epoch`, but the dead one's zone mates are down, and lost commits take their weight away.
+fn forgets_a_read_only_epoch_among_fewer_members() -> bool {
+    let (mut cluster, [dead, old, left_out]) = in_three_zones();
+    let before = cluster.map.clone();
+    let leavers = BTreeSet::from_iter(zone_mates(&cluster, dead).into_iter().filter(|it| *it != dead));
+    zone_mates(&cluster, left_out).iter().chain(&leavers).for_each(|member| cluster.kill(*member));
+    cluster.exclude(&leavers);
+    cluster.run_for(seconds(60));
+    let has_answered = answers_a_read_within(&mut cluster, millis(50));
+    zone_mates(&cluster, old).into_iter().for_each(|member| cluster.member(member).synced_map_version = 0);
+    has_answered && may_restart(&cluster, &before, &[dead])
+}
+
+#[test]
+fn no_unaided_restart_forgets_an_epoch_that_a_later_majority_noted() {
+    assert!(!forgets_a_read_only_epoch_among_fewer_members());
+    Guard::switch_off(Some(Guard::NewMembersAreNoted));
+    assert!(forgets_a_read_only_epoch_among_fewer_members());
+}
+
+/// The log that is left is a deposed leader's, and ends in as many commands as one can have on their way.
+fn forgets_a_read_only_epoch_beside_uncommitted_commands() -> bool {
+    let (mut cluster, [dead, old, left_out]) = in_three_zones();
+    let mut deposed = cluster.map.clone();
+    for _ in 0..3 {
+        deposed.apply(Command::bootstrap(cluster.members[&dead].spec.clone(), u64::MAX));
+    }
+    zone_mates(&cluster, left_out).into_iter().for_each(|member| cluster.stop(member));
+    cluster.change_leader();
+    cluster.run_until(is_read_only);
+    assert!(answers_a_read_within(&mut cluster, millis(50)));
+    zone_mates(&cluster, old).into_iter().for_each(|member| cluster.member(member).synced_map_version = 0);
+    may_restart(&cluster, &deposed, &[dead])
+}
+
+#[test]
+fn commands_that_were_never_committed_dont_pass_for_those_that_were_noted() {
+    assert!(!forgets_a_read_only_epoch_beside_uncommitted_commands());
+    Guard::switch_off(Some(Guard::NotesPassUncommittedVersions));
+    assert!(forgets_a_read_only_epoch_beside_uncommitted_commands());
 }
 
 #[test]

@@ -1,0 +1,120 @@
+//! The members whose notes of the map's version stop the quorum from restarting unaided on an older map.
+//!
+//! Such a restart asks only those that its own map knows. So the set changes in two steps, as Raft's voters do: the next
+//! one takes over once the present one has noted the version that names it. Until then a newcomer joins no epoch, since a
+//! map that lacks it wouldn't wait to hear what it holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::guard::Guard;
+use ebb_protocol::lease::Weights;
+use ebb_protocol::{COPIES, MemberId};
+use serde::{Deserialize, Serialize};
+
+use super::ClusterMap;
+use crate::command::Outcome;
+
+/// Members, with their zones.
+type Set = BTreeMap<MemberId, String>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Noters {
+    present: Set,
+    /// With the version that named it.
+    next: Option<(u64, Set)>,
+    /// Each with the version that admitted it, or took it back after its proof.
+    newcomers: BTreeMap<MemberId, u64>,
+}
+
+fn weights(set: &Set, counts: impl Fn(MemberId) -> bool) -> Weights {
+    Weights::new(set.iter().map(|(id, zone)| (*id, zone)).filter(|(id, _)| counts(*id)))
+}
+
+/// A restart goes on without one zone at most, and another may be old.
+fn are_enough(set: &Set, test: impl Fn(MemberId) -> bool) -> bool {
+    let zones = BTreeSet::from_iter(set.iter().filter(|(id, _)| test(**id)).map(|(_, zone)| zone));
+    zones.len() >= COPIES || weights(set, |_| true).most(test)
+}
+
+impl ClusterMap {
+    fn fit_noters(&self) -> impl Iterator<Item = MemberId> {
+        self.member_ids().filter(|id| self.may_have_weight(*id) && !self.proved.contains(id))
+    }
+
+    fn new_noters(&self) -> Set {
+        self.fit_noters().map(|id| (id, self.members[&id].spec.zone.clone())).collect()
+    }
+
+    pub(crate) fn needs_new_noters(&self) -> bool {
+        let is_outdated = |it: &Noters| {
+            it.next.is_none()
+                && (self.fit_noters().ne(it.present.keys().copied())
+                    || it.newcomers.keys().any(|id| it.present.contains_key(id)))
+        };
+        !self.shards.is_empty() && self.unconfirmed.is_none() && self.noters.as_ref().is_none_or(is_outdated)
+    }
+
+    pub(super) fn name_noters(&mut self) {
+        let set = self.new_noters();
+        match &mut self.noters {
+            Some(noters) => _ = noters.next.get_or_insert((self.version, set)),
+            None => self.noters = Some(Noters { present: set, ..Noters::default() }),
+        }
+    }
+
+    /// The version that the present noters must note before the next take over.
+    pub(crate) fn next_noters_named_at(&self) -> Option<u64> {
+        Some(self.noters.as_ref()?.next.as_ref()?.0)
+    }
+
+    pub(super) fn seat_noters(&mut self, noted: u64, outcome: &mut Outcome) {
+        let Some(Noters { present, next, newcomers }) = &mut self.noters else { return };
+        let Some((named_at, set)) = next.take_if(|(named_at, _)| *named_at == noted) else { return };
+        let seated = newcomers.extract_if(.., |id, since| *since <= named_at && set.contains_key(id));
+        outcome.members.extend(seated.map(|(id, _)| id));
+        newcomers.retain(|id, _| self.members.contains_key(id));
+        *present = set;
+    }
+
+    pub(super) fn note_newcomer(&mut self, member: MemberId) {
+        if let Some(noters) = self.noters.as_mut().filter(|_| Guard::NewMembersAreNoted.holds()) {
+            noters.newcomers.insert(member, self.version);
+        }
+    }
+
+    pub(crate) fn is_newcomer(&self, member: MemberId) -> bool {
+        self.noters.as_ref().is_some_and(|it| it.newcomers.contains_key(&member))
+    }
+
+    /// The present noters whose word still counts. Another map may have retired a leaver that has passed its proof.
+    pub(crate) fn noters(&self) -> impl Iterator<Item = MemberId> {
+        let present = self.noters.iter().flat_map(|it| it.present.keys().copied());
+        present.filter(|id| self.may_be_serving(*id) && !self.proved.contains(id) && !self.is_newcomer(*id))
+    }
+
+    /// If a person has given up so many that the rest can't be enough, most of the rest will do.
+    pub(crate) fn have_noters_noted(&self, has_noted: impl Fn(MemberId) -> bool) -> bool {
+        let Some(Noters { present, .. }) = &self.noters else { return false };
+        let left = BTreeSet::from_iter(self.noters());
+        match are_enough(present, |id| left.contains(&id)) {
+            true => are_enough(present, |id| left.contains(&id) && has_noted(id)),
+            false => left.is_empty() || weights(present, |id| left.contains(&id)).most(has_noted),
+        }
+    }
+
+    /// By the next noters too, since a deposed leader's log may have seated them.
+    pub(crate) fn is_noted(&self, has_noted: impl Fn(MemberId) -> bool + Copy) -> bool {
+        let mut next = self.noters.iter().flat_map(|it| &it.next);
+        self.have_noters_noted(has_noted) && next.all(|(_, set)| are_enough(set, has_noted))
+    }
+
+    /// Whether a later version may have counted as noted on the word of these alone.
+    pub(super) fn may_have_all_notes(&self, test: impl Fn(MemberId) -> bool + Copy) -> bool {
+        match &self.noters {
+            Some(Noters { present, next, .. }) => {
+                are_enough(present, test) || next.iter().any(|(_, set)| are_enough(set, test))
+            }
+            None => are_enough(&self.new_noters(), test),
+        }
+    }
+}
