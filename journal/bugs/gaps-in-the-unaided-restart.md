@@ -9,9 +9,11 @@ voter answers, so that a restart doesn't race the election which that allows.
 
 **A restart passed for a rival recovery. [Fixed](old-coordinator-wipes-recovered-quorum.md).**
 
-**Two restarts meet. Open.** A candidate goes by answers of up to 3 s old, so one that is cut off just then restarts alone. If the third voter then boots, the other two restart too. Both lineages
-have the same count, so their maps' versions overlap. When the cut healed, every shard waited for `ebb recover` in 4 runs of 4, whichever lineage won (`two_unaided_restarts_meet.py`). Fresher
-answers would only narrow the window. The members would have to promise a lineage before it is founded, so that the next is above it. That wasn't built.
+**Two restarts meet. Fixed.** A candidate goes by answers of up to 3 s old, so one that is cut off just then restarts alone. If the third voter then boots, the other two restart too. Both lineages
+had the same count, so their maps' versions overlapped. When the cut healed, every shard waited for `ebb recover` in 4 runs of 4, whichever lineage won (`two_unaided_restarts_meet.py`). Fresher
+answers would only narrow the window. Taking the count from the time of day would compare two machines' clocks. So a candidate now claims its lineage in the questions that it asks anyway, and restarts
+once the voters have echoed it. The next claim is higher, and the lone restart gives way. Claims are kept only in memory, since forgetting one costs a wait and no write.
+It still takes `ebb recover` if the other two never rebooted, and so elect a leader in the old lineage.
 
 | Also tried | Result |
 |---|---|

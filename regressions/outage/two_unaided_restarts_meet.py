@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """After a power cut, one of three coordinators boots late. The one with the best log is cut off in the last second of its wait, and
 restarts the quorum by itself. The other two then restart it as well, and the cut heals.
 

@@ -24,10 +24,14 @@ impl<M: Machine> Quorum<M> {
     /// Restarts the quorum from this log, if any, uncommitted entries included. The new lineage, which `amend` is
     /// told, is above this node's and `highest`.
     pub fn restart_by_force(&mut self, now: Time, highest: Lineage, amend: impl FnOnce(&mut M, Lineage)) {
-        self.advance(|_, _| {});
-        let mut machine = self.last_machine();
         let highest = if Guard::LineageOnlyRises.holds() { highest } else { 0 };
         let lineage = lineage::after(highest.max(self.node.lineage), self.random.random());
+        self.restart_in(now, lineage, amend);
+    }
+
+    pub(crate) fn restart_in(&mut self, now: Time, lineage: Lineage, amend: impl FnOnce(&mut M, Lineage)) {
+        self.advance(|_, _| {});
+        let mut machine = self.last_machine();
         amend(&mut machine, lineage);
         self.become_sole_voter(now, machine, lineage);
     }

@@ -52,7 +52,7 @@ pub use machine::{Home, Machine, Respondent};
 use membership::node_id;
 pub use membership::{Membership, NodeId, member_of, members_of};
 pub use message::PeerMessage;
-use message::{Body, LogSummary};
+use message::{Body, LogSummary, Question};
 use node::Node;
 use rejoin::Rejoin;
 
@@ -291,7 +291,7 @@ impl<M: Machine> Quorum<M> {
         let Some(rejoin) = &mut self.rejoin else { return };
         if rejoin.floor().is_none_or(|floor| self.node.last() < floor) {
             for (member, question) in rejoin.questions(now, M::LAST_RESORT) {
-                self.node.tell(member, Body::Ask(question));
+                self.node.tell(member, Body::Ask(Question { claimed: self.survey.claimed, ..question }));
             }
             return;
         }
@@ -309,6 +309,7 @@ impl<M: Machine> Quorum<M> {
             has_grown: self.has_grown,
             disk: self.disk,
             version: self.version,
+            claimed: self.survey.claimed,
             ..summary(&self.node)
         }
     }
@@ -445,6 +446,7 @@ fn summary(node: &Node<impl Machine>) -> LogSummary {
         integrity: node.integrity,
         has_leader: node.leader().is_some(),
         version: 0,
+        claimed: 0,
         has_grown: false,
         disk: None,
         named_voters: BTreeSet::new(),

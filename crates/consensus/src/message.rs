@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::{DiskId, MemberId};
+use ebb_protocol::{DiskId, Lineage, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Checkpoint, Integrity, LogPosition};
@@ -49,6 +49,8 @@ pub(crate) struct Question {
     /// Move to this term before answering, unless you have a leader.
     pub least_term: u64,
     pub wants_vouch: bool,
+    /// The highest lineage that the asker knows anyone to have claimed for an unaided restart.
+    pub claimed: Lineage,
 }
 
 /// One node's durable state.
@@ -68,6 +70,8 @@ pub(crate) struct LogSummary {
     /// See [`crate::Respondent::version`].
     pub version: u64,
     pub has_leader: bool,
+    /// See [`Question::claimed`].
+    pub claimed: Lineage,
 }
 
 impl LogSummary {

@@ -168,7 +168,8 @@ impl Rejoin {
         self.ask_at = now + ((now - self.since) / 8).clamp(QUICKEST_REPEAT, SLOWEST_REPEAT);
         self.warn_if_stuck(now, last_resort);
         let least_term = self.new_term.unwrap_or(0);
-        let question = Question { nonce: self.nonce, least_term, wants_vouch: self.floor.is_none() };
+        let question =
+            Question { nonce: self.nonce, least_term, wants_vouch: self.floor.is_none(), claimed: 0 };
         let mut asked = self.whom_to_ask();
         asked.append(&mut self.callers);
         asked.into_iter().map(|member| (member, question)).collect()

@@ -3,11 +3,15 @@
 //! That is what a power cut leaves of three voters, if one machine stays dead. A commit may then be on no log at hand,
 //! so the best log goes on in a new lineage, to which the absent voter gives way if it returns. Safety rests on the
 //! machine, which must bear a lost commit or notice it. The rules here only keep a needless restart from happening.
+//!
+//! A node may be cut off just as it restarts, and the others then restart too. So it first *claims* its lineage with
+//! a majority, and the later restart takes a higher one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{Lineage, MemberId, Time, lineage};
+use rand::Rng;
 
 use crate::log::Integrity;
 use crate::membership::{Membership, NodeId, member_of, members_of};
@@ -29,6 +33,8 @@ const ASK_IN_RETURN_AFTER: Duration = Duration::from_secs(2);
 pub(crate) struct Survey<M> {
     replies: BTreeMap<MemberId, (Time, LogSummary)>,
     candidacy: Option<Candidacy<M>>,
+    /// The highest, by any node.
+    pub claimed: Lineage,
 }
 
 /// This node has had the best of a leaderless majority of logs for a while.
@@ -38,10 +44,12 @@ struct Candidacy<M> {
     voters: BTreeSet<NodeId>,
     /// What it would go on from, once everyone is being asked.
     machine: Option<M>,
+    claim: Option<Lineage>,
 }
 
 impl<M: Machine> Survey<M> {
     pub fn hear(&mut self, now: Time, summary: LogSummary) {
+        self.claimed = self.claimed.max(summary.claimed);
         self.replies.insert(member_of(summary.node), (now, summary));
     }
 
@@ -60,8 +68,10 @@ impl<M: Machine> Quorum<M> {
         if is_stuck && self.rejoin.is_none() && self.membership().votes(self.node.id()) {
             let mut asked = members_of(self.membership().all_voters());
             asked.extend(self.survey.whom_to_ask());
+            let question =
+                Question { nonce: 0, least_term: 0, wants_vouch: false, claimed: self.survey.claimed };
             for member in asked.into_iter().filter(|member| *member != self.member) {
-                self.node.tell(member, Body::Ask(Question { nonce: 0, least_term: 0, wants_vouch: false }));
+                self.node.tell(member, Body::Ask(question));
             }
         }
     }
@@ -81,17 +91,23 @@ impl<M: Machine> Quorum<M> {
         }
         let voters = BTreeSet::from_iter(logs.values().map(|it| it.node).filter(|it| membership.votes(*it)));
         let earlier = earlier.filter(|it| it.voters.is_superset(&voters));
-        let mut candidacy = earlier.unwrap_or(Candidacy { since: now, voters, machine: None });
+        let mut candidacy = earlier.unwrap_or(Candidacy { since: now, voters, machine: None, claim: None });
         if now >= candidacy.since + ASK_EVERYONE_AFTER {
             let machine = candidacy.machine.get_or_insert_with(|| self.last_machine());
             let respondent =
                 |it: &LogSummary| Respondent { has_log: !it.is_empty(), disk: it.disk, version: it.version };
             let respondents = logs.iter().map(|(member, log)| (*member, respondent(log))).collect();
-            if now >= candidacy.since + PATIENCE && machine.may_restart_unaided(&respondents) {
+            let highest = self.survey.claimed.max(self.node.lineage);
+            let claim = candidacy.claim.filter(|own| *own == highest);
+            let claim = claim.unwrap_or_else(|| lineage::after(highest, self.random.random()));
+            (candidacy.claim, self.survey.claimed) = (Some(claim), claim);
+            let is_known =
+                logs.values().all(|it| it.claimed == claim || !candidacy.voters.contains(&it.node));
+            if now >= candidacy.since + PATIENCE && is_known && machine.may_restart_unaided(&respondents) {
                 tracing::warn!(
                     "too few logs have come back to confirm each other, so the quorum restarts from this one"
                 );
-                return self.restart_by_force(now, 0, M::restart_unaided);
+                return self.restart_in(now, claim, M::restart_unaided);
             }
         }
         self.survey.candidacy = Some(candidacy);
