@@ -41,6 +41,10 @@ That script now loses 2.9 s. The worst case adds up to 5 s: a record of 1.25 s, 
 The same test paused one member for 6 s while shards waited for a dead machine. Its note put every shard in doubt, and nothing could release it, since those shards had no primary. `ebb forget` then did nothing
 (`pause_keeps_forget_from_working`). The map now lists the epochs that ended with no doubt on them. It takes one commit, and only where a shard lacks witnesses.
 
+At first a lagging record called for three witnesses, and a snapshot from before the epoch is none. So one old disk made two sound ones wait for `ebb recover` (`audit/run.py --seed 715395 --only splits`).
+But a third replica with the same disk and too short a log is itself old. Going on then loses a write only if all three are snapshots, which three witnesses let through as well. The wait stays where the third is dead, empty or given up,
+since two snapshots are then enough.
+
 Commits are now recorded each second, where it was every 5 s. Under load that is 0.8 more syncs a second on each coordinator.
 
 **No system can tell** the last second, short of a fourth sync in each write. C loses its disk in both histories.

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | Took no writes | One witness. Or any log with its first entry, once every replica is sealed or has restarted |
 //! | Took writes | One witness whose mark shows that its disk is current |
-//! | | Three witnesses |
+//! | | Two, if the third has the same disk too. Only three old copies then hide a write |
 //! | | Two, once the third has answered, or been given up or passed over, unless the record of commits may be behind |
 //!
 //! In every case they must reach the latest entry that anyone knows to be committed.
@@ -57,8 +57,10 @@ pub(crate) fn required_position(
 
     let required = if old.epoch.takes_writes() {
         let awaits_third = replicas.iter().any(|replica| matches!(word_of(replica), Word::Awaited));
+        let has_its_disk = |it: &Replica| matches!(word_of(it), Word::Answered(said) if said.disk == it.disk);
+        let may_lack_writes = context.commits_lag && !replicas.iter().all(has_its_disk);
         let two_will_do = !(awaits_third && Guard::ThirdWitnessIsAwaited.holds()
-            || context.commits_lag && Guard::LaggingRecordNeedsThree.holds());
+            || may_lack_writes && Guard::LaggingRecordNeedsThree.holds());
         let one_will_do = witnesses.iter().any(|witness| witness.unbroken)
             || have_all_answered && !Guard::SoleWitnessWaits.holds()
             || !Guard::TwoRestartedWitnesses.holds();

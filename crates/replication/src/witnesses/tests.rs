@@ -98,11 +98,9 @@ impl Case {
             return required == START && (has_witness || self.count(&[Fate::Away, Fate::GivenUp]) == 0);
         }
         // The fault model allows for no more old copies than this, unless a recorded commit exposes them.
-        let most_unnoticed = if self.commits_lag { 2 } else { 1 };
-        required == ACKNOWLEDGED
-            || !self.is_recorded
-                && self.count(&[Fate::OldCopy]) > most_unnoticed
-                && self.count(&[Fate::Away]) == 0
+        let old = self.count(&[Fate::OldCopy, Fate::CopyFromBeforeTheEpoch]);
+        let are_too_many = self.count(&[Fate::OldCopy]) > 1 && (old == COPIES || !self.commits_lag);
+        required == ACKNOWLEDGED || !self.is_recorded && are_too_many && self.count(&[Fate::Away]) == 0
     }
 
     fn must_go_on(&self) -> bool {
@@ -110,6 +108,7 @@ impl Case {
         self.count(&[Fate::StayedUp]) > 0
             || rebooted > 0 && (!self.took_writes() || self.count(&[Fate::Rebooted, Fate::OldCopy]) == COPIES)
             || rebooted == 2 && self.count(&[Fate::Away]) == 0 && !self.commits_lag
+            || rebooted == 2 && self.count(&[Fate::CopyFromBeforeTheEpoch]) == 1
             || !self.took_writes() && self.has_learner && self.count(&[Fate::Away, Fate::GivenUp]) == 0
     }
 }
