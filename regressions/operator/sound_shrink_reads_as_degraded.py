@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """With no fault, every shard keeps three full replicas through shrinks and growths under load.
 
 With --control the size stays as it is.

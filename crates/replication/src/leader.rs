@@ -249,7 +249,9 @@ impl Leader {
                 self.others.push(learner);
             }
         }
-        self.others.iter_mut().for_each(|other| other.set_copy_source(source_for(other.member)));
+        // Until the activation, an order for a new replica is the one that filled it, and no news of lost files.
+        let ordered = self.others.iter_mut().filter(|it| self.stage == Stage::Active || it.is_learner());
+        ordered.for_each(|other| other.set_copy_source(source_for(other.member)));
     }
 
     /// Gives the request back if it must wait for the other replicas' clocks.
