@@ -61,10 +61,14 @@ A floor of 64 KiB is 200 KB/s when a write takes 300 ms. So with every link 150 
 The floor now carries one and a half times the usual demand, at the present delay up to a second, and nothing was resent. It doesn't rise in a surge, an overload or a held bulk load, where load may be the delay's cause.
 At five times the peak, 32 KiB writes then gave 84% and scans 78%, in one run each. A bulk load on such links is still held to 64 KiB a window.
 
-## What is missed
+## After a deletion of every pod
 
-**A shrink on two processors at half the peak refuses some requests,** in two runs of three (876 and 1,106 resent; `shrink_ends_under_overload --control`). In the one that we traced, a member served 230 KB/s of the 370 asked for a second,
-and its window had no credit from the deletion of every pod. We don't know why not.
+A shrink on two processors at half the peak had requests refused in two runs of three (876 and 1,106; `shrink_ends_under_overload --control`). A window took its member's silence for a stall only if demand hadn't just risen by half.
+But a shrink raises a survivor's demand by two thirds, and a held request is counted again when its route changes. So the first answer after the restart gave a rate of one request in two seconds.
+
+The gateway needn't guess there. A request whose link has closed, or whose shard has said that it can't serve, has met an outage. When it is served, all that it waited is allowed for in every window that wasn't overloaded beforehand.
+
+## What is missed
 
 **Where gateways are the bottleneck, or share its processors, small writes miss the four fifths.** With all on two processors, that gave 59%, and was normal within 2 s. Almost nothing was refused: 15,000 requests a second timed out, probably while their new connections waited to be accepted, and the
 pool had no connection for most of the rest. Refusing more wouldn't help. A refusal is a read and a write on a socket, and at an estimated 20 µs against a write's 150, refusing four in five would leave 38%.

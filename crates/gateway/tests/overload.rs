@@ -194,6 +194,25 @@ fn the_backlog_of_a_stall_is_served_by_the_same_member_or_the_next() {
 }
 
 #[test]
+fn the_backlog_of_a_restart_is_served_though_demand_has_just_risen() {
+    for (before, is_overload) in [(PEAK * 3 / 5, false), (5 * PEAK, true)] {
+        let mut gateway = Gateway::new();
+        gateway.offer(PEAK / 5, 8000);
+        gateway.offer(before, if is_overload { 3000 } else { 500 });
+        gateway.outside.is_stalled = true;
+        gateway.outside.queue.clear();
+        gateway.outside.answers.clear();
+        gateway.core.link_closed(MemberId(0));
+        gateway.offer(before, 2000);
+        gateway.outside.is_stalled = false;
+        gateway.core.link_opened(MemberId(0));
+        assert_eq!(gateway.offer(before, 4000).refused > 0, is_overload);
+        let after = gateway.offer(before, 1000);
+        assert!(after.slowest < Duration::from_secs(1), "{after:?}");
+    }
+}
+
+#[test]
 fn a_bulk_load_is_slowed_down_and_others_pass_it() {
     let mut gateway = Gateway::new();
     gateway.submit(0..8000, Sending::Bulk);

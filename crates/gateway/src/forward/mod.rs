@@ -188,6 +188,7 @@ struct Request<O> {
     /// How many have been sent. The last is under way if `is_under_way`.
     copies: u32,
     is_under_way: bool,
+    has_met_outage: bool,
     /// Copies that weren't refused, and so may have run.
     copies_in_doubt: u32,
     /// Of the session in which they were sent.
@@ -464,6 +465,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
             stream.hint.take_if(|hint| *hint == member);
             if stream.member == Some(member) && !stream.is_empty() {
                 recall(stream, &mut self.requests);
+                for id in stream.requests() {
+                    self.requests.entry(id).and_modify(|request| request.has_met_outage = true);
+                }
             }
         }
         self.retry_streams(|stream| stream.is_behind && stream.member == Some(member));
@@ -486,10 +490,15 @@ impl<O: Operation + Serialize> Forwarder<O> {
             *in_queue = queued.min(took);
             match verdict {
                 Verdict::Done(_) => {
-                    let sample = Sample { took, queued: *in_queue, is_retry: copy > 1 };
+                    let since = request.admitted.filter(|_| request.has_met_outage).unwrap_or(self.now);
+                    let sample =
+                        Sample { took, queued: *in_queue, is_retry: copy > 1, outage: self.now - since };
                     self.windows.leave_served(&mut request.claim, sample, self.now);
                 }
-                Verdict::Moved(_) | Verdict::Unavailable(_) => self.windows.leave(id, &mut request.claim),
+                Verdict::Moved(_) | Verdict::Unavailable(_) => {
+                    request.has_met_outage |= matches!(verdict, Verdict::Unavailable(_));
+                    self.windows.leave(id, &mut request.claim)
+                }
                 _ => {}
             }
         }
@@ -902,6 +911,7 @@ impl<O> Request<O> {
             claim: Claim::new(0, false),
             copies: 0,
             is_under_way: false,
+            has_met_outage: false,
             copies_in_doubt: 0,
             generation: 0,
             expired_at: Time::ZERO,

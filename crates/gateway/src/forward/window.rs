@@ -4,7 +4,8 @@
 //! where a client that leaves takes its requests along, and where a refusal costs the member nothing and leaves no doubt.
 //!
 //! A request is refused as it comes, if those ahead of it would take too long at the rate at which the member is
-//! answering. A stall lengthens what counts as too long, so its backlog is served.
+//! answering. A stall lengthens what counts as too long, so its backlog is served. A silence may be a stall or
+//! the load's own doing, but a closed link or a shard's refusal is an *outage* for certain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -77,6 +78,8 @@ pub(super) struct Sample {
     pub queued: Duration,
     /// An earlier copy failed, so this one may have waited for its shard to come back.
     pub is_retry: bool,
+    /// All that the request has waited, if its link closed or its shard was out of service meanwhile.
+    pub outage: Duration,
 }
 
 #[derive(Default)]
@@ -193,11 +196,24 @@ impl Windows {
     }
 
     pub fn leave_served(&mut self, claim: &mut Claim, sample: Sample, now: Time) {
+        self.note_outage(sample.outage, now);
         if let State::Inside(id, load) = claim.state {
             let window = self.window(id);
             (window.load, claim.state) = (window.load - claim.cost, State::Outside);
             window.note_service(claim.cost, now);
             window.resize(claim.cost, load, sample, now);
+        }
+    }
+
+    /// Its backlog may go to any member, and much of it may still be with the clients.
+    fn note_outage(&mut self, lasted: Duration, now: Time) {
+        let drained_at = now + lasted.min(LONGEST_STALL) * DRAIN_PER_STALL;
+        if drained_at > self.drained_at.max(now) + TARGET {
+            self.drained_at = drained_at;
+            for window in self.all.values_mut().filter(|window| now >= window.overloaded_until + lasted) {
+                window.drained_at = window.drained_at.max(drained_at);
+                (window.rate, window.serving_since) = (Default::default(), now);
+            }
         }
     }
 
@@ -331,7 +347,7 @@ impl Window {
     }
 
     /// `load` was under way while the request took its time, so by Little's law the member's rate is their quotient.
-    fn resize(&mut self, cost: usize, load: usize, Sample { took, queued, is_retry }: Sample, now: Time) {
+    fn resize(&mut self, cost: usize, load: usize, Sample { took, queued, is_retry, .. }: Sample, now: Time) {
         let counts_until = now + (2 * queued.min(TARGET)).max(took.min(LONGEST_CAUTION));
         let is_slowest = counts_until >= self.slowest_until;
         let reassurance = Duration::from_micros(REASSURANCE.as_micros() as u64 * cost as u64 / load as u64);
