@@ -99,3 +99,9 @@ An installation that never upgrades pays one hash of its program in `ebb up`, a 
 - An `ebb rebalance` that comes during a succession moves none of that gateway's clients.
 - By reading: while requests wait for a cluster that is down, the succession lasts, and the gateway's other clusters pass no barrier either.
 - Clients on a member's own port lose their connections with the member.
+
+## Aborts
+
+A new program that had passed its trial and then aborted with no panic, as on a stack overflow, was started again for ever. Counting every death would roll an upgrade back after three `ebb down`s, and a parent
+that reads the exit status would be one more process for each daemon. So a handler of `SIGABRT` appends a byte to a file beside the trial's, which counts as one failure (`release_that_aborts_late_stays`).
+A kill for lack of memory still looks like a person's.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A machine on which the new program keeps crashing goes back to the old one.
 
 During the soak a new gateway aborts three times, each after it has served for 2 s, as a stack overflow would make it. Each time closes

@@ -141,8 +141,7 @@ fn become_the_noted_program(unit: &Unit, upgrade: &Upgrade) -> Result<()> {
         let error = unit.role.command(&program, &unit.path).exec();
         return Err(error).with_context(|| format!("cannot run {}", program.display()));
     }
-    trial::count_panics_of(unit.clone());
-    Ok(())
+    trial::count_crashes_of(unit.clone(), upgrade)
 }
 
 /// A controller follows upgrades through the API, as any machine does, on a thread of its own.

@@ -1,11 +1,14 @@
 //! How a new program has fared in one role on this machine.
 
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use ebb_api::Uid;
+use ebb_api::{Uid, Upgrade};
 use serde::{Deserialize, Serialize};
+use signal_hook::consts::SIGABRT;
 
 use super::Unit;
 use crate::{FORMAT, files};
@@ -29,7 +32,19 @@ pub(super) struct Trial {
 impl Trial {
     pub fn read(file: PathBuf, attempt: Uid) -> Trial {
         let found = files::read_json(&file).ok().filter(|it: &Trial| it.attempt == attempt);
-        Trial { file, format: FORMAT, attempt, ..found.unwrap_or_default() }
+        let trial = Trial { file, format: FORMAT, attempt, ..found.unwrap_or_default() };
+        // Until it has passed, its predecessor counts its failures.
+        let has_aborted = trial.has_passed && trial.abort_file().metadata().is_ok_and(|it| it.len() > 0);
+        if has_aborted { trial.with_failure("aborted".into()) } else { trial }
+    }
+
+    /// Gets a byte when the process aborts, which is all that a signal handler can safely do.
+    fn abort_file(&self) -> PathBuf {
+        self.file.with_file_name("aborted")
+    }
+
+    fn open_abort_file(&self) -> std::io::Result<File> {
+        File::options().append(true).create(true).mode(0o600).open(self.abort_file())
     }
 
     pub fn has_passed(&self) -> bool {
@@ -43,11 +58,16 @@ impl Trial {
     }
 
     pub fn pass(self) -> Result<()> {
+        self.open_abort_file()?.set_len(0)?;
         Trial { has_passed: true, ..self }.save()
     }
 
     pub fn fail(self, last_failure: String) -> Result<()> {
-        Trial { has_passed: false, failures: self.failures + 1, last_failure, ..self }.save()
+        self.with_failure(last_failure).save()
+    }
+
+    fn with_failure(self, last_failure: String) -> Trial {
+        Trial { has_passed: false, failures: self.failures + 1, last_failure, ..self }
     }
 
     fn save(&self) -> Result<()> {
@@ -57,16 +77,27 @@ impl Trial {
 
 static THIS_PROCESS: OnceLock<Unit> = OnceLock::new();
 
-pub(super) fn count_panics_of(unit: Unit) {
-    THIS_PROCESS.get_or_init(|| unit);
+fn is_on_trial(upgrade: &Upgrade) -> bool {
+    upgrade.to == *ebb_release::own() && !upgrade.stage.is_final()
+}
+
+/// A stack overflow and a failed allocation abort with no panic.
+pub(super) fn count_crashes_of(unit: Unit, upgrade: &Upgrade) -> Result<()> {
+    let trial = THIS_PROCESS.get_or_init(|| unit).trial(upgrade);
+    // A full disk is no reason not to start.
+    if is_on_trial(upgrade)
+        && let Ok(file) = trial.open_abort_file()
+    {
+        signal_hook::low_level::pipe::register(SIGABRT, file)?;
+        signal_hook::flag::register_conditional_default(SIGABRT, Arc::new(true.into()))?;
+    }
+    Ok(())
 }
 
 /// For the panic hook. Only a parent could otherwise tell a late crash from a kill.
 pub fn note_panic(message: &str) {
     if let Some(unit) = THIS_PROCESS.get()
-        && let Some(upgrade) = unit.programs().upgrade()
-        && upgrade.to == *ebb_release::own()
-        && !upgrade.stage.is_final()
+        && let Some(upgrade) = unit.programs().upgrade().filter(is_on_trial)
     {
         let _ = unit.trial(&upgrade).fail(format!("panicked: {}", message.replace(char::is_control, " ")));
     }
