@@ -228,6 +228,7 @@ impl Core {
         let unknown = before.filter(|(member, _)| is_partial || *member >= cluster.state.next_member);
         directory.members =
             unknown.filter(|_| Guard::OldMembersStayListed.holds()).chain(directory.members).collect();
+        published.inspect(|published| directory.users.advance_to(&published.users));
         (published != Some(&directory)).then(|| {
             self.directories.insert(cluster.id, directory.clone());
             Action::Publish(cluster.id, Some(directory))

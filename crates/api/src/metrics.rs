@@ -53,4 +53,6 @@ pub struct GatewayReport {
     pub from: GatewayName,
     pub clusters: BTreeMap<String, GatewayMetrics>,
     pub traffic: BTreeMap<String, Traffic>,
+    /// The [version](ebb_protocol::users::Users::version) of each cluster's users that it enforces.
+    pub users: BTreeMap<String, u64>,
 }

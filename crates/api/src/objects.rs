@@ -83,6 +83,19 @@ impl Change {
         )
     }
 
+    /// For one that may come from an earlier release's store or labels.
+    pub fn encrypt_password(&mut self, key: &crate::RootKey) {
+        match self {
+            Change::Secret(_, Some(secret)) => secret.encrypt(key),
+            Change::Request(_, Some(record)) => {
+                if let crate::Subject::Cluster(cluster) = &mut record.subject {
+                    cluster.secret.encrypt(key);
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// The name of the cluster it concerns, if it concerns just one.
     pub fn cluster(&self) -> Option<&str> {
         match self {
@@ -253,7 +266,8 @@ impl Objects {
         };
         let members = self.addresses.get(cluster).cloned().unwrap_or_default();
         let (coordinators, lineage) = state.map(|state| (first(state), state.lineage)).unwrap_or_default();
-        Directory { format: LAUNCH_FORMAT, members, coordinators, lineage }
+        let users = self.secrets.get(cluster).map(|secret| secret.users.clone()).unwrap_or_default();
+        Directory { format: LAUNCH_FORMAT, members, coordinators, lineage, users }
     }
 
     pub fn snapshot(&self, cluster: &str) -> Option<Snapshot> {

@@ -95,6 +95,9 @@ pub enum Query {
     },
     UiLink,
     Tokens,
+    Users {
+        cluster: String,
+    },
     Audit {
         since: Option<Duration>,
     },

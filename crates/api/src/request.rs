@@ -227,6 +227,11 @@ pub enum Command {
     },
     Upgrade(crate::UpgradeCommand),
     Token(crate::TokenCommand),
+    User {
+        cluster: String,
+        user: String,
+        change: crate::UserChange,
+    },
     /// Without the checks for likely mistakes: undoing a scale, and maintenance in too many zones.
     Forced(Box<Command>),
 }

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use clap::{Subcommand, ValueEnum};
-use ebb_api::{CallerRole, Client, Command, Credentials, Error, Grant, Home, Outcome, Period, TokenCommand};
+use ebb_api::{
+    CallerRole, Client, Command, Credentials, Error, Grant, Home, Outcome, Period, TokenCommand, UserChange,
+};
 use serde_json::json;
 
 use crate::args::DryRun;
@@ -23,6 +25,9 @@ pub enum Access {
         #[command(flatten)]
         mode: DryRun,
     },
+    /// Manage the logins for a cluster's data
+    #[command(subcommand)]
+    User(User),
     /// Show who changed what, read a secret or was denied, oldest first
     Audit {
         /// Only this far back, such as 12h or 90d [default: all]
@@ -56,6 +61,41 @@ pub enum Token {
     },
 }
 
+#[derive(Subcommand)]
+pub enum User {
+    /// Add a login, and print its URL, which can't be shown again
+    Add {
+        #[command(flatten)]
+        login: Login,
+        /// Refuse its writes
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// Remove a login, and close its connections
+    Remove(Login),
+    /// Print a URL with a new password
+    Rotate {
+        #[command(flatten)]
+        login: Login,
+        /// How long the old password goes on working
+        #[arg(long, value_name = "TIME", default_value = "24h")]
+        overlap: Period,
+        /// Instead, end the overlap now, and close the connections that used an old password
+        #[arg(long, conflicts_with = "overlap")]
+        finish: bool,
+    },
+    /// List the logins, and the clients that still use an old password
+    List { cluster: String },
+}
+
+#[derive(clap::Args)]
+pub struct Login {
+    cluster: String,
+    user: String,
+    #[command(flatten)]
+    mode: DryRun,
+}
+
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Role {
     /// Reads all but secrets and data
@@ -70,6 +110,13 @@ pub enum Role {
 
 pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
     let client = Client::for_home(home)?;
+    let change_user = async |Login { cluster, user, mode }, change| {
+        show_secret(
+            client.command(Command::User { cluster, user, change }, mode.dry_run).await?,
+            "url",
+            format,
+        )
+    };
     match action {
         Access::Ca { rotate: true, mode } => {
             change::show(client.rotate_authority(mode.dry_run).await?, format)
@@ -78,6 +125,20 @@ pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
             let certificate = client.authority().await?;
             format.print(&json!({ "certificate": certificate }), |_| certificate.clone())
         }
+        Access::User(User::Add { login, read_only }) => {
+            change_user(login, UserChange::Add { read_only }).await
+        }
+        Access::User(User::Remove(login)) => change_user(login, UserChange::Remove).await,
+        Access::User(User::Rotate { login, finish: true, .. }) => {
+            change_user(login, UserChange::EndOverlap).await
+        }
+        Access::User(User::Rotate { login, overlap, .. }) => {
+            change_user(login, UserChange::Rotate { overlap: overlap.0 }).await
+        }
+        Access::User(User::List { cluster }) => format.print(
+            &crate::diagnose::first_rows(client.users(&cluster).await?, usize::MAX)[..],
+            view::access::users,
+        ),
         Access::Audit { since } => {
             format.print(&client.audit(since.map(|it| it.0)).await?[..], view::access::audit)
         }

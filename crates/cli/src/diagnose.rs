@@ -79,7 +79,7 @@ pub async fn run(client: &Client, action: Diagnose, format: Format) -> Result<()
     }
 }
 
-fn first_rows<Row>(Gathered { mut rows, silent }: Gathered<Row>, most: usize) -> Vec<Row> {
+pub fn first_rows<Row>(Gathered { mut rows, silent }: Gathered<Row>, most: usize) -> Vec<Row> {
     if !silent.is_empty() {
         output::note(&format!("warning: this leaves out gateways that did not answer: {}", some_of(&silent)));
     }

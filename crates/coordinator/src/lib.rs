@@ -14,4 +14,4 @@
 mod process;
 pub mod quorum;
 
-pub use process::{ControlPlane, LinkEvent};
+pub use process::{ControlPlane, DirectoryFile, LinkEvent};

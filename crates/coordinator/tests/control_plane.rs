@@ -46,7 +46,6 @@ fn launch(folder: &Path, member: MemberId, address: SocketAddr) -> MemberLaunch 
         marks: folder.join(format!("marks-{member}")),
         directory: folder.join("directory.json"),
         config: MemberConfig::default(),
-        password: String::new(),
         host_folder: folder.into(),
         peer_key: KEY.into(),
     };

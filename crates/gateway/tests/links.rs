@@ -96,8 +96,9 @@ impl Client {
     /// Of a new gateway, to which the orchestrator gives this address.
     async fn start(listed: SocketAddr) -> Self {
         let (listener, address) = listen().await;
-        let access = Access { cluster: CLUSTER, password: "secret".into(), peer_key: KEY.into() };
-        let members = Members { addresses: [(MEMBER, listed)].into(), ..Members::default() };
+        let access = Access { cluster: CLUSTER, peer_key: KEY.into() };
+        let users = ebb_protocol::users::Users::only_default("secret");
+        let members = Members { addresses: [(MEMBER, listed)].into(), users, ..Members::default() };
         let mut gateway =
             Gateway::start(Role::Endpoint, Limits::of_process(), &std::env::temp_dir(), &KEYRING).unwrap();
         let entrance =

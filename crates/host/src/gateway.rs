@@ -18,6 +18,7 @@ use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects
 use ebb_gateway::block::{begins_a_block, ports_from};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
 use ebb_protocol::traffic::Inquiry;
+use ebb_protocol::users::Users;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -172,8 +173,10 @@ async fn keep_reporting(
 ) -> ! {
     loop {
         let meters = served.borrow_and_update().clone();
+        // Before the figures, which come from event loops that have caught up.
+        let users = meters.iter().map(|(name, meter)| (name.clone(), meter.users_version())).collect();
         let mut report =
-            GatewayReport { from: from.clone(), clusters: BTreeMap::new(), traffic: BTreeMap::new() };
+            GatewayReport { from: from.clone(), clusters: BTreeMap::new(), traffic: BTreeMap::new(), users };
         for (name, meter) in &meters {
             report.clusters.extend(meter.read().await.map(|metrics| (name.clone(), metrics)));
             if report.clusters.get(name).is_some_and(|metrics| metrics.requests > 0) {
@@ -201,8 +204,16 @@ fn remembered_file(folder: &Path) -> PathBuf {
 }
 
 fn remembered(folder: &Path) -> BTreeMap<String, Served> {
-    let read = files::read_json(&remembered_file(folder)).ok().filter(|it: &Remembered| it.format == FORMAT);
-    read.map(|it| it.clusters).unwrap_or_default()
+    let file = remembered_file(folder);
+    let read = files::read_json(&file).ok().filter(|it: &Remembered| it.format == FORMAT);
+    let mut clusters = read.map(|it| it.clusters).unwrap_or_default();
+    // Earlier releases kept a password in place of the users.
+    for (name, served) in clusters.iter_mut().filter(|(_, it)| it.members.users == Users::default()) {
+        let json: serde_json::Value = files::read_json(&file).unwrap_or_default();
+        let password = json["clusters"][name]["access"]["password"].as_str();
+        served.members.users = password.map(Users::only_default).unwrap_or_default();
+    }
+    clusters
 }
 
 fn port_owners(folder: &Path) -> PathBuf {
@@ -331,6 +342,10 @@ impl Front {
                 self.services.remove(name);
             }
             self.services.get(name).inspect(|service| service.set_members(served.members.clone()));
+            if known.is_some_and(|known| known.members.users != served.members.users) {
+                // `ebb user` waits for its report.
+                self.meters.send_modify(|_| {});
+            }
             self.clusters.insert(name.clone(), served);
             has_changed = true;
         }
@@ -369,18 +384,19 @@ impl Front {
         let local = objects.volumes_of(name).filter(|(_, volume)| volume.address.is_some_and(is_here));
         let published = cluster.endpoint.filter(|_| self.host.is_none()).map(|address| address.port());
         let own = self.clusters.get(name).and_then(|known| known.port);
+        let mut users = secret.users.clone();
+        if let Some(known) = self.clusters.get(name).filter(|known| known.access.cluster == cluster.id) {
+            users.advance_to(&known.members.users);
+        }
         Some(Served {
             port: if self.has_peers { published.or(own) } else { own.or(published) },
             has_sought_a_block: self.clusters.get(name).is_some_and(|known| known.has_sought_a_block),
-            access: Access {
-                cluster: cluster.id,
-                password: secret.password.clone(),
-                peer_key: secret.peer_key.clone(),
-            },
+            access: Access { cluster: cluster.id, peer_key: secret.peer_key.clone() },
             members: Members {
                 addresses: objects.directory(name).members,
                 local: local.map(|(id, _)| id).collect(),
                 endpoint: cluster.endpoint,
+                users,
             },
             is_deleted: cluster.requests.deleted,
         })
@@ -515,7 +531,7 @@ mod tests {
             let served = Served {
                 port: Some(port),
                 has_sought_a_block: true,
-                access: Access { cluster: ClusterId(1), password: String::new(), peer_key: String::new() },
+                access: Access { cluster: ClusterId(1), peer_key: String::new() },
                 members: Members::default(),
                 is_deleted: false,
             };

@@ -6,6 +6,7 @@
 mod allocator;
 mod backup;
 mod batching;
+mod clients;
 mod control;
 mod copies;
 pub mod core;

@@ -8,12 +8,9 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
 use ebb_net::leader::PULSE_INTERVAL;
 use ebb_net::{Channel, Handshake, LocalListener, MAGIC, NetError, Place, Stream, Unauthenticated, relay};
-use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::recovery::Survey;
-use ebb_tls::Keyring;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
@@ -21,6 +18,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::clients::Clients;
 use crate::member::Member;
 use crate::revocations::{self, Revocations};
 use crate::{copies, gateways, map_feed, metrics, peers};
@@ -31,7 +29,7 @@ const PROBE_AFTER: Duration = Duration::from_secs(300);
 
 struct Port {
     member: Rc<Member>,
-    clients: OnceCell<Service>,
+    clients: OnceCell<Rc<Clients>>,
     revocations: Mutex<Revocations>,
 }
 
@@ -132,28 +130,10 @@ impl Port {
         let clients = match self.clients.get() {
             Some(clients) => clients,
             None => {
-                let started = start_gateway(&self.member.launch, self.member.endpoint.keyring())?;
+                let started = Clients::start(&self.member.launch, self.member.endpoint.keyring())?;
                 self.clients.get_or_init(|| started)
             }
         };
         place.hold(clients.adopt(stream, from)).await.unwrap_or(Ok(()))
     }
-}
-
-fn start_gateway(launch: &MemberLaunch, keyring: &Keyring) -> std::io::Result<Service> {
-    let access = Access {
-        cluster: launch.cluster,
-        password: launch.password.clone(),
-        peer_key: launch.peer_key.clone(),
-    };
-    let members = Members {
-        addresses: [(launch.member, launch.address)].into(),
-        local: [launch.member].into(),
-        endpoint: None,
-    };
-    Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume, keyring)?.serve(
-        access,
-        Entrance::adopting(launch.address),
-        members,
-    ))
 }

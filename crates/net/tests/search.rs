@@ -13,7 +13,7 @@ fn contact(member: u32, generation: u16) -> Contact {
 
 fn directory(generation: u16) -> Directory {
     let members = (1..=20).map(|member| contact(member, generation)).collect();
-    Directory { format: 1, members, coordinators: (1..=3).map(MemberId).collect(), lineage: 0 }
+    Directory { format: 1, members, coordinators: (1..=3).map(MemberId).collect(), ..Directory::default() }
 }
 
 fn search() -> Search {

@@ -145,6 +145,13 @@ impl Collector {
             .collect()
     }
 
+    /// Of the same gateways.
+    pub fn users_versions(&self, cluster: &str) -> Vec<(GatewayName, u64)> {
+        let gateways = lock(&self.gateways);
+        let heard = gateways.iter().filter(|(_, (at, _))| at.elapsed() < GATEWAY_SILENCE);
+        heard.filter_map(|(name, (_, it))| Some((name.clone(), *it.users.get(cluster)?))).collect()
+    }
+
     /// Some gateways that run may not have reported yet.
     pub fn is_new(&self) -> bool {
         self.started.elapsed() < GATEWAY_SILENCE

@@ -41,6 +41,10 @@ pub fn whole_cluster<'a>(objects: &'a Objects, name: &str) -> Result<&'a Cluster
     Ok(cluster)
 }
 
+pub fn no_endpoint(cluster: &str) -> Error {
+    Error::failed(format!("{cluster} has no endpoint yet; `ebb up` starts the process that serves it"))
+}
+
 pub fn host<'a>(objects: &'a Objects, name: &str) -> Result<&'a Host> {
     find("host", &objects.hosts, name)
 }

@@ -470,23 +470,6 @@ impl Service {
         Ok(in_slot_order.map(row).collect())
     }
 
-    pub async fn endpoint(&self, name: &str) -> Result<String> {
-        let known = self.feed.until(|view| match lookup::whole_cluster(&view.objects, name) {
-            Ok(cluster) => Some(Ok(format!(
-                "redis://:{}@{}",
-                view.objects.secrets.get(name)?.password,
-                cluster.endpoint?
-            ))),
-            Err(error) => Some(Err(error)),
-        });
-        let no_front = |_| {
-            Err(Error::failed(format!(
-                "{name} has no endpoint yet; `ebb up` starts the process that serves it"
-            )))
-        };
-        timeout(PATIENCE, known).await.unwrap_or_else(no_front)
-    }
-
     pub fn events(&self, cluster: Option<&str>, after: u64) -> Result<Vec<Event>> {
         let view = self.feed.read();
         let concerns = |event: &&Event| cluster.is_none() || event.cluster.as_deref() == cluster;

@@ -32,5 +32,6 @@ pub fn directory(snapshot: &Snapshot) -> Directory {
         members: addresses.collect(),
         coordinators: snapshot.cluster.state.coordinators.clone(),
         lineage: snapshot.cluster.state.lineage,
+        users: Default::default(),
     }
 }

@@ -50,7 +50,6 @@ pub struct MemberLaunch {
     #[serde(default)]
     pub host_folder: PathBuf,
     pub config: MemberConfig,
-    pub password: String,
     pub peer_key: String,
 }
 
@@ -64,6 +63,9 @@ pub struct Directory {
     /// No leader of a lower one is followed.
     #[serde(default)]
     pub lineage: Lineage,
+    /// Who may log in at a member's own port.
+    #[serde(default)]
+    pub users: crate::users::Users,
 }
 
 impl Directory {

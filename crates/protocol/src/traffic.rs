@@ -58,6 +58,8 @@ pub struct ClientInfo {
     pub address: SocketAddr,
     pub gateway: SocketAddr,
     pub user: String,
+    /// It logged in with one that has been rotated away.
+    pub old_password: bool,
     pub name: Option<String>,
     pub library: Option<String>,
     pub resp: u8,

@@ -50,8 +50,15 @@ impl User {
 }
 
 impl Users {
+    /// Takes the others only if they are later.
+    pub fn advance_to(&mut self, others: &Users) {
+        if others.version > self.version {
+            self.clone_from(others);
+        }
+    }
+
     pub fn only_default(password: &str) -> Self {
         let user = User { verifier: Verifier::of(password), ..User::default() };
-        Self { version: 0, by_name: Arc::new([(DEFAULT_USER.into(), user)].into()) }
+        Self { version: 1, by_name: Arc::new([(DEFAULT_USER.into(), user)].into()) }
     }
 }

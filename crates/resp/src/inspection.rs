@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ebb_protocol::traffic::{ClientInfo, Findings, Inquiry, SlowRequest, shown_name};
+use ebb_protocol::users::{PROXY_USER, Users};
 
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
@@ -47,14 +48,15 @@ pub(crate) enum Filter {
 
 impl Verb {
     /// `None` for `CLIENT`'s other subcommands.
-    pub fn of_client(arguments: &[Bytes], asker: u64) -> Option<Result<Self, Reply>> {
+    pub fn of_client(arguments: &[Bytes], asker: u64, users: &Users) -> Option<Result<Self, Reply>> {
         let (subcommand, rest) = arguments.split_first()?;
+        let filters = |words: &[Bytes], skips_asker| filters(words, asker, skips_asker, users);
         Some(match rest {
-            _ if is(subcommand, "list") => filters(rest, asker, false).map(Self::List),
-            [address] if is(subcommand, "kill") => filters(&["addr".into(), address.clone()], asker, false)
+            _ if is(subcommand, "list") => filters(rest, false).map(Self::List),
+            [address] if is(subcommand, "kill") => filters(&["addr".into(), address.clone()], false)
                 .map(|filters| Self::Kill { filters, is_old_form: true }),
             [_, ..] if is(subcommand, "kill") => {
-                filters(rest, asker, true).map(|filters| Self::Kill { filters, is_old_form: false })
+                filters(rest, true).map(|filters| Self::Kill { filters, is_old_form: false })
             }
             _ => return None,
         })
@@ -76,7 +78,12 @@ impl Verb {
     }
 }
 
-fn filters(mut words: &[Bytes], asker: u64, mut skips_asker: bool) -> Result<Vec<Filter>, Reply> {
+fn filters(
+    mut words: &[Bytes],
+    asker: u64,
+    mut skips_asker: bool,
+    users: &Users,
+) -> Result<Vec<Filter>, Reply> {
     if words.len() > MOST_FILTER_WORDS {
         return Err(Reply::error("ERR too many filters: they may have 1024 words"));
     }
@@ -106,7 +113,9 @@ fn filters(mut words: &[Bytes], asker: u64, mut skips_asker: bool) -> Result<Vec
                 Filter::Text(|_| "normal".into(), shown_name(value).to_lowercase())
             }
             "type" => return Err(Reply::error(format!("ERR Unknown client type '{}'", excerpt(value)))),
-            "user" if matches!(&value[..], b"default" | b"proxy") => text(|it| it.user.clone()),
+            "user" if value == PROXY_USER || users.by_name.contains_key(&shown_name(value)) => {
+                text(|it| it.user.clone())
+            }
             "user" => return Err(Reply::error(format!("ERR No such user '{}'", excerpt(value)))),
             "addr" => text(|it| it.address.to_string()),
             "laddr" => text(|it| it.gateway.to_string()),

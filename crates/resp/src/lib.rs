@@ -11,6 +11,7 @@ mod hand_over;
 mod inline;
 mod inspection;
 mod join;
+mod login;
 mod old_receipts;
 mod once;
 mod parser;
@@ -28,11 +29,13 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::users::Users;
 
 pub use glob::matches;
 pub use hand_over::migration_notice;
 pub use inspection::Inspection;
 pub use join::Join;
+pub use login::Login;
 pub use old_receipts::{is_old_receipt, old_receipt_key};
 pub use parser::Skimmer;
 pub use readiness::Readiness;
@@ -43,7 +46,11 @@ pub use topology::{SlotRange, Topology};
 
 /// What a session needs to know about the server that it runs in.
 pub trait Server {
-    fn password(&self) -> &str;
+    fn users(&self) -> &Users;
+    /// What the cluster's other gateways log in with, to deliver letters.
+    fn gateways_password(&self) -> Option<&str> {
+        None
+    }
     fn topology(&self) -> Topology;
     /// `None` for all.
     fn scanned_slots(&self) -> Option<RangeInclusive<u16>> {

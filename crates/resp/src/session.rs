@@ -2,13 +2,14 @@
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
+use ebb_protocol::users::{DEFAULT_USER, PROXY_USER};
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 
 use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
 use crate::inspection::{Inspection, Verb};
+use crate::login::Login;
 use crate::once::Once;
 use crate::parser::{self, Parsed, Parser, ProtocolError, Sender, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
@@ -19,8 +20,6 @@ use crate::transaction::Transaction;
 use crate::watch::Watches;
 
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
-/// Asks to be shown a cluster of one node, which takes every request.
-const PROXY_USER: &[u8] = b"proxy";
 const EXEC_ABORT: &str = "EXECABORT Transaction discarded because of previous errors.";
 
 /// What to do about one request. Each step yields exactly one reply.
@@ -41,7 +40,9 @@ pub enum Step {
 pub struct Session {
     id: u64,
     parser: Parser,
-    authenticated: bool,
+    login: Option<Login>,
+    /// Of the users among whom the login was last found.
+    users_version: u64,
     closed: bool,
     protocol: Protocol,
     name: Option<Bytes>,
@@ -135,7 +136,19 @@ impl Session {
     }
 
     pub fn is_authenticated(&self) -> bool {
-        self.authenticated
+        self.login.is_some()
+    }
+
+    /// As `CLIENT LIST` shows it.
+    pub fn user(&self) -> &str {
+        match self.login.as_ref().map_or(DEFAULT_USER, Login::user) {
+            DEFAULT_USER if self.is_proxied => PROXY_USER,
+            user => user,
+        }
+    }
+
+    pub fn login(&self) -> Option<&Login> {
+        self.login.as_ref()
     }
 
     /// Takes the next request out of `input`. `None` asks for more bytes, and leaves less than 64 KiB there.
@@ -158,7 +171,7 @@ impl Session {
     }
 
     fn sender(&self) -> Sender {
-        if !self.authenticated {
+        if self.login.is_none() {
             Sender::Stranger
         } else if self.library.is_some() || self.has_run_a_request {
             Sender::MayResend
@@ -189,10 +202,18 @@ impl Session {
         let name = arguments.remove(0);
         let spec = table::look_up(&name, &arguments)?;
         self.last_command = Some(spec.name);
-        if !self.authenticated && spec.needs_auth() {
+        if let Some(login) = &self.login {
+            let users = server.users();
+            if std::mem::replace(&mut self.users_version, users.version) < users.version
+                && login.is_revoked(users)
+            {
+                return Ok(self.close(Reply::error("NOAUTH this connection's password has been revoked")));
+            }
+            login.check(spec, &arguments)?;
+        } else if spec.needs_auth() {
             return Err(Reply::error(server.readiness().refusal()));
         }
-        self.logs_in_in_lower_case |= !self.authenticated && matches!(&name[..], b"auth" | b"hello");
+        self.logs_in_in_lower_case |= self.login.is_none() && matches!(&name[..], b"auth" | b"hello");
         let slot = match (common_slot(spec, &arguments), spec.kind) {
             (Err(refusal), Kind::Data(data @ (Data::MGet | Data::Del | Data::Exists)))
                 if refusal == CROSS_SLOT && self.is_proxied && self.transaction.is_none() =>
@@ -309,7 +330,7 @@ impl Session {
                 _ => SYNTAX_ERROR,
             },
             Control::Hello => self.hello(arguments, server)?,
-            Control::Client if let Some(verb) = Verb::of_client(arguments, self.id) => {
+            Control::Client if let Some(verb) = Verb::of_client(arguments, self.id, server.users()) => {
                 return Ok(self.inspect(verb?));
             }
             Control::Slowlog => return Ok(self.inspect(Verb::of_slowlog(arguments)?)),
@@ -330,12 +351,9 @@ impl Session {
     }
 
     fn log_in(&mut self, user: &[u8], password: &[u8], server: &dyn Server) -> Result<Reply, Reply> {
-        // Given `redis://:PASSWORD@HOST`, redis-cli sends an empty user name.
-        let is_right: bool = password.ct_eq(server.password().as_bytes()).into();
-        if !matches!(user, b"default" | b"" | PROXY_USER) || !is_right {
-            return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
-        }
-        (self.authenticated, self.is_proxied) = (true, user == PROXY_USER);
+        let wrong = || Reply::error("WRONGPASS invalid username-password pair or user is disabled.");
+        self.login = Some(Login::attempt(user, password, server).ok_or_else(wrong)?);
+        (self.is_proxied, self.users_version) = (user == PROXY_USER.as_bytes(), server.users().version);
         Ok(OK)
     }
 
@@ -367,7 +385,7 @@ impl Session {
                 }
             };
         }
-        if !self.authenticated {
+        if self.login.is_none() {
             return Err(Reply::error("NOAUTH send AUTH first, or HELLO <version> AUTH default <password>"));
         }
         if let Some(name) = new_name {
@@ -403,7 +421,7 @@ impl Session {
             [] if is(subcommand, "info") => {
                 let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
                 let (id, resp) = (self.id, self.protocol_number());
-                let user = if self.is_proxied { "proxy" } else { "default" };
+                let user = self.user();
                 Reply::Text(format!("id={id} name={name} db=0 user={user} resp={resp}\n"))
             }
             [name] if is(subcommand, "setname") => self.set_name(name)?,

@@ -212,6 +212,10 @@ impl Spec {
         !self.flags.contains(&"no_auth")
     }
 
+    pub fn writes(&self) -> bool {
+        self.flags.contains(&"write")
+    }
+
     pub fn keys<'a>(&self, arguments: &'a [Bytes]) -> impl Iterator<Item = &'a Bytes> + use<'a> {
         let (count, step) = match self.keys {
             KeyLayout::None => (0, 1),

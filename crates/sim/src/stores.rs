@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use ebb_agent::Action;
 use ebb_api::{
-    Batch, ClusterSpec, Command, Join, Manifest, Objects, Period, Reply, Report, Request, RequestRecord,
-    Resize, Result, RolloutPace, Scale, Selection, Serial, Touched, Uid, VolumeLabel, Write, highest_serial,
+    Batch, CallerRole, ClusterSpec, Command, Grant, Join, Manifest, Objects, Period, Reply, Report, Request,
+    RequestRecord, Resize, Result, RolloutPace, Scale, Selection, Serial, TokenCommand, Touched, Uid,
+    UserChange, VolumeLabel, Write, highest_serial,
 };
 use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
 use ebb_protocol::{ClusterId, MemberId, Time};
@@ -26,7 +27,12 @@ const CLUSTERS: [&str; 2] = ["x", "y"];
 const COMMANDS: usize = 40;
 
 pub fn run(seed: u64) -> std::result::Result<Summary, Broken> {
-    verdict::catch(|| Installation::new(seed).run())
+    verdict::catch(|| Installation::new(seed).run(Installation::draw_command))
+}
+
+/// The same, with half of the commands about tokens and users.
+pub fn run_with_identities(seed: u64) -> std::result::Result<Summary, Broken> {
+    verdict::catch(|| Installation::new(seed).run(Installation::draw_with_identities))
 }
 
 struct Store {
@@ -73,8 +79,9 @@ fn settings(objects: &Objects) -> BTreeMap<Setting, String> {
         |name: &str, key, value: Option<String>| all.extend(value.map(|it| ((name.into(), key), it)));
     let flag = |is_set: bool| is_set.then(String::new);
     for (name, cluster) in &objects.clusters {
-        set(name, "id", Some(format!("{} {}", cluster.id, objects.secrets[name].password)));
+        set(name, "id", Some(format!("{} {}", cluster.id, objects.secrets[name].encrypted_password)));
         set(name, "members", Some(cluster.spec.members.to_string()));
+        set(name, "users", Some(format!("{:?}", objects.secrets[name].users.by_name)));
         set(name, "paused", flag(cluster.requests.paused));
         set(name, "deleted", flag(cluster.requests.deleted));
     }
@@ -82,6 +89,9 @@ fn settings(objects: &Objects) -> BTreeMap<Setting, String> {
         set(name, "listed", flag(true));
         set(name, "retiring", flag(host.retiring));
         set(name, "maintenance", host.maintenance_until.map(|until| until.to_string()));
+    }
+    for token in objects.tokens().filter(|token| !token.revoked) {
+        set(&token.grant.name, "token", Some(token.verifier.as_str().into()));
     }
     for (name, rollout) in &objects.rollouts {
         set(
@@ -140,10 +150,10 @@ impl Installation {
         }
     }
 
-    fn run(mut self) -> Summary {
+    fn run(mut self, draw: fn(&mut Self, usize) -> (Command, Vec<Setting>)) -> Summary {
         for _ in 0..COMMANDS {
             let side = self.random.random_range(0..self.stores.len());
-            let (command, named) = self.draw_command(side);
+            let (command, named) = draw(&mut self, side);
             self.ask(side, command, named);
             self.add_member(side);
             self.strike();
@@ -238,6 +248,22 @@ impl Installation {
                 host.ever_destroyed.extend(&host.destroyed);
             }
             _ => {}
+        }
+    }
+
+    fn draw_with_identities(&mut self, side: usize) -> (Command, Vec<Setting>) {
+        let name = CLUSTERS.choose(&mut self.random).expect("there are names").to_string();
+        let address = ([127, 0, 0, 1], 1).into();
+        let _ = self.handle(side, Request::SetEndpoint { replaces: None, cluster: name.clone(), address });
+        let token = |command| (Command::Token(command), vec![(name.clone(), "token")]);
+        let user = |change| (Command::User { cluster: name.clone(), user: "app".into(), change }, Vec::new());
+        match self.random.random_range(0..10) {
+            0 => token(TokenCommand::Create { grant: Grant::new(&name, CallerRole::Admin), ttl: None }),
+            1 => token(TokenCommand::Revoke { name: name.clone() }),
+            2 => user(UserChange::Add { read_only: false }),
+            3 => user(UserChange::Remove),
+            4 => user(UserChange::Rotate { overlap: Duration::ZERO }),
+            _ => self.draw_command(side),
         }
     }
 

@@ -6,3 +6,11 @@ fn every_acknowledged_request_stands_whatever_becomes_of_the_store() {
     let runs: Vec<_> = (0..200).into_par_iter().chain([13307]).map(run).collect::<Result<_, _>>().unwrap();
     assert!(runs.iter().map(|run| run.acknowledged_writes).sum::<u64>() > 1000);
 }
+
+#[test]
+fn so_does_every_change_of_a_token_or_a_user() {
+    let run =
+        |seed| ebb_sim::stores::run_with_identities(seed).map_err(|broken| format!("seed {seed}: {broken}"));
+    let runs: Vec<_> = (0..100).into_par_iter().map(run).collect::<Result<_, _>>().unwrap();
+    assert!(runs.iter().map(|run| run.acknowledged_writes).sum::<u64>() > 400);
+}

@@ -4,6 +4,7 @@ mod audit;
 mod need;
 mod root_key;
 mod token;
+mod user;
 
 pub use audit::{AuditOutcome, AuditRow};
 use ebb_protocol::users::Verifier;
@@ -11,6 +12,7 @@ pub use need::{Extent, Need};
 pub use root_key::RootKey;
 use serde::{Deserialize, Serialize};
 pub use token::*;
+pub use user::{UserChange, UserRow};
 
 /// What a request has shown about its sender.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use ebb_protocol::traffic::Grouping;
 use serde::{Deserialize, Serialize};
 
 use super::Right::{self, *};
-use super::TokenCommand;
+use super::{TokenCommand, UserChange};
 use crate::{
     Action, ClusterSpec, Command, ControllerCall, Daemon, Filter, GatewayName, Manifest, Objects,
     PodSelection, Query, Request, Selection, UpgradeCommand, split_member_name,
@@ -155,6 +155,15 @@ impl Command {
                 UpgradeCommand::RollBack => Need::new(Entrust, "upgrade --rollback"),
                 UpgradeCommand::Finalize => Need::new(Entrust, "upgrade --finalize"),
             },
+            Command::User { cluster, user, change } => {
+                let action = match change {
+                    UserChange::Add { .. } => "user add",
+                    UserChange::Remove => "user remove",
+                    UserChange::Rotate { .. } => "user rotate",
+                    UserChange::EndOverlap => "user rotate --finish",
+                };
+                Need::new(Entrust, action).on(cluster).of(user)
+            }
             Command::Token(command) => match command {
                 TokenCommand::Create { grant, .. } => {
                     Need::new(Entrust, "token create").of(format!("{}, as {}", grant.name, grant.role))
@@ -234,6 +243,7 @@ impl Query {
             Query::Shards { cluster } => Need::new(View, "shards").on(cluster),
             Query::Ledger { cluster } => Need::new(View, "ledger").on(cluster),
             Query::Log { pod, .. } => Need::new(View, "logs").on_members(std::slice::from_ref(pod)),
+            Query::Users { cluster } => Need::new(View, "user list").on(cluster),
             Query::Clients { cluster } => Need::new(View, "clients").on(cluster),
             // Keys are data, so a viewer gets this without them.
             Query::Slowlog { cluster } => Need::new(View, "slowlog").on(cluster),

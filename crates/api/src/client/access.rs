@@ -4,11 +4,18 @@ use std::time::Duration;
 
 use super::transport::{decode, exchange};
 use super::{Client, Link, TIMEOUT};
-use crate::{AuditRow, CONTROLLER_PATH, Caller, ControllerCall, Grant, Need, Query, Result, TokenRow};
+use crate::{
+    AuditRow, CONTROLLER_PATH, Caller, ControllerCall, Gathered, Grant, Need, Query, Result, TokenRow,
+    UserRow,
+};
 
 impl Client {
     pub async fn tokens(&self) -> Result<Vec<TokenRow>> {
         self.query(Query::Tokens).await
+    }
+
+    pub async fn users(&self, cluster: &str) -> Result<Gathered<UserRow>> {
+        self.query(Query::Users { cluster: cluster.into() }).await
     }
 
     /// Oldest first.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fmt,
     net::SocketAddr,
 };
 
@@ -40,6 +39,12 @@ impl Cluster {
 
     pub fn name(&self) -> &str {
         &self.metadata.name
+    }
+
+    /// `None` until it has an endpoint.
+    pub fn url(&self, user: &str, password: &str) -> Option<String> {
+        let user = if user == ebb_protocol::users::DEFAULT_USER { "" } else { user };
+        Some(format!("redis://{user}:{password}@{}", self.endpoint?))
     }
 
     pub fn revision(&self) -> Revision {
@@ -145,19 +150,4 @@ pub struct Asked {
     /// The name of the token that asked.
     pub by: String,
     pub at: Timestamp,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Secret {
-    /// What clients give to `AUTH`.
-    pub password: String,
-    /// What members, the operator and the orchestrator prove to each other.
-    pub peer_key: String,
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Secret(..)")
-    }
 }

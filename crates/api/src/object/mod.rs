@@ -6,6 +6,7 @@ mod label;
 mod ledger;
 mod operator_state;
 mod rollout;
+mod secret;
 mod workload;
 
 use std::{collections::BTreeMap, fmt};
@@ -17,6 +18,7 @@ pub use label::*;
 pub use ledger::*;
 pub use operator_state::*;
 pub use rollout::*;
+pub use secret::Secret;
 use serde::{Deserialize, Serialize};
 pub use workload::*;
 

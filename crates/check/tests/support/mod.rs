@@ -13,6 +13,7 @@ use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{KeyPage, ReadError};
 use ebb_protocol::token::Token;
+use ebb_protocol::users::Users;
 use ebb_protocol::value::Value;
 use ebb_resp::{Reply, Request, Server, Session, Step, Topology};
 use rand::Rng;
@@ -217,8 +218,9 @@ impl Keys for Map {
 }
 
 impl Server for FakeCluster {
-    fn password(&self) -> &str {
-        "secret"
+    fn users(&self) -> &Users {
+        static USERS: std::sync::LazyLock<Users> = std::sync::LazyLock::new(|| Users::only_default("secret"));
+        &USERS
     }
 
     fn topology(&self) -> Topology {

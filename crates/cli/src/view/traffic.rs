@@ -18,7 +18,7 @@ pub fn clients(rows: &[ClientRow]) -> String {
             id,
             info.address.to_string(),
             host,
-            info.user,
+            info.user + if info.old_password { " (old password)" } else { "" },
             or_dash(info.library),
             or_dash(info.name),
             format!("{} s", info.age_seconds),

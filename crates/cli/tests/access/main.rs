@@ -3,6 +3,7 @@
 #[path = "../support/mod.rs"]
 mod support;
 mod tokens;
+mod users;
 
 use std::path::PathBuf;
 

@@ -43,7 +43,8 @@ fn each_role_runs_its_own_commands_and_the_records_name_the_token() {
         get hosts; get clusters; get controllers; get rollouts; get tokens; audit; ui --no-open";
     let for_operators = "pause db; resume db; cancel db; top db --by key; rebalance db --dry-run; \
         replace db db-1 --dry-run; retire a-1 --dry-run; maintenance a-1 --for 0; scale db --members 3";
-    let for_admins = "endpoint db; recover db --dry-run; token create x --role admin; token revoke x";
+    let for_admins = "endpoint db; recover db --dry-run; token create x --role admin; token revoke x; \
+        user add db x; user rotate db x; user remove db x";
     for (least, lines) in [(1, for_viewers), (3, for_admins), (2, for_operators)] {
         for line in lines.split(';') {
             people[..least]

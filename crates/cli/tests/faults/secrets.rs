@@ -35,9 +35,10 @@ fn secrets_are_in_files_for_their_owner_alone_and_in_no_log_command_line_or_list
     check(load);
     let launch = launches(&ebb).remove(0);
     let token = fs::read_to_string(ebb_api::Home::new(ebb.home()).unwrap().token_file()).unwrap();
+    let password = ebb_check::Endpoint::parse(&ebb.endpoint("db")).unwrap().password;
     let tells = |bytes: &[u8]| {
         let text = String::from_utf8_lossy(bytes);
-        [&*launch.password, &launch.peer_key, token.trim()].iter().any(|secret| text.contains(secret))
+        [&*password, &launch.peer_key, token.trim()].iter().any(|secret| text.contains(secret))
     };
 
     let mut holders = [ebb.home(), &launch.marks].map(files_under).concat();
@@ -50,9 +51,18 @@ fn secrets_are_in_files_for_their_owner_alone_and_in_no_log_command_line_or_list
     for (pid, file) in ebb.processes().into_iter().flat_map(|pid| [(pid, "cmdline"), (pid, "environ")]) {
         assert!(!tells(&fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default()), "{file} of {pid}");
     }
-    for listing in
-        ["status db", "ledger db", "events", "get pods", "get volumes", "get clusters", "get hosts"]
-    {
+    for listing in [
+        "status db",
+        "ledger db",
+        "audit",
+        "get tokens",
+        "user list db",
+        "events",
+        "get pods",
+        "get volumes",
+        "get clusters",
+        "get hosts",
+    ] {
         assert!(!tells(ebb.ok(&format!("{listing} -o json")).as_bytes()), "`ebb {listing}` shows a secret");
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use ebb_protocol::launch::{Directory, MemberLaunch};
 
-pub(super) struct DirectoryFile {
+pub struct DirectoryFile {
     /// The first that exists is the newest.
     paths: [PathBuf; 2],
     seen: Option<(u64, i64, i64)>,
@@ -48,7 +48,6 @@ mod tests {
             marks: memory.path().join("member"),
             directory: disk.path().join("cluster.json"),
             config: Default::default(),
-            password: String::new(),
             host_folder: Default::default(),
             peer_key: String::new(),
         };

@@ -25,7 +25,7 @@ use ebb_tls::Keyring;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, watch};
 
-use directory::DirectoryFile;
+pub use directory::DirectoryFile;
 use lineage::LineageFile;
 use service::ServiceThread;
 

@@ -130,7 +130,8 @@ impl Contacts {
         address: SocketAddr,
         members: watch::Receiver<Members>,
     ) -> Self {
-        let outlook = Outlook { endpoint: members.borrow().endpoint, ..Outlook::default() };
+        let Members { endpoint, users, .. } = members.borrow().clone();
+        let outlook = Outlook { endpoint, users, ..Outlook::default() };
         Self {
             role: gateway.role,
             endpoint: Endpoint::new(

@@ -112,7 +112,8 @@ fn post(contacts: &Arc<Contacts>, letters: impl IntoIterator<Item = Letter>) -> 
 }
 
 async fn deliver(contacts: &Contacts, to: SocketAddr, letters: Vec<Letter>) -> Result<(), NetError> {
-    let mut requests = ebb_resp::command(&["AUTH", &contacts.access.password]).to_vec();
+    let mut requests =
+        ebb_resp::command(&["AUTH", ebb_protocol::users::GATEWAY_USER, &contacts.post.password]).to_vec();
     letters.iter().for_each(|letter| requests.extend(contacts.post.sign(letter)));
     requests.extend(ebb_resp::command(&["QUIT"]));
     let mut socket = contacts.endpoint.dial_gateway(to).await?;

@@ -36,6 +36,7 @@ use std::sync::Arc;
 
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::traffic::{Findings, Inquiry};
+use ebb_protocol::users::Users;
 use ebb_protocol::{ClusterId, MemberId};
 use ebb_tls::Keyring;
 use mio::net::TcpStream;
@@ -68,11 +69,10 @@ pub enum Role {
 #[serde(rename_all = "camelCase")]
 pub struct Access {
     pub cluster: ClusterId,
-    pub password: String,
     pub peer_key: String,
 }
 
-/// Where a cluster's members were last known to listen.
+/// Where a cluster's members were last known to listen, and who may log in.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     pub addresses: BTreeMap<MemberId, SocketAddr>,
@@ -81,6 +81,8 @@ pub struct Members {
     /// The address that outlasts the hosts.
     #[serde(default)]
     pub endpoint: Option<SocketAddr>,
+    #[serde(default)]
+    pub users: Users,
 }
 
 /// Where one cluster's clients come in.
@@ -206,6 +208,10 @@ impl Meter {
         inquiries::inquire(&self.0.loops, inquiry).await
     }
 
+    pub fn users_version(&self) -> u64 {
+        self.0.outlook.borrow().users.version
+    }
+
     /// No request can start, and no write is under way.
     pub fn is_sealed(&self) -> bool {
         let asked = *self.0.asked.borrow();
@@ -219,7 +225,10 @@ impl Service {
     }
 
     pub fn set_members(&self, members: Members) {
-        self.contacts.revise(|outlook| outlook.endpoint = members.endpoint);
+        self.contacts.revise(|outlook| {
+            outlook.endpoint = members.endpoint;
+            outlook.users.advance_to(&members.users);
+        });
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 

@@ -17,6 +17,8 @@ use crate::moves::{Errands, Letter, Moves};
 
 pub struct Post {
     key: hmac::Key,
+    /// It lets a gateway deliver letters, and do nothing else.
+    pub password: String,
     started: Instant,
     /// With when the next step will be taken.
     moves: Mutex<(Moves, Time)>,
@@ -26,7 +28,14 @@ pub struct Post {
 impl Post {
     pub fn new(moves: Moves, peer_key: &str) -> Self {
         let key = hmac::Key::new(hmac::HMAC_SHA256, format!("letter 1 {peer_key}").as_bytes());
-        Self { key, started: Instant::now(), moves: Mutex::new((moves, Time::MAX)), has_work: Notify::new() }
+        let password = ebb_protocol::users::Verifier::of(format!("login 1 {peer_key}")).as_str().into();
+        Self {
+            key,
+            password,
+            started: Instant::now(),
+            moves: Mutex::new((moves, Time::MAX)),
+            has_work: Notify::new(),
+        }
     }
 
     fn locked<T>(&self, act: impl FnOnce(&mut Moves, &mut Time, Time) -> T) -> T {

@@ -11,6 +11,7 @@ use bytes::{Bytes, BytesMut};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::{Outcome, Session};
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::users::Users;
 use ebb_protocol::{MemberId, Time};
 use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
@@ -45,6 +46,7 @@ pub struct Service {
     pub due: Option<Time>,
     /// For the connections that come before the next census.
     pub plan: Plan,
+    pub users: Users,
     is_cut_off: bool,
     pub in_loop: LoopId,
     outlook: watch::Receiver<Outlook>,
@@ -63,6 +65,7 @@ impl Service {
     pub fn new(contacts: Arc<Contacts>, entrance: Entrance, in_loop: LoopId) -> Self {
         let mut outlook = contacts.outlook.subscribe();
         outlook.mark_changed();
+        let users = outlook.borrow().users.clone();
         let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         Self {
             map: SlotMap::new(contacts.access.cluster, contacts.role, entrance.address),
@@ -75,6 +78,7 @@ impl Service {
             recorder: Recorder::default(),
             due: None,
             plan: if entrance.is_sealed { Plan::sealed(entrance.address) } else { Plan::default() },
+            users,
             is_cut_off: false,
             in_loop,
             outlook,
@@ -121,6 +125,7 @@ impl Service {
             return false;
         }
         self.is_cut_off = outlook.is_cut_off;
+        self.users = outlook.users.clone();
         let has_new_primary = self.map.update(&outlook);
         drop(outlook);
         if has_new_primary {
@@ -190,8 +195,12 @@ struct Front<'a> {
 }
 
 impl Server for Front<'_> {
-    fn password(&self) -> &str {
-        &self.service.contacts.access.password
+    fn users(&self) -> &Users {
+        &self.service.users
+    }
+
+    fn gateways_password(&self) -> Option<&str> {
+        Some(&self.service.contacts.post.password)
     }
 
     fn topology(&self) -> Topology {

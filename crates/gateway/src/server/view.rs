@@ -71,6 +71,7 @@ pub struct Outlook {
     pub is_ready: bool,
     pub is_cut_off: bool,
     pub endpoint: Option<SocketAddr>,
+    pub users: ebb_protocol::users::Users,
     /// Gateways for which no member vouches, and which have failed a probe.
     pub unfit: BTreeSet<SocketAddr>,
     /// This gateway is to be in no map.

@@ -71,7 +71,6 @@ impl MemberPlan {
             directory: agent.dir.directory(volume.cluster_id),
             host_folder: Default::default(),
             config: config.into(),
-            password: secret.password.clone(),
             peer_key: secret.peer_key.clone(),
         };
         MemberPlan { launch, new_address: volume.new_address }

@@ -2,6 +2,7 @@
 
 mod policy;
 mod tokens;
+mod users;
 
 use std::time::Duration;
 
@@ -62,7 +63,14 @@ impl Access<'_> {
         let need = need_of(&command);
         let grant = self.permit(&need).await?;
         let makes_token = matches!(command.inner(), Command::Token(TokenCommand::Create { .. }));
-        let outcome = self.service.command(command, grant.name.clone(), dry_run).await;
+        let has_new_users = match command.inner() {
+            Command::User { cluster, .. } if !dry_run => Some(cluster.clone()),
+            _ => None,
+        };
+        let mut outcome = self.service.command(command, grant.name.clone(), dry_run).await;
+        if let (Ok(outcome), Some(cluster)) = (&mut outcome, has_new_users) {
+            outcome.warnings.extend(self.service.await_users(&cluster).await);
+        }
         match &outcome {
             Ok(Outcome { secret: Some(token), .. }) if makes_token => self.service.currency.note_new(token),
             // The error says more than a second one would, if the store has failed.

@@ -41,7 +41,10 @@ impl Transaction<'_> {
         }
     }
 
-    fn adopt_record(&mut self, record: RequestRecord, from: &str) {
+    fn adopt_record(&mut self, mut record: RequestRecord, from: &str) {
+        if let Subject::Cluster(cluster) = &mut record.subject {
+            cluster.secret.encrypt(&self.core.settings.root_key);
+        }
         if let Subject::Cluster(cluster) = &record.subject
             && self.is_buried(cluster.id)
         {
@@ -150,7 +153,8 @@ impl Transaction<'_> {
         let draft = || Cluster::draft(record.metadata.clone(), record.id, record.spec.clone());
         let mut cluster = known.clone().unwrap_or_else(draft);
         self.add_facts(&mut cluster, record);
-        let ClusterRecord { metadata, secret, spec, layout, requests, predecessors, .. } = record.clone();
+        let ClusterRecord { metadata, mut secret, spec, layout, requests, predecessors, .. } = record.clone();
+        secret.encrypt(&self.core.settings.root_key);
         // No generation may stand for two specs, or `--if-generation` would pass on the wrong one.
         let generation =
             metadata.generation.max(cluster.metadata.generation + u64::from(spec != cluster.spec));

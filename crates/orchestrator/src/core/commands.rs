@@ -92,6 +92,9 @@ impl Transaction<'_> {
             Command::Forced(command) => self.obey(*command, dry_run, Asker { is_forced: true, ..asker })?,
             Command::Rollout { command, pace } => self.admit_rollout(*command, pace, asker)?,
             Command::Upgrade(command) => self.obey_upgrade(command, dry_run, asker)?,
+            Command::User { cluster, user, change } => {
+                self.change_user((&cluster, &user), change, dry_run, by)?
+            }
             Command::Token(command) => self.obey_token(command, dry_run, by)?,
             Command::Each { clusters, action } => self.for_each(&clusters, &action, asker)?,
             Command::Apply { manifests, if_generation } => {

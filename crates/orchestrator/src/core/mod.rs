@@ -37,6 +37,7 @@ mod steering;
 mod tokens;
 mod transaction;
 mod upgrade;
+mod users;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -188,7 +189,10 @@ impl Core {
         };
         for entry in saved {
             match entry {
-                Entry::Change(change) => core.objects.apply(*change),
+                Entry::Change(mut change) => {
+                    change.encrypt_password(&core.settings.root_key);
+                    core.objects.apply(*change);
+                }
                 entry => core.absorb(&entry),
             }
         }
@@ -246,6 +250,7 @@ impl Core {
         transaction.concerns_keepers = true;
         transaction.notice_silent_hosts();
         transaction.end_contests();
+        transaction.end_overlaps();
         transaction.archive_ledgers();
         transaction.finish(true)
     }

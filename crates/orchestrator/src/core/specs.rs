@@ -161,8 +161,9 @@ impl Transaction<'_> {
         let namesakes = self.core.graves.values().filter(|grave| grave.name == name);
         cluster.predecessors = namesakes.clone().map(|grave| grave.id).collect();
         cluster.state.next_member = namesakes.map(|grave| grave.next_member).fold(MemberId(1), Ord::max);
-        let mut word = |length| rand::distr::Alphanumeric.sample_string(&mut self.core.random, length);
-        let secret = Secret { password: word(32), peer_key: word(43) };
+        let password = self.new_secret();
+        let peer_key = rand::distr::Alphanumeric.sample_string(&mut self.core.random, 43);
+        let secret = Secret::new(&password, peer_key, &self.core.settings.root_key);
         self.change(Change::Secret(name.into(), Some(secret)));
         cluster
     }

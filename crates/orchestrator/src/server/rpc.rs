@@ -92,6 +92,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(app.covered(rows, |it| vec![&it.name]))
         }
         Query::Rollouts => json(app.rollouts()),
+        Query::Users { cluster } => json(service.users(&cluster).await?),
         Query::Tokens => json(app.access().tokens()),
         Query::Audit { since } => {
             json(app.covered(service.audit_rows(since), |it| vec![it.cluster.as_deref().unwrap_or_default()]))
@@ -132,7 +133,9 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             let events = service.events(cluster.as_deref(), after)?;
             json(app.covered(events, |it| vec![it.cluster.as_deref().unwrap_or_default()]))
         }
-        Query::Endpoint { cluster } => json(service.endpoint(&cluster).await?),
+        Query::Endpoint { cluster } => {
+            json(service.endpoint(&cluster, &app.controller.settings.root_key).await?)
+        }
         Query::Recover { cluster, request } => {
             json(service.recover(&cluster, request, &app.grant.name).await?)
         }

@@ -12,6 +12,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{rank_of, shard_of, slot_of};
 use ebb_protocol::store::{KeyPage, ReadError};
 use ebb_protocol::token::Token;
+use ebb_protocol::users::Users;
 use ebb_protocol::value::Value;
 use ebb_resp::{Request, Server, Session, Step, Topology};
 
@@ -106,8 +107,9 @@ pub fn shard_of_key(key: &[u8]) -> usize {
 }
 
 impl Server for Member {
-    fn password(&self) -> &str {
-        "secret"
+    fn users(&self) -> &Users {
+        static USERS: std::sync::LazyLock<Users> = std::sync::LazyLock::new(|| Users::only_default("secret"));
+        &USERS
     }
 
     fn topology(&self) -> Topology {

@@ -12,6 +12,7 @@ use ebb_gateway::ranking::{Candidate, Ranking, Source};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::users::Users;
 use ebb_protocol::{ClusterId, MemberId, Time};
 use ebb_resp::{Request, Server, Session, Topology};
 
@@ -180,8 +181,9 @@ impl Backend for Forwarded {
 struct Front(usize);
 
 impl Server for Front {
-    fn password(&self) -> &str {
-        "secret"
+    fn users(&self) -> &Users {
+        static USERS: std::sync::LazyLock<Users> = std::sync::LazyLock::new(|| Users::only_default("secret"));
+        &USERS
     }
 
     fn topology(&self) -> Topology {

@@ -8,6 +8,7 @@ use ebb_protocol::operation::Operation;
 use ebb_protocol::traffic::{
     ClientInfo, Findings, Grouping, Inquiry, SlowRequest, Traffic, escaped, shown_name,
 };
+use ebb_protocol::users::Users;
 use ebb_protocol::{ShardId, Time};
 use ebb_resp::Request;
 
@@ -27,7 +28,7 @@ impl EventLoop {
         let primary = |shard: ShardId| map.primary(*map.sharding().slots(shard).start());
         let list = |is_chosen: &dyn Fn(&Client) -> bool| {
             let chosen = self.sockets.clients.iter().filter(|(_, client)| is_chosen(client));
-            chosen.filter_map(|(_, client)| describe(client, now)).collect()
+            chosen.filter_map(|(_, client)| describe(client, &service.users, now)).collect()
         };
         match inquiry {
             Inquiry::Traffic => {
@@ -75,13 +76,14 @@ impl EventLoop {
 }
 
 /// `None` once its connection has broken.
-fn describe(Client { connection, charge, .. }: &Client, now: Time) -> Option<ClientInfo> {
+fn describe(Client { connection, charge, .. }: &Client, users: &Users, now: Time) -> Option<ClientInfo> {
     let session = connection.session();
     Some(ClientInfo {
         number: session.id(),
         address: connection.socket.peer_addr().ok()?,
         gateway: connection.socket.local_addr().ok()?,
-        user: if session.is_proxied() { "proxy" } else { "default" }.into(),
+        user: session.user().into(),
+        old_password: session.login().is_some_and(|login| login.has_old_password(users)),
         name: session.name().map(shown_name),
         library: session.library().filter(|name| !name.is_empty()).map(shown_name),
         resp: if session.speaks_resp3() { 3 } else { 2 },

@@ -290,7 +290,16 @@ impl EventLoop {
     }
 
     fn catch_up(&mut self, id: ServiceId) {
+        let users_version = self.services.get(&id).map(|service| service.users.version);
         if self.services.get_mut(&id).is_some_and(|service| service.catch_up(self.sockets.now)) {
+            let users = self.services[&id].users.clone();
+            if Some(users.version) != users_version {
+                let is_revoked = |login: &ebb_resp::Login| login.is_revoked(&users);
+                self.close_clients(
+                    |it| it.service == id && it.connection.session().login().is_some_and(is_revoked),
+                    None,
+                );
+            }
             self.redial_stray_links(id);
             self.release_held();
         }

@@ -1,0 +1,30 @@
+//! The users of a cluster's data, as they are asked for and listed.
+
+use std::{net::SocketAddr, time::Duration};
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum UserChange {
+    Add {
+        read_only: bool,
+    },
+    Remove,
+    /// No earlier password outlasts the overlap.
+    Rotate {
+        overlap: Duration,
+    },
+    EndOverlap,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct UserRow {
+    pub name: String,
+    pub read_only: bool,
+    pub clients: usize,
+    pub old_password_until: Option<Timestamp>,
+    /// The open connections that logged in with one.
+    pub old_password_clients: Vec<SocketAddr>,
+}

@@ -1,0 +1,55 @@
+//! Redis clients that come to the member's own port. Their gateway starts with the first of them.
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ebb_coordinator::DirectoryFile;
+use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
+use ebb_protocol::launch::MemberLaunch;
+use ebb_tls::Keyring;
+use tokio::net::TcpStream;
+
+const USERS_POLL: Duration = Duration::from_millis(500);
+
+pub struct Clients {
+    service: Service,
+    members: Members,
+    directory: RefCell<DirectoryFile>,
+}
+
+impl Clients {
+    pub fn start(launch: &MemberLaunch, keyring: &Keyring) -> std::io::Result<Rc<Clients>> {
+        let access = Access { cluster: launch.cluster, peer_key: launch.peer_key.clone() };
+        let members = Members {
+            addresses: [(launch.member, launch.address)].into(),
+            local: [launch.member].into(),
+            ..Members::default()
+        };
+        let mut gateway =
+            Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume, keyring)?;
+        let service = gateway.serve(access, Entrance::adopting(launch.address), members.clone());
+        let clients = Rc::new(Clients { service, members, directory: DirectoryFile::new(launch).into() });
+        tokio::task::spawn_local(clients.clone().follow_users());
+        Ok(clients)
+    }
+
+    pub async fn adopt(&self, stream: TcpStream, from: SocketAddr) -> std::io::Result<()> {
+        self.read_users();
+        self.service.adopt(stream, from).await
+    }
+
+    async fn follow_users(self: Rc<Self>) {
+        loop {
+            tokio::time::sleep(USERS_POLL).await;
+            self.read_users();
+        }
+    }
+
+    fn read_users(&self) {
+        if let Some(directory) = self.directory.borrow_mut().read_if_changed() {
+            self.service.set_members(Members { users: directory.users, ..self.members.clone() });
+        }
+    }
+}

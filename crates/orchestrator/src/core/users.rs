@@ -1,0 +1,131 @@
+//! `ebb user`. A cluster's users are in its record, so a removal outlives the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ebb_api::{Change, Cluster, Error, Outcome, Result, Secret, UserChange, validate_name};
+use ebb_protocol::users::{DEFAULT_USER, GATEWAY_USER, PROXY_USER, User, Verifier};
+
+use super::{Transaction, commands::said};
+use crate::lookup;
+
+/// Every volume's label has them all.
+const MOST_USERS: usize = 100;
+const MOST_OVERLAPPING: usize = 4;
+
+impl Transaction<'_> {
+    pub(super) fn change_user(
+        &mut self,
+        (cluster, name): (&str, &str),
+        change: UserChange,
+        dry_run: bool,
+        by: &str,
+    ) -> Result<Outcome> {
+        validate_name("user", name)?;
+        let cluster = lookup::cluster(self.objects(), cluster)?.clone();
+        let (mut secret, password) = (self.objects().secrets[cluster.name()].clone(), self.new_secret());
+        let users = Arc::make_mut(&mut secret.users.by_name);
+        let (to_do, done) = match change {
+            UserChange::Add { read_only } => {
+                add(users, name, User { read_only, verifier: Verifier::of(&password), ..User::default() })?;
+                ("add", "added")
+            }
+            _ if !users.contains_key(name) => {
+                let cluster = cluster.name();
+                return Err(Error::not_found(format!(
+                    "{cluster} has no user {name}; `ebb user list {cluster}` lists them"
+                )));
+            }
+            UserChange::Remove => {
+                users.remove(name);
+                ("remove", "removed")
+            }
+            UserChange::Rotate { overlap } => {
+                let end = self
+                    .now
+                    .wall
+                    .checked_add(overlap)
+                    .map_err(|_| Error::invalid("that overlap is too long"))?;
+                let end = (!overlap.is_zero()).then(|| end.as_second() + 1);
+                rotate(users.get_mut(name).expect("it was found"), Verifier::of(&password), end)?;
+                ("rotate the password of", "rotated the password of")
+            }
+            UserChange::EndOverlap => {
+                users.get_mut(name).expect("it was found").overlapping.clear();
+                ("end the old passwords of", "ended the old passwords of")
+            }
+        };
+        let mut url = None;
+        if let UserChange::Add { .. } | UserChange::Rotate { .. } = change {
+            lookup::whole_cluster(self.objects(), cluster.name())?;
+            url = Some(cluster.url(name, &password).ok_or_else(|| lookup::no_endpoint(cluster.name()))?);
+            if name == DEFAULT_USER {
+                secret.encrypted_password = self.core.settings.root_key.encrypt(&password);
+            }
+        }
+        let whom = format!("the user {name} of {}", cluster.name());
+        self.notice(Some(cluster.name()), "UsersChanged", format!("{done} {whom}, by {by}"));
+        self.put_users(cluster, secret);
+        let message = if dry_run { format!("would {to_do} {whom}") } else { format!("{done} {whom}") };
+        Ok(Outcome { secret: url.filter(|_| !dry_run), ..said(message) })
+    }
+
+    /// Not in a store that may be old, whose other users would then pass for the latest.
+    pub(super) fn end_overlaps(&mut self) {
+        let now = self.now.wall.as_second();
+        let has_one_due = |secret: &Secret| {
+            secret.users.by_name.values().flat_map(|user| user.overlapping.values()).any(|end| *end <= now)
+        };
+        let secrets = self.objects().secrets.iter().filter(|_| self.core.term.number().is_some());
+        let due = secrets.filter(|(_, it)| has_one_due(it)).map(|(name, it)| (name.clone(), it.clone()));
+        for (cluster, mut secret) in Vec::from_iter(due) {
+            for (name, user) in Arc::make_mut(&mut secret.users.by_name) {
+                if user.overlapping.extract_if(.., |_, end| *end <= now).count() > 0 {
+                    self.notice(
+                        Some(&cluster),
+                        "UsersChanged",
+                        format!("an old password of {name} has ended"),
+                    );
+                }
+            }
+            self.put_users(self.objects().clusters[&cluster].clone(), secret);
+        }
+    }
+
+    /// Terms are far apart, so starting from one passes whatever an earlier store has told the gateways.
+    fn put_users(&mut self, cluster: Cluster, mut secret: Secret) {
+        secret.users.version = (secret.users.version + 1).max(self.core.term.number().unwrap_or(0));
+        self.change(Change::Secret(cluster.name().into(), Some(secret)));
+        self.put_cluster(cluster);
+    }
+}
+
+fn add(users: &mut BTreeMap<String, User>, name: &str, user: User) -> Result<()> {
+    let why = if [PROXY_USER, GATEWAY_USER].contains(&name) {
+        format!("the name {name} is Ebb's own; choose another")
+    } else if users.insert(name.into(), user).is_some() {
+        format!("there is a user named {name}; `ebb user rotate` gives it a new password")
+    } else if users.len() > MOST_USERS {
+        format!("a cluster may have {MOST_USERS} users")
+    } else {
+        return Ok(());
+    };
+    Err(Error::refused(why))
+}
+
+fn rotate(user: &mut User, new: Verifier, overlap_ends: Option<i64>) -> Result<()> {
+    let old = std::mem::replace(&mut user.verifier, new);
+    match overlap_ends {
+        None => user.overlapping.clear(),
+        Some(_) if user.overlapping.len() >= MOST_OVERLAPPING => {
+            return Err(Error::refused(format!(
+                "{MOST_OVERLAPPING} old passwords still work; end them first, with --finish"
+            )));
+        }
+        Some(end) => {
+            user.overlapping.values_mut().for_each(|earlier| *earlier = end.min(*earlier));
+            user.overlapping.insert(old, end);
+        }
+    }
+    Ok(())
+}
