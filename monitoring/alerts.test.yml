@@ -152,6 +152,17 @@ tests:
           - exp_labels: {cluster: well, severity: ticket}
             exp_annotations: {summary: "The backup of well missed some of the log. `ebb backup list` shows what can be restored."}
 
+  - name: replicas that differ page at once
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_replicas_differ{cluster="db"}', values: 0 1}
+    alert_rule_test:
+      - alertname: EbbReplicasDiffer
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {cluster: db, severity: page}
+            exp_annotations: {summary: "Replicas of db hold different rows. Run: ebb status db"}
+
   - name: a jump of the clocks is reported if it lasts
     interval: 1m
     input_series:

@@ -158,6 +158,12 @@ groups:
         annotations:
           summary: "The backup of {{ $labels.cluster }} missed some of the log. `ebb backup list` shows what can be restored."
 
+      - alert: EbbReplicasDiffer
+        expr: ebb_cluster_replicas_differ == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Replicas of {{ $labels.cluster }} hold different rows. Run: ebb status {{ $labels.cluster }}"
+
       - alert: EbbClockJumped
         expr: ebb_cluster_clock_jumped == 1
         for: 2m

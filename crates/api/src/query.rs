@@ -125,6 +125,10 @@ pub enum Query {
     Slowlog {
         cluster: String,
     },
+    /// Begins a comparison of its replicas, and gives the Unix millisecond that names it.
+    Compare {
+        cluster: String,
+    },
 }
 
 /// Which objects a watch copies.

@@ -29,6 +29,8 @@ pub struct Status {
     /// How far the time of day has jumped on several hosts, while shards with deadlines doubt that.
     #[serde(default)]
     pub clock_jump_seconds: i64,
+    #[serde(default)]
+    pub comparison: ComparisonStatus,
     pub paused: bool,
     /// Stopped, with its volumes kept.
     pub deleted: bool,
@@ -59,6 +61,22 @@ pub struct Status {
     pub backup: Option<crate::BackupStatus>,
     pub backup_request: Option<crate::BackupRequest>,
     pub restore: Option<crate::RestoreStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ComparisonStatus {
+    /// When the last finished comparison of all replicas began.
+    pub as_of: Option<Timestamp>,
+    pub shards_left: u32,
+    pub mismatches: Vec<Mismatch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mismatch {
+    pub shard: u32,
+    /// Those that agree with no other replica.
+    pub members: Vec<String>,
 }
 
 impl Status {

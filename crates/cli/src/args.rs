@@ -292,6 +292,8 @@ pub enum Read {
     Ledger { name: String },
     /// Show the shard map
     Shards { name: String },
+    /// Check now, as Ebb does daily, that the replicas of each shard hold the same rows
+    Compare { name: String },
     /// Show what has happened, oldest first
     Events {
         name: Option<String>,

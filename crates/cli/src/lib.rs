@@ -7,6 +7,7 @@ mod args;
 mod backup;
 mod bench;
 mod change;
+mod compare;
 pub mod demo;
 mod diagnose;
 mod export;

@@ -71,6 +71,7 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
             records.iter_mut().for_each(|record| record.folder_remains_on = None);
             format.print(&records, |_| text.clone())
         }
+        Read::Compare { name } => crate::compare::run(client, &name, format).await,
         Read::Shards { name } => format.print(&client.shards(&name).await?[..], lists::shards),
         Read::Events { name, follow: true } => follow_events(client, name.as_deref(), format).await,
         Read::Events { name, .. } => {

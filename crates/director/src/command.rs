@@ -97,6 +97,12 @@ pub(crate) enum Step {
     NameNoters,
     /// Those who keep them now have noted this version, which named the next.
     SeatNoters(u64),
+    /// See [`ebb_protocol::control::ShardNews::Compared`].
+    Compared {
+        round: i64,
+        shard: ShardId,
+        odd: BTreeSet<MemberId>,
+    },
 }
 
 /// A shard that goes on without witnesses.

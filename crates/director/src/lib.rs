@@ -16,6 +16,7 @@
 
 mod blockages;
 mod command;
+mod comparer;
 mod copies;
 mod demand;
 mod director;

@@ -136,6 +136,7 @@ impl Observer<'_> {
             last_member: self.view.map.last_member(),
             policy: self.view.map.policy.clone(),
             once_window: self.view.map.once_window,
+            comparisons: self.view.map.comparisons.clone(),
             clock_jump: self.view.roster.clock_jump(),
             proof_stretch: crate::proof::stretch(self.view),
             rest_limits: self.view.map.rest_limits.clone(),

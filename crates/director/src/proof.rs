@@ -229,6 +229,9 @@ fn sift(
     passes: impl Fn(ShardId) -> bool,
     otherwise: &str,
 ) -> Result<BTreeSet<MemberId>, Refusal> {
+    if !map.comparisons.mismatches.is_empty() {
+        return Err(Refusal::Waiting("some replicas differ, so no volume is destroyed".into()));
+    }
     let mut undrained = None;
     leavers.retain(|leaver| map.check_drained(*leaver).map_err(|why| undrained.replace(why)).is_ok());
     let failed = Vec::from_iter(shards_to_prove(map, &leavers).into_iter().filter(|shard| !passes(*shard)));

@@ -183,7 +183,14 @@ impl<'a> Situation<'a> {
     /// The sources, or else a primary with holes, so that its sound blocks don't stay on one disk.
     pub fn senders(&self) -> impl Iterator<Item = MemberId> {
         let primary = self.active().map(|epoch| epoch.primary);
-        self.sources().chain(primary.filter(|primary| self.is_best_left(*primary)))
+        let odd = self
+            .map
+            .comparisons
+            .mismatches
+            .get(&self.record.id)
+            .filter(|odd| self.sources().any(|source| !odd.contains(&source)));
+        let sources = self.sources().filter(move |source| odd.is_none_or(|odd| !odd.contains(source)));
+        sources.chain(primary.filter(|primary| self.is_best_left(*primary)))
     }
 
     pub fn live_copies(&self) -> usize {

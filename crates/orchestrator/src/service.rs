@@ -444,6 +444,15 @@ impl Service {
         join_all(names.iter().map(|name| self.prompt_status(name))).await.into_iter().flatten().collect()
     }
 
+    /// Begins to compare every shard's replicas, and returns the time by which `status` will name that round.
+    pub async fn compare(&self, name: &str) -> Result<i64> {
+        let round = jiff::Timestamp::now().as_millisecond();
+        match self.observer.ask(name, &AdminRequest::Compare(round)).await? {
+            AdminReply::Done => Ok(round),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
     pub async fn shards(&self, name: &str) -> Result<Vec<ShardRow>> {
         let AdminReply::Shards(shards) = self.observer.ask(name, &AdminRequest::Shards).await? else {
             return Err(unexpected_reply());

@@ -18,6 +18,7 @@ mod balance;
 mod blockers;
 mod canary;
 mod capacity;
+mod comparisons;
 pub mod coordinators;
 mod disks;
 mod drain;

@@ -87,6 +87,7 @@ pub fn status_with(
         converged: waits.is_empty(),
         creating: is_creating,
         clock_jump_seconds: observation.and_then(|seen| seen.clock_jump).unwrap_or(0) / 1000,
+        comparison: observation.map(|seen| crate::comparisons::status(&world, seen)).unwrap_or_default(),
         paused: cluster.requests.paused,
         deleted: cluster.requests.deleted,
         blockers: waits.iter().filter(|wait| wait.help.is_some()).map(blocker).collect(),

@@ -431,6 +431,7 @@ fn orders(
         changes.push(Change::CreateShards { count: world.cluster.layout.shards });
     }
     changes.extend(crate::shards::next_split(world, seen));
+    changes.extend(crate::comparisons::due(world, seen));
     let strays = |keep: fn(&MemberView) -> bool| -> BTreeSet<MemberId> {
         world.strays.iter().filter(|stray| keep(stray)).map(|stray| stray.spec.id).collect()
     };

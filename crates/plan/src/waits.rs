@@ -60,6 +60,7 @@ pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
     let mut waits = Vec::new();
     match world.observation {
         Some(seen) => {
+            waits.extend(crate::comparisons::mismatch(world, seen));
             waits.extend(roster(world, plan));
             waits.extend(removals(world, seen, plan));
             waits.extend(shards(seen));

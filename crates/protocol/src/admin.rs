@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::capacity::DiskSpace;
+use crate::comparison::Comparisons;
 use crate::copy::InFlight;
 use crate::map::ShardRecord;
 use crate::read_back::ReadBackForecast;
@@ -49,6 +50,8 @@ pub enum AdminRequest {
     },
     /// A person states that these members' machines are off. Those that are down have no weight until they return.
     SwitchedOff(BTreeSet<MemberId>),
+    /// [`Change::Compare`], for a person, who has no fence.
+    Compare(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +102,8 @@ pub enum Change {
     SetOnceWindow(Duration),
     /// Members that are down on hosts that run, and so are not [passed over](crate::map::PassedOver). Replaces the whole set.
     AwaitWitnesses(BTreeSet<MemberId>),
+    /// Begins a round of [`Comparisons`].
+    Compare(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +175,7 @@ pub struct Observation {
     pub last_member: MemberId,
     pub policy: Policy,
     pub once_window: Option<Duration>,
+    pub comparisons: Comparisons,
     /// The largest [`crate::control::Heartbeat::clock_jump`] of a member that is up.
     pub clock_jump: Option<i64>,
     /// How much longer than usual a proof or a commit may take now, because disks are slow.

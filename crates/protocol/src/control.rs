@@ -198,6 +198,8 @@ pub enum ShardNews {
     Installed { last: Position },
     /// In place of [`HasHoles`](Self::HasHoles), while [`crate::store::Store::is_unreadable`] holds.
     Unreadable,
+    /// With the replicas that agree with no other.
+    Compared { round: i64, odd: BTreeSet<MemberId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,6 +252,12 @@ pub enum Order {
     SlowCommit(Option<Duration>),
     /// The map has reached this version, which the member is to note on its volume at once.
     NoteVersion(u64),
+    /// To a primary, and repeated until it is answered by [`ShardNews::Compared`].
+    Compare {
+        shard: ShardId,
+        epoch: EpochNumber,
+        round: i64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

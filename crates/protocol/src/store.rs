@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::comparison::{Digest, Marker};
 use crate::copy::{CopyProgress, FilesWanted};
 use crate::expiry::{ClockRecord, Deadline};
 use crate::fragments::Fragments;
@@ -226,6 +227,9 @@ pub trait Store {
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError>;
+
+    /// A hash of a full replica's rows as they are when the marker is committed. The first call must come before that.
+    fn digest(&mut self, shard: ShardId, marker: Marker) -> Digest;
 
     /// Whether some of a full replica's tree failed a read or a checksum, and hasn't passed since. No call hides a
     /// hole: one that needs what was there fails, and all others work as ever. A restart, a split and a copy keep it.

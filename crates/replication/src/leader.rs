@@ -14,6 +14,7 @@
 mod cuts;
 mod restore;
 
+use ebb_protocol::comparison::Marker;
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, Entry, EntryId, Position};
@@ -25,6 +26,7 @@ use ebb_protocol::{BootId, COPIES, MemberId, Time};
 
 use crate::candidate::Candidate;
 use crate::checksum::Checksums;
+use crate::comparison::Comparison;
 use crate::expiry;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Answer, Ask, Testimony};
@@ -59,6 +61,7 @@ pub(crate) struct Leader {
     others: Vec<Progress>,
     overlay: Overlay,
     checksums: Checksums,
+    comparison: Option<Comparison>,
     /// A follower has entries from another copy of this process.
     is_contradicted: bool,
     proofs: Vec<Proof>,
@@ -99,6 +102,7 @@ impl Leader {
             known_committed: local.committed(term.shard),
             others: Vec::with_capacity(ebb_protocol::COPIES - 1),
             overlay: Overlay::default(),
+            comparison: None,
             checksums: Checksums::new(
                 term.epoch,
                 start.index - 1,
@@ -159,6 +163,7 @@ impl Leader {
         expiry::prepare(local, self.term.shard, &self.epoch);
         self.stage = Stage::Escorted { old_primary: local.me };
         self.proofs.clear();
+        self.comparison = None;
         let start = Position { epoch: self.term.epoch, index: last.position.index + 1 };
         self.log(local, Entry::succession(last.checksum, start));
         self.activation = Activation { start, inherited: Some(last) };
@@ -376,6 +381,20 @@ impl Leader {
         self.overlay.clock.jump
     }
 
+    pub fn compare<S: Store, R>(&mut self, local: &mut Local<S, R>, round: i64) {
+        let can_log =
+            self.serving_since.is_some() && self.stage == Stage::Active && self.epoch.takes_writes();
+        if can_log && self.comparison.as_ref().is_none_or(|it| it.round != round) {
+            let marker = Marker {
+                index: self.append(local, Vec::new(), None, &[]),
+                millis: self.overlay.clock.logged_millis(),
+                end_rank: local.store.sharding().ranks(self.term.shard).end,
+            };
+            self.comparison =
+                Some(Comparison::begin(local, (self.term, &self.epoch.replicas), round, marker));
+        }
+    }
+
     pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64, exclusion: Exclusion) {
         let can_prove = self.stage == Stage::Active && self.epoch.takes_writes();
         if can_prove && self.proofs.iter().all(|proof| proof.nonce != nonce) {
@@ -422,6 +441,9 @@ impl Leader {
         if matches!(answer, Answer::Ack(ack) if self.checksums.contradict(ack.taken)) {
             self.is_contradicted = true;
             return;
+        }
+        if let (Answer::Digest(theirs), Some(comparison)) = (&answer, &mut self.comparison) {
+            comparison.hear(from, theirs.0, theirs.1);
         }
         if let Answer::Vouched { nonce } = answer {
             self.proofs.iter_mut().filter(|proof| proof.nonce == nonce).for_each(|proof| proof.vouched(from));
@@ -538,6 +560,7 @@ impl Leader {
         self.unsynced_since = self.unsynced_since.map(|since| local.now.min(since + lost));
         self.others.iter_mut().for_each(|other| other.forgive(local.now, lost));
         self.others.iter_mut().for_each(|other| other.tick(local));
+        self.comparison.take_if(|comparison| comparison.tick(local, self.term));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -546,6 +569,7 @@ impl Leader {
             && self.proofs.is_empty()
             && self.cuts.is_empty()
             && self.unsynced_since.is_none()
+            && self.comparison.is_none()
             && others_are_idle
     }
 

@@ -27,6 +27,7 @@ mod candidate;
 mod catch_up;
 mod checksum;
 mod commits;
+mod comparison;
 mod copying;
 mod expiry;
 mod follower;

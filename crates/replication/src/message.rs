@@ -1,5 +1,6 @@
 //! What the holders of a shard say to each other.
 
+use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::log::{Checksum, Entry, EntryId, LogShape, Position};
 use ebb_protocol::map::Activation;
 use ebb_protocol::read_back::Exclusion;
@@ -105,6 +106,7 @@ pub(crate) enum Ask {
         index: u64,
         exclusion: Exclusion,
     },
+    Digest(Marker),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +140,7 @@ pub(crate) enum Answer {
     Vouched {
         nonce: u64,
     },
+    Digest(Box<(Marker, Digest)>),
 }
 
 /// Where a primary's tree can't be read, and how far that tree is.

@@ -337,6 +337,9 @@ impl<S: Store, O: Operation> Node<S, O> {
                     self.shards.touch(shard).prove(&mut self.local, epoch, nonce, exclusion);
                 }
             }
+            Order::Compare { shard, epoch, round } => {
+                self.shards.touch(shard).compare(&mut self.local, epoch, round)
+            }
             Order::Salvage { shard, decision, lost } => {
                 self.shards.touch(shard).permit(Salvage::new(decision, lost))
             }

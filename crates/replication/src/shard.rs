@@ -397,6 +397,10 @@ impl<O: Operation> Shard<O> {
             Ask::Committed { log, committed, era } => {
                 mending::give_entries(local, (from, term), (&log, committed), era)
             }
+            Ask::Digest(marker) => {
+                let digest = local.store.digest(self.id, marker);
+                local.answer(from, term, Answer::Digest(Box::new((marker, digest))));
+            }
             Ask::Vouch { nonce, index, exclusion } => {
                 if let Role::Follower(follower) = &self.role {
                     follower.vouch(local, nonce, index, exclusion);
@@ -463,6 +467,14 @@ impl<O: Operation> Shard<O> {
             Role::Leader(leader) if leader.term == durable.term => leader.synced(durable),
             Role::Follower(follower) if follower.term == durable.term => follower.synced(durable),
             _ => {}
+        }
+    }
+
+    pub fn compare<S: Store>(&mut self, local: &mut Local<S, O::Reply>, epoch: EpochNumber, round: i64) {
+        if let Role::Leader(leader) = &mut self.role
+            && leader.term.epoch == epoch
+        {
+            leader.compare(local, round);
         }
     }
 

@@ -7,6 +7,7 @@
 //! Both stores change a replica's state by the same `rules`, and a test compares them call by call. `disk` says how
 //! the log and the trees fit together, and `docs/internals/storage.md` gives the formats.
 
+mod digest;
 mod disk;
 mod disk_usage;
 mod mark;

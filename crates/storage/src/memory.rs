@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::fragments::Fragments;
@@ -239,6 +240,7 @@ pub struct MemoryStore {
     held_files: BTreeSet<ShardId>,
     /// The trees that salvages are filling.
     salvages: BTreeMap<ShardId, Replica>,
+    digests: BTreeMap<ShardId, (Marker, Digest)>,
     copied_bytes: u64,
     fails_reads: bool,
     misses: Misses,
@@ -272,6 +274,7 @@ impl MemoryStore {
             capped: BTreeSet::new(),
             held_files: BTreeSet::new(),
             salvages: BTreeMap::new(),
+            digests: BTreeMap::new(),
             copied_bytes: 0,
             fails_reads: false,
             misses: Misses::default(),
@@ -429,7 +432,27 @@ impl Store for MemoryStore {
             .unwrap_or_default()
     }
 
+    fn digest(&mut self, shard: ShardId, marker: Marker) -> Digest {
+        if self.state(shard).committed < marker.index {
+            self.digests.insert(shard, (marker, Digest::Missed));
+            return Digest::Pending;
+        }
+        self.digests.get(&shard).filter(|it| it.0 == marker).map_or(Digest::Missed, |it| it.1)
+    }
+
     fn commit(&mut self, shard: ShardId, index: u64) {
+        if let Some(&(marker, _)) = self.digests.get(&shard)
+            && (self.state(shard).committed + 1..=index).contains(&marker.index)
+        {
+            self.change(shard, Change::Commit(marker.index));
+            let (replica, ranks) = (&self.visible.replicas[&shard], self.sharding().ranks(shard));
+            let is_whole =
+                !replica.state.log_only && replica.holes.is_empty() && ranks.end == marker.end_rank;
+            if is_whole && replica.state.committed == marker.index {
+                let add = |sum, row| crate::digest::add(sum, row, ranks.start, marker);
+                self.digests.insert(shard, (marker, Digest::Done(replica.tree.rows().iter().fold(0, add))));
+            }
+        }
         if index > self.state(shard).committed {
             self.change(shard, Change::Commit(index));
         }

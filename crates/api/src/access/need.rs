@@ -240,6 +240,7 @@ impl Query {
             Query::Status { cluster } | Query::NextStatus { cluster, .. } => {
                 Need::new(View, "status").on(cluster)
             }
+            Query::Compare { cluster } => Need::new(Operate, "compare").on(cluster).audited(),
             Query::Shards { cluster } => Need::new(View, "shards").on(cluster),
             Query::Ledger { cluster } => Need::new(View, "ledger").on(cluster),
             Query::Log { pod, .. } => Need::new(View, "logs").on_members(std::slice::from_ref(pod)),

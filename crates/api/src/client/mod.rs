@@ -220,6 +220,10 @@ impl Client {
     }
 
     /// Fails while the database is down.
+    pub async fn compare(&self, cluster: &str) -> Result<i64> {
+        self.query(Query::Compare { cluster: cluster.into() }).await
+    }
+
     pub async fn shards(&self, cluster: &str) -> Result<Vec<ShardRow>> {
         self.query(Query::Shards { cluster: cluster.into() }).await
     }

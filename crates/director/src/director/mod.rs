@@ -34,6 +34,7 @@ use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use self::sessions::Contender;
 use crate::command::{Outcome, ShardStep, Step};
+use crate::comparer::Comparer;
 use crate::copies::Copies;
 use crate::facts::Facts;
 use crate::knowledge::{FINDING_LASTS, Fault, Knowledge};
@@ -83,6 +84,7 @@ pub struct Director {
     copies: Copies,
     rooms: Rooms,
     proofs: Proofs,
+    comparer: Comparer,
     read_backs: ReadBacks,
     pings: PingRounds,
     publisher: Publisher,
@@ -112,6 +114,7 @@ impl Director {
             copies: Copies::new(now, map.calm_micros),
             rooms: Rooms::default(),
             proofs: Proofs::new(seed),
+            comparer: Comparer::default(),
             read_backs: ReadBacks::default(),
             pings: PingRounds::default(),
             publisher: Publisher::default(),
@@ -240,6 +243,7 @@ impl Director {
         self.facts.roster.commits_lag = self.recorder.may_lag();
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
         self.read_backs.review(self.facts.view(map), &self.copies, &mut self.actions);
+        self.comparer.review(self.facts.view(map), &mut self.actions);
         if review.barred_have_changed {
             self.planning.note_change();
         }
@@ -333,6 +337,10 @@ impl Director {
                     return;
                 };
                 AdminReply::Refused(refusal)
+            }
+            AdminRequest::Compare(round) => {
+                let step = Step::Change { fence: map.fence, change: Change::Compare(round) };
+                return self.proposer.push_for(id, step, AdminReply::Done);
             }
             AdminRequest::Prove { fence, leavers } => {
                 let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers, false) else {

@@ -201,6 +201,9 @@ impl Director {
                 let holder = known.holders.entry(from).or_default();
                 (holder.has_installed, holder.last) = (true, last);
             }
+            ShardNews::Compared { round, odd } if active.is_some() => {
+                self.proposer.push(Step::Compared { round, shard, odd });
+            }
             ShardNews::Proved { nonce } => {
                 active.into_iter().for_each(|epoch| self.proofs.on_proved(shard, epoch, nonce));
             }

@@ -34,6 +34,10 @@ impl ClusterMap {
                 self.policy = policy;
                 Ok(())
             }
+            Change::Compare(round) => {
+                self.comparisons.begin(round);
+                Ok(())
+            }
             Change::SetOnceWindow(window) => {
                 self.once_window = Some(window);
                 Ok(())

@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
+use ebb_protocol::comparison::Comparisons;
 use ebb_protocol::lease::Weights;
 use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{Checksum, Position};
@@ -89,6 +90,7 @@ pub struct ClusterMap {
     pub(crate) continued: BTreeMap<ShardId, Continued>,
     /// `None` until a leader has named the first.
     pub(crate) noters: Option<noters::Noters>,
+    pub(crate) comparisons: Comparisons,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -142,9 +144,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last 23 fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last fields, each of which is empty as a zero.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 23]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 64]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -314,6 +316,9 @@ impl ClusterMap {
                     self.shards.get(usize::from(shard.0)).and_then(|it| it.record.proposed.as_ref());
                 proposed.filter(|proposal| proposal.decision() == Some(decision)).ok_or(Refusal::Conflict)?;
                 self.given_up_ranks.insert(shard, ranks);
+            }
+            Step::Compared { round, shard, odd } => {
+                self.comparisons.note(round, shard, odd, self.shards.len())
             }
             Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::CommittedPositions(commits) => {

@@ -128,6 +128,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(service.next_status(&cluster, after, patience).await?)
         }
         Query::Fleet => json(Vec::from_iter(app.fleet().await.into_iter().map(warned))),
+        Query::Compare { cluster } => json(service.compare(&cluster).await?),
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
         Query::Events { cluster, after } => {
             let events = service.events(cluster.as_deref(), after)?;

@@ -1,5 +1,6 @@
 //! The promises, checked by an observer that sees everything and trusts no process.
 
+mod comparisons;
 mod expiry;
 mod history;
 pub mod logs;

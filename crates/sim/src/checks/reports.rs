@@ -146,6 +146,7 @@ impl World {
         if let Some(truth) = self.checks.reports.question.take_if(|open| open.caller == caller) {
             self.check_fresh_claims(&truth, seen);
             self.check_hosts_in_maintenance(&truth, seen);
+            self.check_comparisons(leader, seen);
             self.check_lagging_claims(Some(seen));
             let records = Vec::from_iter(&self.checks.records);
             if let Err(neglect) = self.checks.reports.neglect.check(self.env.now, seen, &records) {

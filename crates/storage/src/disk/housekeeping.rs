@@ -223,6 +223,7 @@ impl DiskStore {
             }
             Report::ReadBack(findings) => self.finish_reading_back(findings),
             Report::Upgraded(upgraded) => self.finish_upgrade(upgraded),
+            Report::Digested => {}
             Report::Damaged(bad) => self.suspect(&bad),
             Report::Rechecked(tables) => {
                 tables.into_iter().for_each(|(number, checked)| self.finish_recheck(number, checked))

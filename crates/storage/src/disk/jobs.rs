@@ -10,6 +10,7 @@ use ebb_protocol::log::Checksum;
 use ebb_protocol::store::Place;
 
 use super::backlog::spill_row;
+use super::digests::Snapshot;
 use super::entry::StoredEntry;
 use super::governor::{GOVERNOR, Purpose};
 use super::log::scrub;
@@ -44,6 +45,7 @@ pub enum Lane {
     LogScrub,
     ReadBack,
     LogReadBack,
+    Digest,
     /// It has no bound, since a mend may wait for ever.
     Mend,
 }
@@ -110,6 +112,7 @@ pub enum Report {
     /// With the ids of the runs that were merged.
     Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
     Scrubbed(Vec<BadTable>),
+    Digested,
     LogScrubbed(u64, std::io::Result<u64>),
     ReadBack(Findings),
     Upgraded(Upgraded),
@@ -270,6 +273,14 @@ impl Jobs {
             give_way();
             let damage = |table: &Arc<Table>| speed.pass_over(table, |_, _| GOVERNOR.wait_for_turn()).err();
             Report::Scrubbed(tables.iter().filter_map(damage).collect())
+        });
+    }
+
+    pub fn digest(&mut self, snapshot: Snapshot) {
+        self.start(Lane::Digest, "ebb-digest", move |writer| {
+            give_way();
+            let hashed = snapshot.hash(|| writer.closing.load(Ordering::Relaxed));
+            hashed.map_or_else(Report::Damaged, |()| Report::Digested)
         });
     }
 

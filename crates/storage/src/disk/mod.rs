@@ -11,6 +11,7 @@ mod backup;
 mod block;
 mod copy;
 mod copy_socket;
+mod digests;
 mod direct;
 mod entry;
 mod expiry;
@@ -120,6 +121,7 @@ pub struct DiskStore {
     /// Tables that can go once the manifest file has a sync's records.
     replaced_tables: VecDeque<(SyncId, Arc<Table>)>,
     suspects: Suspects,
+    digests: digests::Digests,
     read_back: ReadBack,
     /// For `maintain` to return.
     damage_news: Vec<ShardId>,
@@ -215,6 +217,7 @@ impl DiskStore {
             unlogged_commits: BTreeSet::new(),
             replaced_tables: VecDeque::new(),
             suspects: Suspects::default(),
+            digests: digests::Digests::new(),
             damage_news: Vec::new(),
             housekeeping,
         };

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::fragments::Fragments;
@@ -109,7 +110,12 @@ impl Store for DiskStore {
         }
     }
 
+    fn digest(&mut self, shard: ShardId, marker: Marker) -> Digest {
+        self.digest_at(shard, marker)
+    }
+
     fn commit(&mut self, shard: ShardId, index: u64) {
+        self.stop_at_marker(shard, index);
         let replica = self.confined_replica(shard);
         if index > replica.state.committed {
             replica.commit(index);

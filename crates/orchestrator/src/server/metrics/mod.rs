@@ -149,6 +149,11 @@ fn cluster(sheet: &mut Sheet, status: &Status) {
             backup.gap,
         );
     }
+    sheet.gauge(
+        "cluster_replicas_differ",
+        "Whether a comparison has found replicas with different rows",
+        !status.comparison.mismatches.is_empty(),
+    );
     sheet.gauge("cluster_paused", "Whether drains, restarts and removals are held", status.paused);
     sheet.gauge(
         "cluster_rolled_back",

@@ -1,0 +1,68 @@
+//! A primary's part in a comparison: it logs a marker, and collects each replica's digest of its rows there.
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::comparison::{Digest, Marker};
+use ebb_protocol::control::ShardNews;
+use ebb_protocol::map::Replica;
+use ebb_protocol::store::Store;
+use ebb_protocol::{MemberId, Time};
+
+use crate::local::{Local, Term};
+use crate::message::Ask;
+use crate::timing;
+
+pub(crate) struct Comparison {
+    pub round: i64,
+    marker: Marker,
+    digests: BTreeMap<MemberId, Digest>,
+    started: Time,
+    asked: Time,
+}
+
+impl Comparison {
+    /// Must come before the marker is sent, so that no follower commits it unawares.
+    pub fn begin<S: Store, R>(
+        local: &mut Local<S, R>,
+        (term, replicas): (Term, &[Replica]),
+        round: i64,
+        marker: Marker,
+    ) -> Self {
+        let digests = replicas.iter().map(|replica| (replica.member, Digest::Pending)).collect();
+        let mut comparison = Self { round, marker, digests, started: local.now, asked: local.now };
+        comparison.ask(local, term);
+        comparison
+    }
+
+    fn ask<S: Store, R>(&mut self, local: &mut Local<S, R>, term: Term) {
+        self.asked = local.now;
+        for (&member, digest) in self.digests.iter_mut().filter(|(_, digest)| **digest == Digest::Pending) {
+            if member == local.me {
+                *digest = local.store.digest(term.shard, self.marker);
+            } else {
+                local.ask(member, term, Ask::Digest(self.marker));
+            }
+        }
+    }
+
+    pub fn hear(&mut self, member: MemberId, marker: Marker, digest: Digest) {
+        if let Some(known @ Digest::Pending) = self.digests.get_mut(&member).filter(|_| marker == self.marker)
+        {
+            *known = digest;
+        }
+    }
+
+    /// Returns whether it is over. If a replica has missed the marker, the coordinators' next order begins another.
+    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, term: Term) -> bool {
+        if local.since(self.asked) >= (local.since(self.started) / 4).min(timing::SLOWEST_RESEND) {
+            self.ask(local, term);
+        }
+        let count = |wanted: Digest| self.digests.values().filter(|digest| **digest == wanted).count();
+        if count(Digest::Pending) + count(Digest::Missed) > 0 {
+            return count(Digest::Missed) > 0;
+        }
+        let odd = self.digests.iter().filter(|(_, digest)| count(**digest) == 1).map(|(member, _)| *member);
+        local.report(term, ShardNews::Compared { round: self.round, odd: odd.collect() });
+        true
+    }
+}

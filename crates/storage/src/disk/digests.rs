@@ -1,0 +1,89 @@
+//! Hashes a replica's rows in the background, as they were when its commit point reached a marker.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
+
+use ebb_protocol::ShardId;
+use ebb_protocol::comparison::{Digest, Marker};
+use ebb_protocol::store::Store;
+
+use super::DiskStore;
+use super::shadow::ROW_OVERHEAD_BYTES;
+use super::table::BadTable;
+use super::tree::{Run, memtable_rows, newest_rows};
+use crate::digest;
+use crate::memtable::Memtable;
+
+const STEP_BYTES: u64 = 1 << 20;
+/// Nobody waits for a digest, so it takes a quarter of a core and of the disk at most.
+const RESTS_PER_STEP: u32 = 3;
+
+/// Each shard's latest. Its job ends when the cell is dropped.
+pub type Digests = BTreeMap<ShardId, (Marker, Arc<OnceLock<Digest>>)>;
+
+pub struct Snapshot {
+    memtables: Vec<Arc<Memtable>>,
+    runs: Vec<Run>,
+    first_rank: u64,
+    marker: Marker,
+    result: Weak<OnceLock<Digest>>,
+}
+
+impl DiskStore {
+    pub(super) fn digest_at(&mut self, shard: ShardId, marker: Marker) -> Digest {
+        let is_early = self.state(shard).committed < marker.index;
+        match self.digests.get(&shard).filter(|(known, _)| *known == marker) {
+            Some((_, result)) => {
+                // A copy can carry the commit point past the marker.
+                let may_come = is_early || Arc::weak_count(result) > 0;
+                result.get().copied().unwrap_or(if may_come { Digest::Pending } else { Digest::Missed })
+            }
+            None if is_early => {
+                self.digests.insert(shard, (marker, Arc::default()));
+                Digest::Pending
+            }
+            None => Digest::Missed,
+        }
+    }
+
+    /// Due before a commit up to `index`.
+    pub(super) fn stop_at_marker(&mut self, shard: ShardId, index: u64) {
+        let is_passed = |marker: &Marker| marker.index <= index && self.state(shard).committed < marker.index;
+        let Some((marker, result)) = self.digests.get(&shard).filter(|(marker, _)| is_passed(marker)) else {
+            return;
+        };
+        let (marker, result, first_rank) =
+            (*marker, Arc::downgrade(result), self.sharding.ranks(shard).start);
+        let is_unsplit = self.sharding.ranks(shard).end == marker.end_rank;
+        let replica = self.confined_replica(shard);
+        replica.commit(marker.index);
+        if is_unsplit && !replica.state.log_only && replica.tree.applied == marker.index {
+            let (memtables, runs) = (replica.tree.memtables.clone(), replica.tree.runs.clone());
+            self.jobs.digest(Snapshot { memtables, runs, first_rank, marker, result });
+        }
+        self.unlogged_commits.insert(shard);
+    }
+}
+
+impl Snapshot {
+    pub fn hash(self, is_closing: impl Fn() -> bool) -> Result<(), BadTable> {
+        let mut sources = memtable_rows(&self.memtables, 0);
+        sources.extend(self.runs.iter().map(Run::all_rows));
+        let (mut sum, mut bytes, mut began) = (0, 0, Instant::now());
+        for row in newest_rows(sources) {
+            let row = row?;
+            sum = digest::add(sum, &row, self.first_rank, self.marker);
+            bytes += ROW_OVERHEAD_BYTES + row.bytes();
+            if bytes >= STEP_BYTES {
+                if is_closing() || self.result.strong_count() == 0 {
+                    return Ok(());
+                }
+                std::thread::sleep(began.elapsed() * RESTS_PER_STEP);
+                (bytes, began) = (0, Instant::now());
+            }
+        }
+        self.result.upgrade().into_iter().for_each(|result| _ = result.set(Digest::Done(sum)));
+        Ok(())
+    }
+}
