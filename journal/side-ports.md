@@ -52,3 +52,13 @@ One run each, with debug builds on a busy machine.
 redis-py asks its nodes for a map in random order, and each port of a dead machine costs it 5 s. With three standbys, 9 of the 39 that it may ask are dead, so about one such client in four still waits longer than before.
 
 A process that makes one call at a time now has ten connections, a pipeline is ten sends, and `dbsize()` with no target counts a tenth, as it counts one node of Redis. A gateway takes 31 ports and descriptors for each cluster. None of that was timed.
+
+## Saying who has them
+
+A port's number was the wrong way to say it. An earlier release could have given a gateway a multiple of 32, and a narrow range has no other port to move to (`upgrade_swaps_gateway_ports`, `upgrade_leaves_members_without_ports`).
+A gateway now says so with its address, through its member and the coordinators, which took a dozen lines. The endpoint has one port again. It was ten of the 40 nodes that redis-py may ask for a map, so a dead gateway is now 10 of 31.
+
+A rebalance now spares a scan's connections too, and lasts until it can close them, for 15 s at most.
+
+**The clients at one address still move together.** One more way was worked out, and not built. Only a client that forgets its seed asks a side port for a map, so a rebalance could deal those into groups without harming the others.
+That would part only redis-py's clients, only once, and in two. And a gateway can't tell which connections are one client's, so it couldn't tell where to redirect one, or whom to introduce it to.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A home comes up again after an upgrade and a reboot (V1). A gateway's optional second port must not take one that is needed.
 
 The build in EBB_OLD runs 12 members on 3 hosts in the 16 ports that they, 3 gateways and the endpoint need. Then `ebb down`, a

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A gateway keeps its port for the cluster's life, because clients remember it (docs/deploy.md), also through an upgrade.
 
 The build in EBB_OLD runs 4 clusters on 5 hosts, in a range with room for every second port. An idle redis-py client of each stays

@@ -12,7 +12,7 @@ def run(command, **more):
 
 def ports_from(main):
     """All of a gateway's, as nft writes a range."""
-    return f"{main}-{main + 11}" if main % 16 == 0 else str(main)
+    return f"{main}-{main + 11}"
 
 
 class FarHost:

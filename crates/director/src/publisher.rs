@@ -2,12 +2,11 @@
 //! everyone needs to know goes in batches, or a mass restart would cost members × commits messages.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
 use ebb_protocol::control::Order;
-use ebb_protocol::map::{Caveat, MapUpdate, Peer, ShardRecord};
+use ebb_protocol::map::{Caveat, GatewayAddress, MapUpdate, Peer, ShardRecord};
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::Action;
@@ -27,7 +26,7 @@ pub(crate) struct Publisher {
     peers: BTreeMap<MemberId, Tally>,
     routes: BTreeSet<ShardId>,
     changed_gateways: BTreeSet<MemberId>,
-    gateways: BTreeMap<MemberId, Option<SocketAddr>>,
+    gateways: BTreeMap<MemberId, Option<GatewayAddress>>,
     /// Without these changes, clients are sent to a member that is gone.
     is_urgent: bool,
     last_broadcast: Time,
@@ -67,7 +66,7 @@ impl Publisher {
         self.is_urgent |= is_urgent;
     }
 
-    pub fn note_gateway(&mut self, member: MemberId, address: Option<SocketAddr>) {
+    pub fn note_gateway(&mut self, member: MemberId, address: Option<GatewayAddress>) {
         if self.gateways.insert(member, address) != Some(address) {
             self.changed_gateways.insert(member);
             self.is_urgent = true;

@@ -4,7 +4,7 @@
 //! with a fixed part of the slots. Such a *side port* carries any key, as the main port does, but scans and counts only its own slots.
 //! All ten are one process, so a pipeline that is split between them still meets a fault as a whole.
 //!
-//! A gateway has a block exactly if its main port is a multiple of [`BLOCK_PORTS`].
+//! They follow the main port, if the gateway has found room for them.
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -12,18 +12,14 @@ use std::ops::RangeInclusive;
 use ebb_protocol::slots::SLOTS;
 
 pub const PARTS: u8 = 10;
-pub const BLOCK_PORTS: u16 = 16;
+pub const BLOCK_PORTS: u16 = PARTS as u16 + 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SidePort(pub u8);
 
-pub fn begins_a_block(main: u16) -> bool {
-    main.is_multiple_of(BLOCK_PORTS)
-}
-
-/// All on which the gateway listens.
+/// All on which a gateway with side ports listens.
 pub fn ports_from(main: u16) -> RangeInclusive<u16> {
-    main..=main + if begins_a_block(main) { u16::from(PARTS) + 1 } else { 0 }
+    main..=main.saturating_add(BLOCK_PORTS - 1)
 }
 
 impl SidePort {
@@ -39,10 +35,9 @@ impl SidePort {
         (0..PARTS).map(Self)
     }
 
-    /// Its like at that gateway, or the main port of one that has no block.
+    /// Its like at a gateway that has side ports.
     pub fn at(self, gateway: SocketAddr) -> SocketAddr {
-        let port = ports_from(gateway.port()).nth(usize::from(1 + self.0));
-        SocketAddr::new(gateway.ip(), port.unwrap_or(gateway.port()))
+        SocketAddr::new(gateway.ip(), gateway.port().saturating_add(u16::from(1 + self.0)))
     }
 
     /// The parts' shares add up to the whole.
@@ -62,10 +57,9 @@ mod tests {
 
     #[test]
     fn the_side_ports_have_every_slot_once() {
-        let (gateway, plain) = (SocketAddr::from(([10, 0, 0, 1], 12_000)), ([10, 0, 0, 1], 12_001).into());
+        let gateway = SocketAddr::from(([10, 0, 0, 1], 12_000));
         let sides = Vec::from_iter(ports_from(12_000).filter_map(|port| SidePort::of(port, 12_000)));
         assert!(sides.iter().map(|side| side.at(gateway).port()).eq(12_001..=12_011));
-        assert!(sides.iter().all(|side| side.at(plain) == plain));
         assert_eq!(sides.iter().map(|side| side.share_of(1234)).sum::<u64>(), 1234);
         assert!(SidePort::listed().flat_map(|side| side.slots()).eq(0..SLOTS as u16));
     }

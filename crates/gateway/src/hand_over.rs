@@ -28,6 +28,8 @@ const LONGEST_NOTICE: Duration = Duration::from_secs(2);
 const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
 /// With the withdrawal, this is well within the five seconds that a seal may take.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(3700);
+/// A scan that lasts longer keeps its connections for good.
+const LONGEST_SPREAD: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -132,13 +134,24 @@ pub struct HandOver {
     has_begun: bool,
     clients: BTreeMap<Source, Progress>,
     is_complete: bool,
+    /// Under the last plan.
+    spared_a_pool: bool,
 }
 
 impl HandOver {
     /// `number` must be random.
     pub fn new(purpose: Purpose, number: u32, from: SocketAddr, now: Time) -> Self {
         let begins = if purpose == Purpose::Seal { now + LONGEST_WITHDRAWAL } else { now };
-        Self { purpose, number, from, begins, has_begun: false, clients: BTreeMap::new(), is_complete: false }
+        Self {
+            purpose,
+            number,
+            from,
+            begins,
+            has_begun: false,
+            clients: BTreeMap::new(),
+            is_complete: false,
+            spared_a_pool: false,
+        }
     }
 
     /// For a gateway that is sealed from its start.
@@ -158,7 +171,8 @@ impl HandOver {
 
     /// Some clients load a new map only after several redirects, so a spread goes on for a while.
     pub fn may_end(&self, now: Time) -> bool {
-        self.is_complete && now >= self.begins + CUT_OFF_AFTER
+        let has_pools_to_close = self.spared_a_pool && now < self.begins + LONGEST_SPREAD;
+        self.is_complete && now >= self.begins + CUT_OFF_AFTER && !has_pools_to_close
     }
 
     pub fn plan(&self) -> Plan {
@@ -173,8 +187,7 @@ impl HandOver {
             spares_pools: false,
         };
         let of_client = |progress: &Progress| Order {
-            // A spread would be over before it could close them.
-            spares_pools: is_seal && progress.has_just_scanned,
+            spares_pools: progress.has_just_scanned,
             ..order(progress.stage, progress.next_map)
         };
         Plan {
@@ -189,6 +202,7 @@ impl HandOver {
         if is_beginning && !self.begin(&census, now) {
             return Vec::new();
         }
+        self.spared_a_pool = self.clients.values().any(|progress| progress.has_just_scanned);
         if self.purpose == Purpose::Spread {
             census.clients.retain(|client, tally| {
                 (is_beginning || self.clients.contains_key(client))

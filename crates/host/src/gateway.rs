@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
-use ebb_gateway::block::{begins_a_block, ports_from};
+use ebb_gateway::block::ports_from;
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
 use ebb_protocol::traffic::Inquiry;
 use ebb_protocol::users::Users;
@@ -89,11 +89,20 @@ struct Remembered {
 struct Served {
     /// `None` until it first has one.
     port: Option<u16>,
+    /// `None` until it has looked for them.
     #[serde(default)]
-    has_sought_a_block: bool,
+    has_side_ports: Option<bool>,
     access: Access,
     members: Members,
     is_deleted: bool,
+}
+
+impl Served {
+    fn ports(&self) -> impl Iterator<Item = u16> {
+        self.port
+            .into_iter()
+            .flat_map(|main| if self.has_side_ports == Some(true) { ports_from(main) } else { main..=main })
+    }
 }
 
 struct Front {
@@ -232,7 +241,7 @@ pub(crate) fn ports_kept_for_others(home: &Home, owner: &Path) -> BTreeSet<u16> 
     for folder in folders(home) {
         for (cluster, served) in remembered(&folder) {
             if port_owners(&folder).join(cluster) != owner {
-                ports.extend(served.port.into_iter().flat_map(ports_from));
+                ports.extend(served.ports());
             }
         }
     }
@@ -390,7 +399,7 @@ impl Front {
         }
         Some(Served {
             port: if self.has_peers { published.or(own) } else { own.or(published) },
-            has_sought_a_block: self.clusters.get(name).is_some_and(|known| known.has_sought_a_block),
+            has_side_ports: self.clusters.get(name).and_then(|known| known.has_side_ports),
             access: Access { cluster: cluster.id, peer_key: secret.peer_key.clone() },
             members: Members {
                 addresses: objects.directory(name).members,
@@ -427,7 +436,7 @@ impl Front {
         let address = listeners[0].local_addr()?;
         let served = self.clusters.get_mut(cluster).expect("it is served");
         info!("serving {cluster} at {}", address);
-        (served.port, served.has_sought_a_block) = (Some(address.port()), true);
+        (served.port, served.has_side_ports) = (Some(address.port()), Some(listeners.len() > 1));
         let entrance = Entrance { address, listeners, is_sealed: self.sealer.has_a_seal() };
         let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
         self.meters.send_modify(|meters| {
@@ -451,34 +460,25 @@ impl Front {
             let Some(listener) = ports.bind(port, &owner)? else {
                 bail!("another program listens on port {port}, the endpoint of {cluster}; stop it");
             };
-            // A client uses its side ports only once it has lost both of its gateways.
-            let sides = ports_from(port)
-                .skip(1)
-                .filter(may_keep)
-                .flat_map(|port| ports.bind(port, &owner).transpose());
-            return [Ok(listener)].into_iter().chain(sides).collect();
+            return Ok(vec![listener]);
         }
         let needed = LazyCell::new(|| self.ports_remembered());
         let is_unclaimed = |port| Some(port) != known && !needed.contains(&port);
-        let keep = || {
-            known.filter(|&main| ports_from(main).all(|port| may_keep(&port))).map_or(Ok(None), |main| {
-                ports_from(main).map(|port| ports.bind_again(port, &owner)).collect()
-            })
+        let served = &self.clusters[cluster];
+        let keep = || match known.is_some() && served.ports().all(|port| may_keep(&port)) {
+            true => served.ports().map(|port| ports.bind_again(port, &owner)).collect(),
+            false => Ok(None),
         };
-        let is_settled = self.clusters[cluster].has_sought_a_block;
+        let is_settled = served.has_side_ports.is_some();
         if is_settled && let Some(kept) = keep()? {
             return Ok(kept);
         } else if let Some(block) = ports.bind_block(&owner, is_unclaimed)? {
             return Ok(block);
-        } else if !is_settled
-            && !known.is_some_and(begins_a_block)
-            && let Some(kept) = keep()?
-        {
+        } else if !is_settled && let Some(kept) = keep()? {
             return Ok(kept);
         }
-        let listener = ports.bind_where(&owner, |port| is_unclaimed(port) && !begins_a_block(port))?;
-        let is_avoided = |port| Some(port) == known || begins_a_block(port);
-        Ok(vec![listener.map_or_else(|| ports.bind_any(&self.home, &owner, is_avoided), Ok)?])
+        let listener = ports.bind_where(&owner, is_unclaimed)?;
+        Ok(vec![listener.map_or_else(|| ports.bind_any(&self.home, &owner, |port| Some(port) == known), Ok)?])
     }
 
     /// Those of this home's gateways, endpoints and members. After a reboot none is reserved until its owner has started.
@@ -486,10 +486,11 @@ impl Front {
         let others = folders(&self.home).filter(|folder| *folder != self.folder);
         let others = others.flat_map(|folder| remembered(&folder).into_values());
         let mut ports = BTreeSet::new();
-        for Served { port, members, .. } in others.chain(self.clusters.values().cloned()) {
+        for served @ Served { members, .. } in &Vec::from_iter(others.chain(self.clusters.values().cloned()))
+        {
             let addresses = members.addresses.values().chain(&members.endpoint);
             ports.extend(addresses.filter(|it| it.ip() == self.ports.ip).map(SocketAddr::port));
-            ports.extend(port.into_iter().flat_map(ports_from));
+            ports.extend(served.ports());
         }
         ports
     }
@@ -530,7 +531,7 @@ mod tests {
 
             let served = Served {
                 port: Some(port),
-                has_sought_a_block: true,
+                has_side_ports: Some(false),
                 access: Access { cluster: ClusterId(1), peer_key: String::new() },
                 members: Members::default(),
                 is_deleted: false,

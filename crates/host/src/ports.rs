@@ -115,7 +115,9 @@ impl Ports {
         let tries = if self.range.count() < LEAST_PORTS_FOR_BLOCKS { 0 } else { TRIES_FOR_A_BLOCK };
         let blocks =
             (0..tries).map(|_| ports_from(rand::random_range(first..=last) / BLOCK_PORTS * BLOCK_PORTS));
-        for block in blocks.filter(|block| block.clone().all(&is_eligible)) {
+        for block in
+            blocks.filter(|block| block.len() == usize::from(BLOCK_PORTS) && block.clone().all(&is_eligible))
+        {
             match block.clone().map(|port| self.bind(port, owner)).collect::<Result<Option<_>>>()? {
                 None => block.for_each(|port| self.memory.release(port, owner)),
                 listeners => return Ok(listeners),

@@ -11,7 +11,7 @@ use ebb_gateway::server::view::{
 };
 use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::control::Report;
-use ebb_protocol::map::{MapUpdate, Peer};
+use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::slots::slot_of_rank;
 use ebb_protocol::store::{ReadError, Store};
@@ -40,7 +40,7 @@ pub struct MapFeed {
     version: Cell<u64>,
     gateways: RefCell<BTreeMap<MemberId, Presence>>,
     /// `None` until this host's gateway has come, or has had its time to.
-    own_gateway: Cell<Option<Option<(SocketAddr, GatewayMetrics)>>>,
+    own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
     is_gateway_leaving: Cell<bool>,
     checked_in: Notify,
     /// How many of the first release's receipts have been found in each shard. Nothing deletes them, and a split
@@ -68,7 +68,7 @@ impl MapFeed {
     }
 
     pub fn own_gateway(&self) -> Option<(SocketAddr, GatewayMetrics)> {
-        self.own_gateway.get().flatten()
+        self.own_gateway.get().flatten().map(|(address, metrics)| (address.main, metrics))
     }
 
     /// Due in each new session with the coordinators too.
@@ -78,7 +78,7 @@ impl MapFeed {
     }
 }
 
-fn note_gateway(member: &Member, gateway: Option<(SocketAddr, GatewayMetrics)>, is_leaving: bool) {
+fn note_gateway(member: &Member, gateway: Option<(GatewayAddress, GatewayMetrics)>, is_leaving: bool) {
     let (feed, before) = (&member.map_feed, member.map_feed.report());
     feed.own_gateway.set(Some(gateway));
     feed.is_gateway_leaving.set(is_leaving);

@@ -1,7 +1,6 @@
 //! A member: a disk in memory, and a process that runs the shipped core on it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_director::SessionId;
@@ -76,7 +75,7 @@ pub struct Process {
 #[derive(Default)]
 pub struct Told {
     pub routes: BTreeMap<ShardId, MemberId>,
-    pub gateways: BTreeMap<MemberId, Option<SocketAddr>>,
+    pub gateways: BTreeMap<MemberId, Option<ebb_protocol::map::GatewayAddress>>,
     pub records: BTreeSet<ShardId>,
     pub pace: Option<u64>,
     pub sidelined: Option<Sidelined>,

@@ -49,7 +49,7 @@ pub enum Report {
     Pong(Pong),
     /// Where the gateway of the member's host listens, or `None` if it has fallen silent. Sent at each change, and
     /// again in each session.
-    Gateway(Option<SocketAddr>),
+    Gateway(Option<crate::map::GatewayAddress>),
     /// How long it has been waiting for these replicas, or for its own disk, when some wait is [`OVERDUE`].
     Overdue(BTreeMap<MemberId, Duration>),
     /// Answers [`Order::NoteVersion`], once the note is synced.

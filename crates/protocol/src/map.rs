@@ -213,7 +213,7 @@ pub struct MapUpdate {
     pub routes: Vec<(ShardId, MemberId)>,
     /// What members last [said of their gateways](crate::control::Report::Gateway). Nothing commits this, so even a
     /// complete update lacks those that haven't yet told this leader, and what was known of them still stands.
-    pub gateways: Vec<(MemberId, Option<SocketAddr>)>,
+    pub gateways: Vec<(MemberId, Option<GatewayAddress>)>,
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,
@@ -221,6 +221,18 @@ pub struct MapUpdate {
     pub commits: Vec<(ShardId, EntryId)>,
     /// For all of those records. They replace the earlier ones.
     pub caveats: Vec<(ShardId, Caveat)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayAddress {
+    pub main: SocketAddr,
+    pub has_side_ports: bool,
+}
+
+impl From<SocketAddr> for GatewayAddress {
+    fn from(main: SocketAddr) -> Self {
+        Self { main, has_side_ports: false }
+    }
 }
 
 /// What bears on a shard's epochs, besides its record.

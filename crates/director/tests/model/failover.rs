@@ -103,7 +103,7 @@ fn a_restart_whose_old_session_never_closed_wins_once_that_is_quiet() {
 #[test]
 fn a_member_that_takes_over_on_another_machine_is_shown_at_its_own_gateway() {
     let mut cluster = cluster();
-    let [old, new] = [1, 2].map(|host| Some(([10, 0, 0, host], 6379).into()));
+    let [old, new] = [1, 2].map(|host| Some(std::net::SocketAddr::from(([10, 0, 0, host], 6379)).into()));
     cluster.report(VICTIM, Report::Gateway(old));
     cluster.step();
     cluster.stop(VICTIM);

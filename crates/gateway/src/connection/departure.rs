@@ -318,8 +318,8 @@ impl<S> Connection<S> {
     pub(super) fn send_notice(&mut self, departure: &mut Departure, now: Time) {
         let Order { number, from, to: Some(to), .. } = departure.order else { return };
         if departure.notified_at.is_none() && self.takes_notices() {
-            let like = |gateway| self.side_port.map_or(gateway, |side| side.at(gateway));
-            self.replies.push_unasked(&ebb_resp::migration_notice(number, like(from), like(to)));
+            let from = self.side_port.map_or(from, |side| side.at(from));
+            self.replies.push_unasked(&ebb_resp::migration_notice(number, from, to));
             departure.notified_at = Some(now);
         }
     }
@@ -451,7 +451,8 @@ impl<S> Connection<S> {
             may_write,
             is_unsettled: !is_settled && !is_redirected,
             is_lingering: self.is_scanning(now) || !(is_settled && is_redirected),
-            has_just_scanned: self.replies.open_scan.is_some_and(|(_, at)| now < at + KEPT_FOR_A_SCAN),
+            has_just_scanned: self.library.is_pooled
+                && self.replies.open_scan.is_some_and(|(_, at)| now < at + KEPT_FOR_A_SCAN),
         }
     }
 

@@ -12,7 +12,7 @@ use ebb_resp::Request;
 use super::arrival::{Standing, digest};
 use super::departure::{Departure, Order, Pilot, STREAM_AFTER, Stage, State, WHOLE_SEND_BYTES};
 use super::{Backend, Connection};
-use crate::block::{SidePort, begins_a_block};
+use crate::block::SidePort;
 use crate::moves::{PilotIs, TO_FOLLOW_SURELY};
 
 pub const CUT_OFF: &str =
@@ -148,12 +148,16 @@ impl<S> Connection<S> {
 
     /// redis-py adds the node to its map, and must not then scan or count any key twice.
     fn redirect_redis_py(&self, request: &Request, to: SocketAddr, backend: &mut impl Backend) -> Gate {
-        let side = match self.takes_notices() {
+        let to = match (self.takes_notices(), backend.has_side_ports(to)) {
             // The notice that came first has it load the map with this node.
-            true => SidePort::listed().find(|side| side.slots().contains(&request.slot())),
-            false => begins_a_block(to.port()).then_some(SidePort::UNLISTED),
+            (true, true) => {
+                SidePort::listed().find(|side| side.slots().contains(&request.slot())).map(|side| side.at(to))
+            }
+            (true, false) => Some(to),
+            (false, true) => Some(SidePort::UNLISTED.at(to)),
+            (false, false) => return Gate::Close,
         };
-        side.map_or(Gate::Close, |side| redirect(request, Some(side.at(to)), backend))
+        redirect(request, to, backend)
     }
 
     fn is_redis_py(&self) -> bool {

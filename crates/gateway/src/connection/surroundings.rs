@@ -1,6 +1,7 @@
 //! What a connection asks of the process around it.
 
 use std::io::{self, Read, Write};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -30,6 +31,7 @@ pub trait Backend {
     fn front(&self, viewer: Self::Viewer) -> impl Server;
     /// Whether a client had better be sent to another gateway for the slot.
     fn is_elsewhere(&self, slot: u16) -> bool;
+    fn has_side_ports(&self, gateway: SocketAddr) -> bool;
     fn source(&self) -> Source;
     /// They have a clock of their own, since event loops share them.
     fn moves<T>(&mut self, act: impl FnOnce(&mut Moves, Time) -> T) -> T;

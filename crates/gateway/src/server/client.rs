@@ -1,6 +1,6 @@
 //! A connection's place in the event loop, and its way to its service.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use ebb_protocol::Time;
 use ebb_protocol::metrics::GatewayMetrics;
@@ -99,6 +99,10 @@ impl Backend for Served<'_> {
 
     fn is_elsewhere(&self, slot: u16) -> bool {
         self.service.map.is_elsewhere(slot)
+    }
+
+    fn has_side_ports(&self, gateway: SocketAddr) -> bool {
+        self.service.map.has_side_ports(gateway)
     }
 
     fn source(&self) -> Source {

@@ -58,6 +58,7 @@ pub struct Contacts {
     pub role: Role,
     pub access: Access,
     pub address: SocketAddr,
+    pub has_side_ports: bool,
     pub members: watch::Receiver<Members>,
     pub is_leaving: watch::Sender<bool>,
     pub asked: watch::Sender<Asked>,
@@ -127,7 +128,7 @@ impl Contacts {
     pub fn new(
         gateway: &Gateway,
         access: Access,
-        address: SocketAddr,
+        &super::Entrance { address, ref listeners, .. }: &super::Entrance,
         members: watch::Receiver<Members>,
     ) -> Self {
         let Members { endpoint, users, .. } = members.borrow().clone();
@@ -147,6 +148,7 @@ impl Contacts {
             ),
             access,
             address,
+            has_side_ports: listeners.len() > 1,
             members,
             is_leaving: watch::Sender::new(false),
             asked: watch::Sender::default(),

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ebb_protocol::MemberId;
+use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -213,7 +214,9 @@ async fn check_in(
         if let Some(mut line) = contacts.open_line(member, None).await {
             loop {
                 let (metrics, is_leaving) = (*pulse.borrow_and_update(), *leaving.borrow_and_update());
-                let question = Question::CheckIn { address: contacts.address, metrics, is_leaving };
+                let address =
+                    GatewayAddress { main: contacts.address, has_side_ports: contacts.has_side_ports };
+                let question = Question::CheckIn { address, metrics, is_leaving };
                 let Ok(Welcome { keys, is_slow }) = line.ask(&question).await else { break };
                 let now = Instant::now();
                 slow_spells.send_modify(|spells| match is_slow {

@@ -88,7 +88,7 @@ pub struct Members {
 /// Where one cluster's clients come in.
 pub struct Entrance {
     pub address: SocketAddr,
-    /// For each of [its ports](crate::block::ports_from). They must not block.
+    /// For that address, or for each of [its block's ports](crate::block::ports_from). They must not block.
     pub listeners: Vec<TcpListener>,
     /// No request may start, from the first connection on.
     pub is_sealed: bool,
@@ -179,7 +179,7 @@ impl Gateway {
     pub fn serve(&mut self, access: Access, entrance: Entrance, members: Members) -> Service {
         self.last_service += 1;
         let members = watch::Sender::new(members);
-        let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
+        let contacts = Arc::new(Contacts::new(self, access, &entrance, members.subscribe()));
         let hand_overs = hand_over::start(&contacts, entrance.is_sealed);
         let Entrance { address, mut listeners, is_sealed } = entrance;
         // The listener's loop comes last, since it may at once pass connections to the others.

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Role;
 use super::contacts::Contacts;
-use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, Presence, View};
+use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, View};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
@@ -179,7 +179,7 @@ async fn try_each<T, F: Future<Output = Option<T>>>(
 }
 
 fn gateway(member: &MemberView) -> Option<SocketAddr> {
-    if let Presence::At(gateway) = member.gateway { Some(gateway) } else { None }
+    member.gateway.address()
 }
 
 fn gateways(view: &View, is_up: bool) -> impl Iterator<Item = SocketAddr> {
@@ -212,7 +212,7 @@ mod tests {
             zone: Some((id % 5).into()),
             is_up: id % 5 != 1,
             is_leaving: false,
-            gateway: Presence::At(address(id)),
+            gateway: crate::server::view::Presence::At(address(id).into()),
         };
         let view = View { members: (1..=members).map(member).collect(), ..View::default() };
         let doubts = Doubts::of(&Outlook { view, ..Outlook::default() }, address(2));

@@ -12,8 +12,8 @@ use ebb_protocol::{ClusterId, MemberId};
 use ebb_resp::{Session, SlotRange, Topology};
 
 use super::Role;
-use super::view::{MemberView, Outlook, Presence};
-use crate::block::{SidePort, begins_a_block};
+use super::view::{MemberView, Outlook};
+use crate::block::SidePort;
 use crate::ranking::{Choice, Ranking, Source};
 
 /// Who is shown a map.
@@ -73,6 +73,7 @@ pub struct SlotMap {
     unfit: BTreeSet<SocketAddr>,
     ranking: Ranking,
     gateways: BTreeSet<SocketAddr>,
+    with_side_ports: BTreeSet<SocketAddr>,
     is_leaving: bool,
     is_ready: bool,
 }
@@ -90,6 +91,7 @@ impl SlotMap {
             unfit: BTreeSet::new(),
             ranking: Ranking::default(),
             gateways: BTreeSet::new(),
+            with_side_ports: BTreeSet::new(),
             is_leaving: false,
             is_ready: false,
         }
@@ -103,6 +105,7 @@ impl SlotMap {
         (self.is_ready, self.is_leaving) = (is_ready, is_leaving);
         self.primaries.clone_from(&view.primaries);
         self.unfit.clone_from(unfit);
+        self.with_side_ports.clone_from(&outlook.with_side_ports);
         self.members = view.members.iter().map(|member| (member.id, *member)).collect();
         (self.ranking, self.gateways) = (outlook.ranking(self.myself), outlook.gateways(self.myself));
         has_new_primary
@@ -128,13 +131,16 @@ impl SlotMap {
         };
         let mut standbys = Vec::from_iter(standbys.into_iter().flatten());
         standbys.extend(Vec::from_iter(spares.iter().filter(|it| **it != primary && !standbys.contains(it))));
-        let has_parts = viewer.is_shown_side_ports() && gateway.is_some_and(|it| begins_a_block(it.port()));
+        let has_parts = viewer.is_shown_side_ports() && gateway.is_some_and(|it| self.has_side_ports(it));
         // It asks its nodes for a map in any order, and each of a dead machine costs it a timeout.
         standbys.extend(last.filter(|it| has_parts && *it != primary && !standbys.contains(it)));
         let range = |side: SidePort| SlotRange {
             slots: side.slots(),
             primary: side.at(primary),
-            standbys: standbys.iter().map(|it| side.at(*it)).collect(),
+            standbys: standbys
+                .iter()
+                .map(|&it| if self.has_side_ports(it) { side.at(it) } else { it })
+                .collect(),
         };
         let ranges = match has_parts {
             true => SidePort::listed().map(range).collect(),
@@ -142,6 +148,10 @@ impl SlotMap {
         };
         let myself = viewer.side_port.map_or(myself, |side| side.at(myself));
         Topology { cluster: self.cluster, version: self.version, myself, ranges }
+    }
+
+    pub fn has_side_ports(&self, gateway: SocketAddr) -> bool {
+        self.with_side_ports.contains(&gateway)
     }
 
     pub fn next_map(&self, source: Source) -> Choice {
@@ -185,7 +195,7 @@ impl SlotMap {
     }
 
     pub fn is_local(&self, member: MemberId) -> bool {
-        self.members.get(&member).is_some_and(|member| member.gateway == Presence::At(self.myself))
+        self.members.get(&member).is_some_and(|member| member.gateway.address() == Some(self.myself))
     }
 
     /// Whether the cluster has stopped naming this gateway.

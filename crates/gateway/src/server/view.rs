@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{Lineage, MemberId};
@@ -23,7 +24,7 @@ pub enum Question {
     /// Answered by [`News`], once the member has any that this connection hasn't been sent.
     Map,
     /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered by [`Welcome`].
-    CheckIn { address: SocketAddr, metrics: GatewayMetrics, is_leaving: bool },
+    CheckIn { address: GatewayAddress, metrics: GatewayMetrics, is_leaving: bool },
     /// Answered by the [`KeyCount`] of the shards that the member leads.
     Keys,
 }
@@ -74,6 +75,8 @@ pub struct Outlook {
     pub users: ebb_protocol::users::Users,
     /// Gateways for which no member vouches, and which have failed a probe.
     pub unfit: BTreeSet<SocketAddr>,
+    /// Those that have left the view stay, since a scan may go on there.
+    pub with_side_ports: BTreeSet<SocketAddr>,
     /// This gateway is to be in no map.
     pub is_leaving: bool,
 }
@@ -83,6 +86,13 @@ impl Outlook {
         self.is_cut_off = news.is_cut_off;
         if let Some(view) = news.view {
             self.is_ready = self.is_ready || view.is_whole();
+            for member in &view.members {
+                match member.gateway {
+                    Presence::At(it) if it.has_side_ports => self.with_side_ports.insert(it.main),
+                    Presence::At(it) => self.with_side_ports.remove(&it.main),
+                    Presence::Unknown | Presence::Absent => continue,
+                };
+            }
             self.view = view;
         }
     }
@@ -110,7 +120,7 @@ impl Outlook {
     }
 
     fn live_gateway(&self, member: &MemberView, myself: SocketAddr) -> Option<SocketAddr> {
-        let Presence::At(gateway) = member.gateway else { return None };
+        let gateway = member.gateway.address()?;
         let is_out = self.unfit.contains(&gateway) || gateway == myself && self.is_leaving;
         (!is_out).then_some(gateway)
     }
@@ -193,7 +203,13 @@ pub struct MemberView {
 pub enum Presence {
     Unknown,
     Absent,
-    At(SocketAddr),
+    At(GatewayAddress),
+}
+
+impl Presence {
+    pub fn address(self) -> Option<SocketAddr> {
+        if let Self::At(gateway) = self { Some(gateway.main) } else { None }
+    }
 }
 
 #[cfg(test)]

@@ -145,6 +145,10 @@ impl Backend for Forwarded {
         false
     }
 
+    fn has_side_ports(&self, _: std::net::SocketAddr) -> bool {
+        true
+    }
+
     fn source(&self) -> Source {
         self.source
     }

@@ -1,4 +1,5 @@
 use super::*;
+use crate::server::view::Presence;
 use crate::server::view::View;
 use std::net::IpAddr;
 
@@ -16,7 +17,7 @@ fn view(members: u32) -> View {
         zone: Some(id % ZONES),
         is_up: true,
         is_leaving: false,
-        gateway: Presence::At(gateway(id)),
+        gateway: Presence::At(gateway(id).into()),
     };
     let (primaries, members) = (vec![Some(MemberId(1))], (1..=members).map(member).collect());
     View { version: 1, sharding: Sharding::even(1), primaries, members }
