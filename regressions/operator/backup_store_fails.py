@@ -45,6 +45,8 @@ with Lab() as lab:
     lab.env["AWS_SECRET_ACCESS_KEY"] = "not-" + SECRET
     denied = lab.ebb("backup", "list", place, check=False)
     lab.expect(denied.returncode == 1, f"so does a wrong secret: {denied.stderr}")
+    server.give_a_role()
+    lab.expect(len(lab.json("backup", "list", place)) == 1, "a machine's role does in place of keys")
     logs = [log.read_text() for log in lab.home.rglob("*log") if log.is_file() and "volumes" not in str(log)]
     said = "".join([*logs, lab.ebb("events").stdout, missing.stderr, denied.stderr])
     lab.expect(KEY not in said and SECRET not in said, "no credential is in a log, an event or an error")

@@ -1,9 +1,11 @@
 """A SeaweedFS server of a lab's own, with the bucket `backups`."""
 
+import http.server
 import json
 import pathlib
 import socket
 import subprocess
+import threading
 
 WEED = pathlib.Path(__file__).resolve().parents[2] / "target/tools/seaweedfs/bin/weed"
 KEY, SECRET = "lab-access-key", "lab-secret-key"
@@ -14,11 +16,23 @@ def free_port():
         return listener.getsockname()[1]
 
 
+class Role(http.server.BaseHTTPRequestHandler):
+    """Acts the service from which a machine gets its role's credentials."""
+
+    def answer(self):
+        keys = {"AccessKeyId": KEY, "SecretAccessKey": SECRET, "Token": "", "Expiration": "2100-01-01T00:00:00Z"}
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(keys).encode() if self.path.endswith("/role") else b"role")
+
+    do_GET = do_PUT = answer
+
+
 class S3:
     """Make it before `ebb up`, which hands its variables on."""
 
-    def __init__(self, lab):
-        self.lab, self.folder = lab, lab.root / "s3"
+    def __init__(self, lab, parent=None):
+        self.lab, self.folder = lab, (parent or lab.root) / "s3"
         self.folder.mkdir()
         servers = ("master", "volume", "filer", "s3")
         self.ports = {f"{server}.port{kind}": free_port() for server in servers for kind in ("", ".grpc")}
@@ -33,6 +47,13 @@ class S3:
         master = f"-master=127.0.0.1:{self.ports['master.port']}.{self.ports['master.port.grpc']}"
         create = b"s3.bucket.create -name backups\n"
         subprocess.run([WEED, "shell", master], input=create, check=True, timeout=30, capture_output=True)
+
+    def give_a_role(self):
+        """Later commands have no keys, and ask a service of the lab's own for them."""
+        service = http.server.HTTPServer(("127.0.0.1", 0), Role)
+        threading.Thread(target=service.serve_forever, daemon=True).start()
+        self.lab.env["AWS_METADATA_ENDPOINT"] = f"http://127.0.0.1:{service.server_port}"
+        del self.lab.env["AWS_ACCESS_KEY_ID"], self.lab.env["AWS_SECRET_ACCESS_KEY"]
 
     def start(self):
         flags = "-dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.volumeSizeLimitMB=256 -volume.max=200 -s3"

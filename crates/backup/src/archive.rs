@@ -1,7 +1,8 @@
 //! The folder or bucket that holds one cluster's backups. Whatever is read from it is checked.
 
 use std::collections::HashMap;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::Permissions;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +75,17 @@ impl Archive {
     pub(crate) async fn put(&self, object: &str, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
         let put = self.call(object, self.store.put_opts(&object.into(), bytes.into(), mode.into())).await;
         put.map(drop).map_err(|error| self.of_bucket(error))
+    }
+
+    /// Keeps other users of the machine out of a subfolder, since whoever made the archive's folder may have left that open.
+    pub(crate) async fn make_private(&self, subfolder: &str) -> Result<()> {
+        let Ok(Location::Folder(folder)) = Location::parse(&self.url) else { return Ok(()) };
+        let make = async {
+            let _ = tokio::fs::create_dir(folder.join(subfolder)).await;
+            tokio::fs::set_permissions(folder.join(subfolder), Permissions::from_mode(0o700)).await
+        };
+        // Some file systems have no permissions, and the upload says whatever else is wrong.
+        timeout(PATIENCE, make).await.map(drop).map_err(|error| failure(&self.url, &error))
     }
 
     /// For a call that needs no object.

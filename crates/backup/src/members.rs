@@ -11,7 +11,8 @@ use ebb_protocol::backup::{Cutter, Hold, KeptLog, ShardCut, cover_all};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use jiff::Timestamp;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::wire::{Answer, Ask, Keep};
 use crate::{Error, Result};
@@ -21,6 +22,8 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 const GRACE: Duration = Duration::from_millis(10);
 /// A hold may last a few times as long as the look before it took, within these bounds.
 const HOLD_LIMITS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
+/// After each hold, so that a distant primary can't stall the others for more than a tenth of the time.
+const REST_IN_HOLDS: u32 = 9;
 const CUT_ATTEMPTS: u32 = 3;
 /// A void cut is most often due to a change of primary, which is over by then.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -29,6 +32,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub struct Members {
     endpoint: Endpoint,
     known: Arc<Mutex<BTreeMap<MemberId, Known>>>,
+    rests_until: watch::Sender<Instant>,
 }
 
 struct Known {
@@ -83,7 +87,7 @@ fn at(member: MemberId, error: impl std::fmt::Display) -> Error {
 
 impl Members {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, known: Arc::default() }
+        Self { endpoint, known: Arc::default(), rests_until: watch::Sender::new(Instant::now()) }
     }
 
     fn known(&self) -> MutexGuard<'_, BTreeMap<MemberId, Known>> {
@@ -191,6 +195,8 @@ impl Members {
     ) -> (Logs, Option<Cut>) {
         let mut attempt = 1;
         loop {
+            let rested = *self.rests_until.borrow();
+            sleep_until(rested).await;
             let logs = self.logs(&keep).await;
             let mut cut = self.cut(&logs, is_at_commit).await;
             if let Some(cut) = cut.as_mut().filter(|_| !is_at_commit) {
@@ -210,7 +216,8 @@ impl Members {
     }
 
     async fn cut(&self, logs: &Logs, is_at_commit: bool) -> Option<Cut> {
-        let limit = (4 * logs.led_after?).clamp(HOLD_LIMITS.0, HOLD_LIMITS.1);
+        let limit =
+            (4 * logs.led_after.filter(|it| *it < HOLD_LIMITS.1)?).clamp(HOLD_LIMITS.0, HOLD_LIMITS.1);
         let (began, hold) = (Instant::now(), Ask::Hold(Hold { cut: rand::random(), limit, is_at_commit }));
         let mut holding = FuturesUnordered::new();
         logs.by_member.keys().for_each(|member| holding.push(self.start_call(*member, &hold)));
@@ -219,9 +226,9 @@ impl Members {
         // These do nothing until they are polled.
         let (mut cutter, mut releasing) = (Cutter::default(), FuturesUnordered::new());
         while !cutter.is_released() {
-            if let Ok((connection, Answer::Held(slots))) =
-                timeout_at(began + limit, holding.next()).await.ok()??
-            {
+            let held = timeout_at(began + limit, holding.next()).await;
+            self.rests_until.send_replace(Instant::now() + REST_IN_HOLDS * began.elapsed().min(limit));
+            if let Ok((connection, Answer::Held(slots))) = held.ok()?? {
                 cutter.held(connection.member, slots);
                 releasing.push(release(connection));
             }

@@ -54,6 +54,7 @@ impl Packer {
         if self.unsent.is_empty() {
             return Ok(());
         }
+        self.archive.make_private(self.object.kind.folder()).await?;
         self.archive.put(&self.object.to_string(), self.unsent, PutMode::Overwrite).await
     }
 }

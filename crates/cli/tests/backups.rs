@@ -4,6 +4,7 @@ mod support;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -108,6 +109,7 @@ fn every_missing_or_damaged_object_is_named_and_no_client_meets_a_part_of_a_rest
     ebb.fails(2, "backup create db --to /no/scheme");
     ebb.ok(&format!("backup create db --to {url}"));
     let verify = format!("backup verify {url}");
+    assert_eq!(folder.path().join("tables").metadata().unwrap().mode() & 0o777, 0o700);
     for file in files(folder.path()) {
         let (sound, name) = (std::fs::read(&file).unwrap(), file.to_str().unwrap());
         let mut flipped = sound.clone();

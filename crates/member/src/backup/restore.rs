@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ebb_backup::wire::{Restoring, Source};
 use ebb_backup::{Error, Recipe, Result};
@@ -18,6 +19,7 @@ use crate::member::Member;
 
 const SHARDS_AT_ONCE: usize = 2;
 const CHUNKS_AT_ONCE: usize = 8;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 const ENTRY_BYTES: usize = 256 << 10;
 
 type Term = (ShardId, EpochNumber);
@@ -62,6 +64,9 @@ async fn restore_all(member: Rc<Member>, source: Source, shards: Vec<(Term, Slot
         member.backups.restores.borrow_mut().shards.entry(term.0).or_default().failure = failure;
     };
     stream::iter(shards).for_each_concurrent(SHARDS_AT_ONCE, restore).await;
+    if member.backups.restores.borrow().shards.values().any(|shard| shard.failure.is_some()) {
+        sleep(RETRY_AFTER).await;
+    }
     member.backups.restores.borrow_mut().is_running = false;
 }
 

@@ -1,13 +1,14 @@
 //! Loads a backup's rows through the log, so that a restore outlasts whatever a write does.
 //!
-//! A hidden row in the shard's first slot says how far it has got. A shard that is split off has none, and starts again,
-//! which ends the same. The last entry puts that row in every slot, so that no late order can load anything over clients'
-//! writes.
+//! A hidden row in the shard's first slot says how far it has got, and so does one where it would split. Going on from an
+//! earlier point ends the same. The last entry puts that row in every slot, so that no late order can load anything over
+//! clients' writes.
 
 use bytes::Bytes;
 use ebb_protocol::backup::{Restored, Row};
 use ebb_protocol::expiry::Deadline;
 use ebb_protocol::log::Effect;
+use ebb_protocol::slots::first_rank;
 use ebb_protocol::store::Store;
 
 use super::Leader;
@@ -64,9 +65,17 @@ impl Leader {
             }
         }
         let note = Bytes::from(postcard::to_stdvec(&(VERSION, reached)).expect("memory takes any note"));
-        let slots =
-            local.routing.sharding().slots(shard).take(if reached == Restored::All { usize::MAX } else { 1 });
-        hidden.extend(slots.map(|slot| Effect { key: key(slot), value: Some(note.clone().into()) }));
+        let (slots, boundary) =
+            (local.routing.sharding().slots(shard), local.routing.sharding().next_boundary(shard));
+        let is_noted = |slot: &u16| {
+            reached == Restored::All || slot == slots.start() || Some(first_rank(*slot)) == boundary
+        };
+        hidden.extend(
+            slots
+                .clone()
+                .filter(is_noted)
+                .map(|slot| Effect { key: key(slot), value: Some(note.clone().into()) }),
+        );
         self.append(local, effects, None, &hidden);
         true
     }
