@@ -62,6 +62,29 @@ fn a_held_log_is_capped_and_a_released_one_is_trimmed() {
 }
 
 #[test]
+fn a_released_log_keeps_what_a_backup_lacks_through_flushes_and_a_restart() {
+    let home = Home::in_memory();
+    let mut running = home.open(TINY);
+    running.store.hold_log(SHARD, false);
+    for backed_up in (0..900).step_by(100) {
+        running.store.keep_for_backup(Some([(SHARD, backed_up + 30)].into()));
+        running.write(SHARD, backed_up + 1..=backed_up + 100);
+        running.flush(SHARD, backed_up + 100);
+        assert_eq!(running.store.state(SHARD).log.base.index, backed_up + 30);
+    }
+    running.sync();
+    drop(running);
+    let mut running = home.open(TINY);
+    running.assert_logs(SHARD, 831..=900);
+    running.store.keep_for_backup(Some([].into()));
+    running.store.hold_log(SHARD, false);
+    running.sync();
+    running.assert_logs(SHARD, 831..=900);
+    running.store.keep_for_backup(None);
+    running.until(|store| store.state(SHARD).log.base.index == 900);
+}
+
+#[test]
 fn overwrites_and_deletions_give_their_space_back() {
     const KEYS: u64 = 500;
     let home = Home::in_memory();
