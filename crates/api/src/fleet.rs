@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterSpec, DrainRate, Objects, Rollout, RolloutRow, RolloutStep, RolloutSummary, Scale, Size, StepRow,
+    ClusterSpec, DrainRate, Error, Objects, Result, Rollout, RolloutRow, RolloutStep, RolloutSummary, Scale,
+    Size, StepRow,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,6 +16,26 @@ pub enum Selection {
     All,
     /// Terms of `KEY=VALUE`, `KEY!=VALUE`, `KEY` and `!KEY`, with commas between them. All must hold.
     Labelled(String),
+}
+
+/// A term that isn't understood is an error, since ignoring it would select too much.
+pub fn selects(selector: &str, labels: &BTreeMap<String, String>) -> Result<bool> {
+    let holds = |term: &str| {
+        let (key, value, wanted) = match (term.split_once("!="), term.split_once('='), term.strip_prefix('!'))
+        {
+            (Some((key, value)), ..) => (key, Some(value), false),
+            (_, Some((key, value)), _) => (key, Some(value.trim_start_matches('=')), true),
+            (_, _, Some(key)) => (key, None, false),
+            _ => (term, None, true),
+        };
+        if key.trim().is_empty() || key.trim().contains([' ', '(', ')', '!']) {
+            let forms = "KEY=VALUE, KEY!=VALUE, KEY or !KEY";
+            return Err(Error::invalid(format!("cannot select by {term:?}; write {forms}")));
+        }
+        let found = labels.get(key.trim()).is_some_and(|has| value.is_none_or(|value| has == value.trim()));
+        Ok(found == wanted)
+    };
+    selector.split(',').map(str::trim).try_fold(true, |all, term| Ok(holds(term)? && all))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

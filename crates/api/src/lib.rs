@@ -32,7 +32,7 @@ pub use client::{Client, Link, Login, Touched, Watch};
 pub use controller::*;
 pub use diagnosis::{ClientRow, Gathered, SlowRow, TopRow};
 pub use error::{Error, ErrorKind, Result};
-pub use fleet::{Action, Resize, Retirement, Selection};
+pub use fleet::{Action, Resize, Retirement, Selection, selects};
 pub use home::{ControllerList, Credentials, Home};
 pub use identity::{AuthorityRecord, IDENTITY_PATH, IdentityCall, Issued};
 pub use judgement::{Harm, Safety, State};

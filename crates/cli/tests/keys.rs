@@ -134,8 +134,8 @@ fn each_role_opens_its_own_routes_and_a_revoked_token_none() {
                     "{method} {path}: {status} at {row}"
                 );
             }
-            assert_eq!(denials(), expected, "{method} {path} at {row}");
         }
+        assert_eq!(denials(), expected, "at {row}");
         for (_, path, _) in &routes {
             for method in &METHODS[2..] {
                 let status = door.status(method, path, &tokens[1].token, false);

@@ -9,7 +9,7 @@ use super::Right::{self, *};
 use super::{TokenCommand, UserChange};
 use crate::{
     Action, ClusterSpec, Command, ControllerCall, Daemon, Filter, GatewayName, Manifest, Objects,
-    PodSelection, Query, Request, Selection, UpgradeCommand, split_member_name,
+    PodSelection, Query, Request, Resize, Selection, StepChange, UpgradeCommand, selects, split_member_name,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ impl Command {
             Command::Replace { cluster, members } => {
                 Need::new(Operate, "replace").on(cluster).of(members.join(", "))
             }
-            Command::Cancel { cluster } => Need::new(Operate, "cancel").on(cluster),
+            Command::Cancel { cluster } => need_to_cancel(&Selection::Named(vec![cluster.clone()]), objects),
             Command::BackUp { cluster, to: None } => Need::new(Operate, "backup create").on(cluster),
             Command::BackUp { cluster, to: Some(to) } => {
                 Need::new(Entrust, "backup create").on(cluster).of(shown(to))
@@ -129,7 +129,7 @@ impl Command {
                 Action::Scale(resize) if resize.retire.is_some() => scale(resize.size()),
                 Action::Scale(resize) => scale(resize.size()).on_all(clusters),
                 Action::Rebalance => Need::new(Operate, "rebalance").on_all(clusters),
-                Action::Cancel => Need::new(Operate, "cancel").on_all(clusters),
+                Action::Cancel => need_to_cancel(clusters, objects),
                 Action::Pause | Action::Resume => pause(*action == Action::Pause).on_all(clusters),
             },
             Command::SpreadClients { clusters } => Need::new(Operate, "rebalance").on_all(clusters),
@@ -177,6 +177,31 @@ impl Command {
 /// One that will be refused may have a secret in it.
 fn shown(url: &str) -> &str {
     ebb_protocol::backup::Location::parse(url).map_or("a malformed URL", |_| url)
+}
+
+/// Cancelling a rollout takes what it took to begin it.
+fn need_to_cancel(clusters: &Selection, objects: &Objects) -> Need {
+    let mut need = Need::new(Operate, "cancel").on_all(clusters);
+    for (rollout, step) in
+        objects.rollouts.iter().flat_map(|(name, it)| it.open_steps().map(move |it| (name, it)))
+    {
+        let is_selected = match clusters {
+            Selection::All => true,
+            Selection::Named(names) => names.contains(rollout) || names.contains(&step.cluster),
+            Selection::Labelled(selector) => objects
+                .clusters
+                .get(&step.cluster)
+                .is_some_and(|it| selects(selector, &it.metadata.labels) == Ok(true)),
+        };
+        match &step.change {
+            _ if !is_selected => {}
+            StepChange::Upgrade => return Need::new(Entrust, "cancel").of(rollout),
+            StepChange::Scale(Resize { retire: None, .. }) | StepChange::Apply(_) | StepChange::Rebalance => {
+            }
+            StepChange::Scale(_) | StepChange::Vacate(_) => need = Need::new(Operate, "cancel").of(rollout),
+        }
+    }
+    need
 }
 
 fn need_to_apply(manifests: &[Manifest], objects: &Objects) -> Need {

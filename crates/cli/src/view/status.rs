@@ -13,10 +13,14 @@ const OPEN_STAGES: [Stage; 4] = [Stage::Marked, Stage::Excluded, Stage::Drained,
 /// With the rollouts that are under way.
 pub fn fleet(fleet: &[Status], rollouts: &[RolloutRow]) -> String {
     let open = rollouts.iter().filter(|row| row.clusters.iter().any(|step| step.stage.is_open()));
-    match &Vec::from_iter(open.cloned())[..] {
+    let tables = match &Vec::from_iter(open.cloned())[..] {
         [] => clusters(fleet),
         open => format!("{}\n{}", rollout::list(open), clusters(fleet)),
-    }
+    };
+    // One that every cluster has is about the installation.
+    let warnings = fleet.iter().take(1).flat_map(|status| &status.warnings);
+    let common = warnings.filter(|warning| fleet.iter().all(|status| status.warnings.contains(warning)));
+    common.fold(tables, |text, warning| format!("{text}Warning: {warning}\n"))
 }
 
 fn clusters(fleet: &[Status]) -> String {

@@ -1,6 +1,10 @@
 use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
 
-use ebb_api::{Client, ErrorKind, Filter, Home, Join};
+use ebb_api::{Client, ErrorKind, Filter, Home, Join, Login, Report};
+use ebb_tls::{Identity, Keyring};
 use serde_json::Value;
 
 use crate::support::{Ebb, Tool, eventually, text};
@@ -97,6 +101,66 @@ async fn no_token_acts_as_a_machine_or_is_sent_the_clusters_keys() {
         .unwrap();
     viewer.ok("get hosts");
     ebb.ok("pause db");
+}
+
+#[tokio::test]
+async fn a_host_acts_for_no_other_host_and_gives_no_command() {
+    let ebb = Ebb::with_three_members(4);
+    let operators = ebb.pod("ebb-operator")["host"].clone();
+    let (own, other) = (["a-1", "b-1"].into_iter().find(|it| operators != *it).unwrap(), text(&operators));
+    let keyring = Keyring::fixed(Identity::read(&ebb.home().join("hosts").join(own)).unwrap()).unwrap();
+    let url = text(&ebb.list("get controllers")[0]["address"]).to_owned();
+    let client = Client::for_url_with(&url, Login::Identity(keyring), None).unwrap();
+    client.watch(Filter::Host(own.into())).refresh().await.unwrap();
+    let destroy = ebb_api::Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) };
+    let denials = [
+        client.watch(Filter::Host(other.into())).refresh().await.err(),
+        client.join(Join::new(other, "a")).await.err(),
+        client.report(Report { host: other.into(), ..Report::default() }).await.err(),
+        client.endpoint("db").await.err(),
+        client.shared_identity().await.err(),
+        client.command(destroy, false).await.err(),
+    ];
+    assert_eq!(denials.map(|it| it.map(|it| it.kind)), [Some(ErrorKind::Refused); 6]);
+    assert_eq!(client.acquire_lease(None, 0).await.unwrap_err().kind, ErrorKind::Fenced);
+    assert!(audit_of(&ebb, own).contains(&"delete cluster db denied".into()));
+}
+
+#[test]
+fn a_revocation_ends_a_watch_and_a_link_to_the_page() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1 --controllers 3");
+    let viewer = laptop(&ebb, "vic --role viewer");
+    let link = viewer.ok("ui --no-open");
+    let (address, query) = link.trim().trim_start_matches("http://").split_once('/').unwrap();
+    let page = || {
+        let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+        write!(stream, "GET /{query} HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer[9..12].to_owned()
+    };
+    fs::write(viewer.home().join("kubeconfig"), viewer.ok("kubeconfig")).unwrap();
+    let mut kubectl = Command::new("kubectl");
+    kubectl.args([
+        "--kubeconfig",
+        "kubeconfig",
+        "--cache-dir",
+        ".",
+        "--context",
+        "direct",
+        "get",
+        "nodes",
+        "--watch",
+    ]);
+    let mut watch = Tool(kubectl.current_dir(viewer.home()).stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(watch.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("c-1")));
+    ebb.ok("retire a-1");
+    assert!(lines.any(|line| line.starts_with("a-1")));
+    assert_eq!(page(), "200");
+
+    ebb.ok("token revoke vic");
+    assert_eq!(page(), "403");
+    eventually("the watch to end", || watch.0.try_wait().unwrap());
 }
 
 #[test]

@@ -53,6 +53,39 @@ fn the_labels_of_each_release_are_enough_without_its_store() {
     }
 }
 
+#[test]
+fn the_old_token_gives_the_old_commands_until_it_is_revoked_and_no_host_keeps_the_password() {
+    let _turn = take_turn();
+    let (ebb, laptop) = (unpack("735e710f"), Ebb::extra());
+    let old = laptop.home().join("old");
+    fs::copy(ebb.home().join("token"), &old).unwrap();
+    ebb.ok("up");
+    let address = text(&ebb.list("get controllers")[0]["address"]).to_owned();
+    laptop.ok(&format!("connect {address} --token-file {}", old.display()));
+    laptop.apply("db", "members: 5, shards: 4");
+    laptop.wait("db");
+    let password = ebb_check::Endpoint::parse(&laptop.endpoint("db")).unwrap().password;
+    let upgrade = format!("upgrade --to {}", support::BINARY);
+    for line in
+        ["token create x --role join", "user add db x", "user rotate db default", "ca --rotate", &upgrade]
+    {
+        assert!(laptop.fails(3, line).contains("an admin's token"), "{line}");
+    }
+    let urges = || ["status", "status db"].map(|line| ebb.ok(line).contains("ebb token revoke shared"));
+    assert_eq!(urges(), [true; 2]);
+    ebb.ok("token revoke shared");
+    assert_eq!(urges(), [false; 2]);
+
+    ebb.ok("down");
+    let mut search = Command::new("grep");
+    let found =
+        search.args(["-rlF", &password, "hosts", "endpoint"]).current_dir(ebb.home()).output().unwrap();
+    assert_eq!(found.status.code(), Some(1), "{found:?}");
+    fs::remove_file(ebb.home().join("orchestrator/store.redb")).unwrap();
+    ebb.ok("up");
+    assert!(laptop.fails(3, "status db").contains("was revoked"));
+}
+
 fn take_turn() -> TcpListener {
     eventually("another run of this test to end", || TcpListener::bind(TURN).ok())
 }

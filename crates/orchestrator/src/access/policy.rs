@@ -6,7 +6,7 @@ use ebb_api::{
     CallerRole, Error, ErrorKind, Extent, Grant, Need, OPERATOR_POD, Objects, Result, Right, StepChange,
 };
 
-use crate::core::{clusters_in, matches};
+use crate::core::clusters_in;
 
 /// What any controller can tell without the store.
 pub fn check_right(grant: &Grant, need: &Need) -> Result<()> {
@@ -71,5 +71,5 @@ fn labels_of<'a>(cluster: &str, objects: &'a Objects) -> impl Iterator<Item = &'
 }
 
 fn selects(selector: &str, labels: &BTreeMap<String, String>) -> bool {
-    matches(selector, labels) == Ok(true)
+    ebb_api::selects(selector, labels) == Ok(true)
 }

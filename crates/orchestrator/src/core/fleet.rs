@@ -38,7 +38,9 @@ pub fn select(objects: &Objects, selection: &Selection) -> Result<Vec<String>> {
         }
         Selection::Labelled(selector) => {
             for cluster in running {
-                names.extend(matches(selector, &cluster.metadata.labels)?.then(|| cluster.name().into()));
+                names.extend(
+                    ebb_api::selects(selector, &cluster.metadata.labels)?.then(|| cluster.name().into()),
+                );
             }
             if names.is_empty() {
                 let advice = "`ebb get clusters -o yaml` shows their labels";
@@ -53,26 +55,6 @@ pub fn select(objects: &Objects, selection: &Selection) -> Result<Vec<String>> {
 
 fn rollout_named<'a>(objects: &'a Objects, name: &str) -> Option<&'a Rollout> {
     objects.rollouts.get(name).filter(|_| !objects.clusters.contains_key(name))
-}
-
-/// A term that isn't understood is an error, since ignoring it would select too much.
-pub fn matches(selector: &str, labels: &BTreeMap<String, String>) -> Result<bool> {
-    let holds = |term: &str| {
-        let (key, value, wanted) = match (term.split_once("!="), term.split_once('='), term.strip_prefix('!'))
-        {
-            (Some((key, value)), ..) => (key, Some(value), false),
-            (_, Some((key, value)), _) => (key, Some(value.trim_start_matches('=')), true),
-            (_, _, Some(key)) => (key, None, false),
-            _ => (term, None, true),
-        };
-        if key.trim().is_empty() || key.trim().contains([' ', '(', ')', '!']) {
-            let forms = "KEY=VALUE, KEY!=VALUE, KEY or !KEY";
-            return Err(Error::invalid(format!("cannot select by {term:?}; write {forms}")));
-        }
-        let found = labels.get(key.trim()).is_some_and(|has| value.is_none_or(|value| has == value.trim()));
-        Ok(found == wanted)
-    };
-    selector.split(',').map(str::trim).try_fold(true, |all, term| Ok(holds(term)? && all))
 }
 
 impl Transaction<'_> {

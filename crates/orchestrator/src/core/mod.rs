@@ -53,7 +53,6 @@ use ebb_api::{
     Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
 };
 use ebb_protocol::{ClusterId, Time, admin::Observation};
-pub(crate) use fleet::matches;
 pub use fleet::select;
 use jiff::Timestamp;
 use rand::{SeedableRng, rngs::StdRng};

@@ -8,7 +8,7 @@ use ebb_api::{
 };
 use rand::distr::{Alphanumeric, SampleString};
 
-use super::{Transaction, commands::said, matches};
+use super::{Transaction, commands::said};
 
 /// Keepers save them all with each request, and a revoked one's name must stay.
 const MOST_NAMES: usize = 2000;
@@ -50,7 +50,7 @@ impl Transaction<'_> {
             return Err(Error::invalid("a token's role is viewer, operator, admin or join"));
         }
         if let Some(selector) = selector {
-            matches(selector, &Default::default())?;
+            ebb_api::selects(selector, &Default::default())?;
             if *role == CallerRole::Join {
                 return Err(Error::invalid("a host serves every cluster, so a join token takes no selector"));
             } else if selector.len() > LONGEST_SELECTOR {

@@ -12,7 +12,7 @@ use axum::{
     response::Response,
     routing::MethodRouter,
 };
-use ebb_api::{Caller, CallerRole, Error, ErrorKind, Need, Result, Right};
+use ebb_api::{Caller, Error, ErrorKind, Need, Result, Right};
 use ebb_protocol::users::Verifier;
 
 use super::{Front, LARGEST_BODY, leader, listen};
@@ -70,10 +70,12 @@ async fn pass(
         Ok(admitted) => admitted,
         Err(error) => return failure(error),
     };
-    if let Some(connection) =
-        head.extensions.get::<Arc<listen::Caller>>().filter(|_| grant.role != CallerRole::Page)
+    if let Some(connection) = head
+        .extensions
+        .get::<Arc<listen::Connection>>()
+        .filter(|_| grant.has(&Right::AnyHost) || grant.has(&Right::Operate))
     {
-        connection.note_token();
+        connection.take_a_seat();
     }
     if need.right == Right::Connect && !grant.has(&Right::AnyHost) {
         body = Body::new(http_body_util::Limited::new(body, LARGEST_BODY));

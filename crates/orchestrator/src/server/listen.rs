@@ -71,17 +71,17 @@ fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-/// A connection's standing. Until it shows the token, newer connections may displace it.
-pub struct Caller {
+/// Until it shows that it is a machine's or an operator's, newer connections may displace it.
+pub struct Connection {
     place: Place,
     seats: Arc<Semaphore>,
     seat: OnceLock<OwnedSemaphorePermit>,
 }
 
-impl Caller {
-    /// Token holders get half of the process's descriptors. Any more of them stay among the strangers, where they
+impl Connection {
+    /// Those get half of the process's descriptors. Any more of them stay among the strangers, where they
     /// are served until they are displaced.
-    pub fn note_token(&self) {
+    pub fn take_a_seat(&self) {
         if self.seat.get().is_none()
             && let Ok(seat) = self.seats.clone().try_acquire_owned()
         {
@@ -108,7 +108,7 @@ pub async fn serve(listener: TcpListener, issuer: Arc<Issuer>, secure: Router, p
         };
         let _ = stream.set_nodelay(true);
         let (issuer, secure, plain, unsent) = (issuer.clone(), secure.clone(), plain.clone(), unsent.clone());
-        let caller = Arc::new(Caller {
+        let connection = Arc::new(Connection {
             place: unauthenticated.enter(peer.ip()),
             seats: seats.clone(),
             seat: OnceLock::new(),
@@ -116,15 +116,15 @@ pub async fn serve(listener: TcpListener, issuer: Arc<Issuer>, secure: Router, p
         tokio::spawn(async move {
             let serve = async {
                 if is_plain_and_local(&stream).await {
-                    converse(stream, false, Shown::new(peer.ip(), &[]), plain, &caller, unsent).await;
+                    converse(stream, false, Shown::new(peer.ip(), &[]), plain, &connection, unsent).await;
                 } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, accept(&issuer, stream)).await {
                     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2);
                     let shown =
                         Shown::new(peer.ip(), stream.get_ref().1.peer_certificates().unwrap_or_default());
-                    converse(stream, is_http2, shown, secure, &caller, unsent).await;
+                    converse(stream, is_http2, shown, secure, &connection, unsent).await;
                 }
             };
-            caller.place.hold(serve).await;
+            connection.place.hold(serve).await;
         });
         // A displaced connection closes when its task next runs.
         tokio::task::yield_now().await;
@@ -150,7 +150,7 @@ async fn converse(
     is_http2: bool,
     shown: Shown,
     router: Router,
-    caller: &Arc<Caller>,
+    connection: &Arc<Connection>,
     unsent: Arc<Unsent>,
 ) {
     let close = Arc::new(Notify::new());
@@ -159,7 +159,7 @@ async fn converse(
         map_response(move |response| std::future::ready(unsent.clone().count(response, close.clone())))
     };
     let router = Extension(Arc::new(shown)).layer(router);
-    let service = TowerToHyperService::new(count.layer(Extension(caller.clone()).layer(router)));
+    let service = TowerToHyperService::new(count.layer(Extension(connection.clone()).layer(router)));
     let serve = async {
         if is_http2 {
             let mut http = http2::Builder::new(TokioExecutor::new());

@@ -42,3 +42,22 @@ fn a_host_can_neither_raise_a_tokens_role_nor_undo_its_revocation() {
         assert_eq!(edited.state(&key, story.now.wall), TokenState::Revoked);
     }
 }
+
+#[test]
+fn cancelling_a_rollout_of_hosts_is_beyond_any_selector_and_an_upgrade_beyond_an_operator() {
+    let mut story = Story::with_cluster();
+    let cancel = Command::Cancel { cluster: "db".into() };
+    assert_ne!(cancel.need(story.objects()).extent, Extent::Installation);
+    story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
+    let command = Command::Retire { hosts: vec!["a-1".into()], undo: false }.into();
+    let pace = RolloutPace { at_once: 1, soak: Period(Duration::ZERO) };
+    story.command(Command::Rollout { command, pace }).unwrap();
+    assert_eq!(cancel.need(story.objects()).extent, Extent::Installation);
+
+    let mut upgrading = story.objects().clone();
+    upgrading.rollouts.values_mut().for_each(|rollout| rollout.steps[0].change = StepChange::Upgrade);
+    let by_name = Selection::Named(upgrading.rollouts.keys().cloned().collect());
+    for clusters in [by_name, Selection::All, Selection::Labelled("!tier".into())] {
+        assert_eq!(Command::Each { clusters, action: Action::Cancel }.need(&upgrading).right, Right::Entrust);
+    }
+}

@@ -6,7 +6,7 @@ use axum::{
     extract::{Path, Query},
     http::{HeaderMap, header},
 };
-use ebb_api::{Command, Error, Manifest, PodSelection, Scale};
+use ebb_api::{Command, Error, Manifest, Need, PodSelection, Right, Scale};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -119,6 +119,9 @@ pub async fn update_cluster(
         headers.get(header::CONTENT_TYPE).is_some_and(|value| value == "application/apply-patch+yaml");
     let before = current(&app, Kind::Cluster, &name)
         .or_else(|missing| if creates { Ok(Value::Null) } else { Err(missing) })?;
+    if !before.is_null() {
+        app.access().permit(&Need::new(Right::Operate, "apply").on(&name)).await?;
+    }
     let generation = before["metadata"]["generation"].as_u64();
     let after = updated(before.clone(), &headers, &body)?;
     let is_relabelling = only_relabels(&headers, &before, &after);
