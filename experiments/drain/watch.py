@@ -3,13 +3,12 @@
 
 usage: watch.py EBB [ARGUMENTS OF THE DEMO...]
 
-ROWS is the number of steps. With PERF=FILE, the shrink is also profiled into that file.
+ROWS is the number of steps. With TRACE=1, it also says what the device spent its time on, which needs `perf`.
 """
 
 import itertools
 import json
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -17,14 +16,16 @@ import threading
 import time
 from pathlib import Path
 
+import device
+
 Counters = dict[str, float]
 
 
 def counters() -> Counters:
-    device = os.stat(tempfile.gettempdir()).st_dev
+    number = os.stat(tempfile.gettempdir()).st_dev
     disk = [
         int(it)
-        for it in Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        for it in Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}/stat")
         .read_text()
         .split()
     ]
@@ -35,8 +36,6 @@ def counters() -> Counters:
         "steal": cpu[7],
         "readMB": disk[2] * 512 / 1e6,
         "writeMB": disk[6] * 512 / 1e6,
-        "trimMB": disk[13] * 512 / 1e6,
-        "kReads": disk[0] / 1e3,
         "kWrites": disk[4] / 1e3,
     }
 
@@ -55,26 +54,30 @@ def main() -> None:
                 time.sleep(0.05)
 
         threading.Thread(target=sample).start()
-        asked, perf, line = 0.0, None, ""
+        asked, recorder, line = 0.0, None, ""
         for line in demo.stderr or []:
-            if "Shrinking to" in line:
+            if "Starting" in line and "TRACE" in os.environ:
+                recorder = device.record()
+            elif "Shrinking to" in line:
                 asked = time.monotonic()
-                if "PERF" in os.environ:
-                    perf = subprocess.Popen(
-                        ["perf", "record", "-qaF", "99", "-o", os.environ["PERF"]]
-                    )
-            elif "Converged on" in line and perf:
-                perf.send_signal(signal.SIGINT)
+            elif "Converged on" in line and recorder:
+                device.stop(recorder)
         if demo.wait():
-            print(line[:300])
-        if perf:
-            perf.send_signal(signal.SIGINT)
-            perf.wait()
+            print(line[:200])
+        if recorder:
+            device.stop(recorder)
         output.seek(0)
-        show(json.load(output), [(at - asked, it) for at, it in samples])
+        served = device.requests() if recorder else []
+        show(
+            json.load(output),
+            [(at - asked, it) for at, it in samples],
+            [it._replace(ended=it.ended - asked) for it in served],
+        )
 
 
-def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
+def show(
+    report: dict, samples: list[tuple[float, Counters]], served: list[device.Request]
+) -> None:
     zero, length, latency = (
         report["requestedAtSeconds"],
         report["shrinkSeconds"],
@@ -82,7 +85,7 @@ def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
     )
     rows = int(os.environ.get("ROWS", "12"))
     edges = [-5, *(length * row / rows for row in range(rows + 1))]
-    print("until moved unread pace p50 p99", *samples[0][1])
+    print("until moved unread pace p50 p99", *samples[0][1], "busy% bulkMB/s")
     for start, end in itertools.pairwise(edges):
         (began, first), (ended, last) = (
             min(samples, key=lambda it: abs(it[0] - at)) for at in (start, end)
@@ -112,7 +115,17 @@ def show(report: dict, samples: list[tuple[float, Counters]]) -> None:
         rates = [
             (last[name] - first[name]) / max(ended - began, 1e-3) for name in first
         ]
+        if within := [it for it in served if start <= it.ended < end]:
+            bulk = [it for it in within if it.kind[-1] == "W" and it.size >= 1 << 17]
+            rates.append(100 * sum(it.seconds for it in within) / (end - start))
+            took = sum(it.seconds for it in bulk)
+            rates.append(sum(it.size for it in bulk) / 1e6 / max(took, 1e-6))
         print(f"{end:.1f}", *(round(it) for it in [*state, *middle, *rates]))
+    if served:
+        print(
+            "10 s before:", device.totals([it for it in served if -10 <= it.ended < 0])
+        )
+        print("shrink:", device.totals([it for it in served if 0 <= it.ended < length]))
     deletion = report["deletion"] or {"atSeconds": zero, "writableSeconds": 0}
     print(
         f"shrink {length:.2f} s, preload {report['preloadSeconds']:.0f} s, x{report['movedOverLeast']:.2f},",
