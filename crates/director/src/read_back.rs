@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
 use ebb_protocol::control::Order;
-use ebb_protocol::copy::{CopyStage, LEAST_PACE};
+use ebb_protocol::copy::CopyStage;
 use ebb_protocol::read_back::{ReadBackForecast, ReadBackOrder};
 use ebb_protocol::{COPIES, MemberId, Time};
 
@@ -58,11 +58,7 @@ impl ReadBacks {
             machines.len() as u64 * view.map.policy.drain_rate.unwrap_or(u64::MAX).min(FIRST_RATE.0);
         let drain_left =
             drain_left(view, copies, if view.now < self.began + FIRST_RATE.1 { first_rate } else { 0 });
-        self.forecast = forecast(view, &unread, |member, reading| {
-            // Until the drain ends, it reads only for a share of the time.
-            let pace = copies.traffic().pace_of(member).unwrap_or(1.0).max(LEAST_PACE);
-            reading + (1.0 - pace) * drain_left.unwrap_or_default().as_secs_f64().min(reading / pace)
-        });
+        self.forecast = forecast(view, &unread, |_, reading| reading);
         self.told.keys().for_each(|member| _ = orders.entry(*member).or_default());
         let lacks_room = !copies.short_of_space().is_empty()
             || view.map.shards.iter().any(|shard| shard.home.len() < COPIES);

@@ -66,7 +66,7 @@ pub trait MemberStore: Store {
     /// Has these shards, and no others, read back ahead of their proofs.
     fn order_read_back(&mut self, order: ReadBackOrder);
 
-    /// Has that end with the drain, and take no more than this share of the time.
+    /// Has that end with the drain, in pieces that suit this pace.
     fn pace_read_back(&mut self, _drain_left: Option<Duration>, _pace: f64) {}
 
     fn read_back_report(&self) -> ReadBackReport {

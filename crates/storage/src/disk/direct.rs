@@ -14,7 +14,7 @@ use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 
 /// Offsets, lengths and addresses are multiples of this, which suits every device.
 pub const BLOCK_BYTES: usize = 4096;
-const READ_BYTES: usize = 256 << 10;
+pub const READ_BYTES: usize = 256 << 10;
 /// A direct write waits for the device, so smaller ones leave it idle between them.
 const DIRECT_WRITE_BYTES: usize = 1 << 20;
 
@@ -77,10 +77,14 @@ pub fn open_for_small_reads(path: &Path) -> io::Result<File> {
 }
 
 /// Passes all of a file to `take`, or as much as comes before an error. Only the last piece may end inside a block.
-pub fn read(file: impl Borrow<File>, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+pub fn read(file: impl Borrow<File>, take: impl FnMut(&[u8])) -> io::Result<()> {
+    read_in_pieces(file, READ_BYTES, take)
+}
+
+pub fn read_in_pieces(file: impl Borrow<File>, bytes: usize, mut take: impl FnMut(&[u8])) -> io::Result<()> {
     let length = file.borrow().metadata()?.len();
-    let mut piece = zeroed(READ_BYTES.min((length as usize).next_multiple_of(BLOCK_BYTES)));
-    for offset in (0..length).step_by(READ_BYTES) {
+    let mut piece = zeroed(bytes.min((length as usize).next_multiple_of(BLOCK_BYTES)));
+    for offset in (0..length).step_by(bytes) {
         let read = fill(file.borrow(), offset..length, &mut piece)?;
         take(&piece[..read]);
     }

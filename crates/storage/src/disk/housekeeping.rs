@@ -333,6 +333,9 @@ impl DiskStore {
         });
         self.flushes.for_garbage.extend(overdue.map(|(shard, _)| *shard));
         self.upgrade_some();
+        if self.is_near_the_end_of_a_drain() {
+            return;
+        }
         self.scrub_some();
         // One after the other, since the tables' scrub measures the disk.
         if !self.jobs.is_running(Lane::Scrub) {

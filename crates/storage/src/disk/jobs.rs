@@ -12,10 +12,10 @@ use ebb_protocol::store::Place;
 use super::backlog::spill_row;
 use super::digests::Snapshot;
 use super::entry::StoredEntry;
-use super::governor::{GOVERNOR, Purpose};
+use super::governor::Purpose;
 use super::log::scrub;
 use super::mend::{Mended, Mender};
-use super::read_back::{self, Findings, ReadSpeed, Throttle};
+use super::read_back::{self, Findings, Governed, ReadSpeed, Throttle};
 use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::suspects::Rechecked;
@@ -271,7 +271,8 @@ impl Jobs {
         let speed = self.read_speed.clone();
         self.start(Lane::Scrub, "ebb-scrub", move |_| {
             give_way();
-            let damage = |table: &Arc<Table>| speed.pass_over(table, |_, _| GOVERNOR.wait_for_turn()).err();
+            let mut pacer = Governed::default();
+            let damage = |table: &Arc<Table>| speed.pass_over(table, &mut pacer).err();
             Report::Scrubbed(tables.iter().filter_map(damage).collect())
         });
     }
@@ -305,7 +306,12 @@ impl Jobs {
             give_way();
             Report::LogScrubbed(
                 segment,
-                scrub::check(&writer.table_cache.volume, segment, scrub::ReadMirror::Always),
+                scrub::check(
+                    &writer.table_cache.volume,
+                    segment,
+                    scrub::ReadMirror::Always,
+                    &mut Governed::default(),
+                ),
             )
         });
     }
@@ -313,21 +319,22 @@ impl Jobs {
     pub fn read_tables_back(&mut self, tables: Vec<Arc<Table>>, throttle: Arc<Throttle>) {
         let speed = self.read_speed.clone();
         self.start(Lane::ReadBack, "ebb-read-back", move |writer| {
-            let pause = |bytes, took| {
-                if !writer.closing.load(Ordering::Relaxed) {
-                    std::thread::sleep(throttle.pause_after(bytes, took));
-                }
-            };
-            let read = |table: &Arc<Table>| (table.meta.number, speed.pass_over(table, pause));
+            let mut pacer = throttle.pacer(&writer.closing);
+            let read = |table: &Arc<Table>| (table.meta.number, speed.pass_over(table, &mut pacer));
             Report::ReadBack(Findings::Tables(tables.iter().map(read).collect()))
         });
     }
 
-    pub fn read_segment_back(&mut self, number: u64, was_last: bool) {
+    pub fn read_segment_back(&mut self, number: u64, was_last: bool, throttle: Arc<Throttle>) {
         // Taken here, since it may no longer be the last once the thread runs.
         let (began, speed) = (read_back::now(), self.read_speed.clone());
         self.start(Lane::LogReadBack, "ebb-read-back", move |writer| {
-            let checked = scrub::check(&writer.table_cache.volume, number, scrub::ReadMirror::IfLonger);
+            let checked = scrub::check(
+                &writer.table_cache.volume,
+                number,
+                scrub::ReadMirror::IfLonger,
+                &mut throttle.pacer(&writer.closing),
+            );
             let pass = Pass { began, took: read_back::now() - began };
             checked.iter().for_each(|bytes| speed.note(*bytes, pass));
             Report::ReadBack(Findings::Segment { number, was_last, pass, checked })

@@ -203,7 +203,7 @@ impl DiskStore {
             replicas: Replicas::new(found.replicas),
             summaries: Summaries::default(),
             flushes: Flushes::default(),
-            read_back: ReadBack::open(&options.marks_dir, &mark, options.boot),
+            read_back: ReadBack::open(options, &mark),
             mark,
             syncs,
             fragments,

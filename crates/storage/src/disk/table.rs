@@ -346,16 +346,16 @@ impl Table {
 
     /// Checks the whole file as the device has it.
     pub fn verify(&self) -> Result<(), BadTable> {
-        self.verify_with_pauses(|_| GOVERNOR.wait_for_turn())
+        self.verify_with_pauses(direct::READ_BYTES, |_| GOVERNOR.wait_for_turn())
     }
 
     /// `pause` is called after each piece, with its length.
-    pub fn verify_with_pauses(&self, pause: impl FnMut(usize)) -> Result<(), BadTable> {
-        self.compare(direct::open_past_cache, pause)
+    pub fn verify_with_pauses(&self, piece_bytes: usize, pause: impl FnMut(usize)) -> Result<(), BadTable> {
+        self.compare(direct::open_past_cache, piece_bytes, pause)
     }
 
     pub fn verify_cached(&self) -> Result<(), BadTable> {
-        self.compare(open_for_small_reads, |_| GOVERNOR.wait_for_turn())
+        self.compare(open_for_small_reads, direct::READ_BYTES, |_| GOVERNOR.wait_for_turn())
     }
 
     /// Checks a table that has failed. The damage may have been in the kernel's cache, or the file put back since.
@@ -381,7 +381,11 @@ impl Table {
             let file = open_for_small_reads(&self.path())?;
             match file.metadata()?.len() {
                 0 => Err(io::Error::other("it is empty")),
-                bytes => Ok(TableMeta { bytes, checksum: checksum(file, |_| {})?, ..self.meta }),
+                bytes => Ok(TableMeta {
+                    bytes,
+                    checksum: checksum(file, direct::READ_BYTES, |_| {})?,
+                    ..self.meta
+                }),
             }
         };
         measure().map_err(|error| self.bad(error))
@@ -401,8 +405,13 @@ impl Table {
         Ok(part)
     }
 
-    fn compare(&self, open: fn(&Path) -> io::Result<File>, pause: impl FnMut(usize)) -> Result<(), BadTable> {
-        match open(&self.path()).and_then(|file| checksum(file, pause)) {
+    fn compare(
+        &self,
+        open: fn(&Path) -> io::Result<File>,
+        piece_bytes: usize,
+        pause: impl FnMut(usize),
+    ) -> Result<(), BadTable> {
+        match open(&self.path()).and_then(|file| checksum(file, piece_bytes, pause)) {
             Ok(found) if found == self.meta.checksum => Ok(()),
             Ok(_) => Err(self.bad(io::Error::other("it fails its checksum"))),
             Err(error) => Err(self.bad(error)),
@@ -455,9 +464,9 @@ impl TableKey {
     }
 }
 
-fn checksum(file: File, mut after_each_piece: impl FnMut(usize)) -> io::Result<u128> {
+fn checksum(file: File, piece_bytes: usize, mut after_each_piece: impl FnMut(usize)) -> io::Result<u128> {
     let mut hasher = Xxh3Default::new();
-    direct::read(&file, |piece| {
+    direct::read_in_pieces(&file, piece_bytes, |piece| {
         hasher.update(piece);
         after_each_piece(piece.len());
     })?;

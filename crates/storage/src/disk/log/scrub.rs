@@ -10,6 +10,7 @@ use super::frame::salt;
 use super::reading::Frames;
 use super::record;
 use crate::disk::jobs::Lane;
+use crate::disk::read_back::Pacer;
 use crate::disk::volume::{Kind, Volume};
 use crate::disk::{DiskStore, direct};
 
@@ -38,7 +39,7 @@ pub enum ReadMirror {
     IfLonger,
 }
 
-fn read_from_device(volume: &Volume, kind: Kind, number: u64) -> io::Result<Vec<u8>> {
+fn read_from_device(volume: &Volume, kind: Kind, number: u64, pacer: &mut impl Pacer) -> io::Result<Vec<u8>> {
     let (path, mut bytes) = (volume.path(kind, number), Vec::new());
     let file = match kind {
         // A direct read would hold up the log's thread until the dirty pages were written.
@@ -48,17 +49,28 @@ fn read_from_device(volume: &Volume, kind: Kind, number: u64) -> io::Result<Vec<
     };
     match file {
         Err(error) if error.kind() == io::ErrorKind::NotFound && kind != Kind::Segment => {}
-        file => direct::read(file?, |piece| bytes.extend_from_slice(piece))?,
+        file => {
+            let file = file?;
+            let length = file.metadata()?.len() as usize;
+            pacer.wait_for_disk();
+            bytes.reserve(length);
+            direct::read_in_pieces(file, pacer.piece_bytes(), |piece| bytes.extend_from_slice(piece))?;
+        }
     }
     Ok(bytes)
 }
 
 /// A file that lacks a frame, as the device has it, and about where.
-fn find_gap(volume: &Volume, number: u64, read_mirror: ReadMirror) -> io::Result<Option<(Kind, u64)>> {
+fn find_gap(
+    volume: &Volume,
+    number: u64,
+    read_mirror: ReadMirror,
+    pacer: &mut impl Pacer,
+) -> io::Result<Option<(Kind, u64)>> {
     let salt = salt(volume.first_disk_id, number);
     // Taken first, so that the segment is sure to have had all of it.
     let mirrored = volume.path(Kind::Mirror, number).metadata().map_or(0, |file| file.len() as usize);
-    let bytes = read_from_device(volume, Kind::Segment, number)?;
+    let bytes = read_from_device(volume, Kind::Segment, number, pacer)?;
     let scan = Scan::of(salt, &bytes);
     let frames = Frames::of(volume, number, &scan, &bytes);
     if let Some(gap) = frames.first_gap().or(frames.sound.is_empty().then_some(0)) {
@@ -66,7 +78,7 @@ fn find_gap(volume: &Volume, number: u64, read_mirror: ReadMirror) -> io::Result
     }
     let lacks = |copy: &Scan, frame: u64| copy.frames.binary_search_by_key(&frame, |it| it.number).is_err();
 
-    let manifest = Scan::of(salt, &read_from_device(volume, Kind::Manifest, number)?);
+    let manifest = Scan::of(salt, &read_from_device(volume, Kind::Manifest, number, pacer)?);
     let mut unsaved =
         frames.sound.iter().filter(|it| it.number <= manifest.synced && lacks(&manifest, it.number));
     if let Some(frame) =
@@ -79,7 +91,7 @@ fn find_gap(volume: &Volume, number: u64, read_mirror: ReadMirror) -> io::Result
     if read_mirror == ReadMirror::IfLonger && mirrored <= scan.frames.iter().map(|it| it.bytes.len()).sum() {
         return Ok(None);
     }
-    let mut bytes = read_from_device(volume, Kind::Mirror, number)?;
+    let mut bytes = read_from_device(volume, Kind::Mirror, number, pacer)?;
     bytes.truncate(mirrored);
     let (mirror, mut end) = (Scan::of(salt, &bytes), 0);
     let mut due = scan.frames.iter().take_while(|frame| {
@@ -92,10 +104,15 @@ fn find_gap(volume: &Volume, number: u64, read_mirror: ReadMirror) -> io::Result
 }
 
 /// Returns the bytes that the segment has.
-pub fn check(volume: &Volume, number: u64, read_mirror: ReadMirror) -> io::Result<u64> {
+pub fn check(
+    volume: &Volume,
+    number: u64,
+    read_mirror: ReadMirror,
+    pacer: &mut impl Pacer,
+) -> io::Result<u64> {
     let mut earlier = None;
     // A read that a write overtakes shows a gap too, but not twice in one place.
-    while let Some((kind, gap)) = find_gap(volume, number, read_mirror)? {
+    while let Some((kind, gap)) = find_gap(volume, number, read_mirror, pacer)? {
         if earlier.replace((kind, gap)) == Some((kind, gap)) {
             let path = volume.path(kind, number);
             return Err(io::Error::other(format!("{} fails a checksum near frame {gap}", path.display())));

@@ -6,29 +6,30 @@
 //! none has what the shard logs later.
 
 mod saved;
+mod seats;
 mod speed;
 mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
 use ebb_protocol::read_back::{Exclusion, ReadBackOrder, ReadBackReport};
-use ebb_protocol::{BootId, EpochNumber, ShardId, Time};
+use ebb_protocol::{EpochNumber, ShardId, Time};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use self::saved::SavedPasses;
+use self::seats::Seats;
 pub use self::speed::ReadSpeed;
-pub use self::throttle::Throttle;
-use super::DiskStore;
+pub use self::throttle::{Governed, Pacer, Throttle};
 use super::jobs::Lane;
 use super::replica::Replica;
 use super::table::{BadTable, Table};
 use super::volume::is_io_error;
+use super::{DiskStore, Options};
 use crate::mark::Mark;
 use crate::passes::{Pass, Passes};
 use crate::rules::take_bytes;
@@ -75,7 +76,6 @@ pub struct ReadBack {
     last_io_error: Time,
     order: ReadBackOrder,
     drain_left: Option<Duration>,
-    /// The share of the time for which it may read during a drain.
     pace: f64,
     throttle: Arc<Throttle>,
     /// Shards whose tables a proof waits for.
@@ -93,8 +93,8 @@ pub fn now() -> Time {
 }
 
 impl ReadBack {
-    pub fn open(marks_dir: &Path, mark: &Mark, boot: BootId) -> Self {
-        let (saved, passes) = SavedPasses::open(marks_dir, mark, boot);
+    pub fn open(Options { dir, marks_dir, boot, .. }: &Options, mark: &Mark) -> Self {
+        let (saved, passes) = SavedPasses::open(marks_dir, mark, *boot);
         Self {
             passes,
             saved,
@@ -102,7 +102,7 @@ impl ReadBack {
             order: ReadBackOrder::default(),
             drain_left: None,
             pace: 1.0,
-            throttle: Arc::default(),
+            throttle: Arc::new(Throttle::new(Seats::of(dir, marks_dir))),
             awaited: BTreeSet::new(),
             awaited_segments: BTreeSet::new(),
             first_asked: BTreeMap::new(),
@@ -183,6 +183,12 @@ impl DiskStore {
             log_bytes: segments * self.segment_bytes(),
             bytes_per_second: self.jobs.read_speed.bytes_per_second(),
         }
+    }
+
+    /// A scrub may wait this little, and would take the disk from copies, mostly for files that are being read back.
+    pub(super) fn is_near_the_end_of_a_drain(&self) -> bool {
+        let ReadBack { order, drain_left, .. } = &self.read_back;
+        !order.exclusions.is_empty() && drain_left.is_some_and(|left| !left.is_zero() && left <= HORIZON)
     }
 
     /// Whether one has asked, for a removal that still goes on.
@@ -271,7 +277,6 @@ impl DiskStore {
         awaited.retain(|&(shard, exclusion)| self.awaited_tables(shard, exclusion, now).next().is_some());
         let ReadBack { drain_left, pace, ref throttle, .. } = self.read_back;
         let time_left = drain_left.filter(|left| *left <= HORIZON);
-        let pace = if drain_left.is_some_and(|left| !left.is_zero()) { pace } else { 1.0 };
         // In half the time, since more tables are on their way, and the time was told a moment ago.
         let time = if awaited.is_empty() { time_left.unwrap_or(HORIZON) / 2 } else { Duration::ZERO };
         let time = time.saturating_sub(2 * HEARTBEAT_INTERVAL);
@@ -295,9 +300,9 @@ impl DiskStore {
         }
         // The last segment goes last, so that one reading serves all the shards that have asked by then.
         if let Some(segment) = self.read_back.awaited_segments.first() {
-            self.jobs.read_segment_back(*segment, false);
+            self.jobs.read_segment_back(*segment, false, self.read_back.throttle.clone());
         } else if std::mem::take(&mut self.read_back.awaits_log_end) {
-            self.jobs.read_segment_back(self.synced_segment, true);
+            self.jobs.read_segment_back(self.synced_segment, true, self.read_back.throttle.clone());
         }
     }
 
