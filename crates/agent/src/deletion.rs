@@ -13,7 +13,9 @@ const RETRY: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Send [`ebb_api::Request::MayDelete`]. It succeeds only on a yes.
-    Ask,
+    Ask {
+        is_reversible: bool,
+    },
     /// Rename the folder, within its file system. An agent that starts moves every such folder back.
     MoveAside,
     MoveBack,
@@ -40,7 +42,8 @@ enum State {
 impl Deletion {
     pub fn step(self) -> Step {
         match self.0 {
-            State::Asking | State::Aside => Step::Ask,
+            State::Asking => Step::Ask { is_reversible: Guard::DeletionIsConfirmed.holds() },
+            State::Aside => Step::Ask { is_reversible: false },
             State::Allowed => Step::MoveAside,
             State::Confirmed => Step::Discard,
             State::Refused => Step::MoveBack,

@@ -40,6 +40,9 @@ pub enum Request {
     MayDelete {
         host: String,
         volume: Uid,
+        /// A yes then lets the folder only be moved aside, so no replica is asked.
+        #[serde(default)]
+        is_reversible: bool,
     },
     /// From the front process, once it listens for a cluster. Each controller's machine has one, and the first wins:
     /// nothing changes unless the endpoint is still `replaces`.

@@ -301,11 +301,11 @@ impl World {
         let asked_at = deleting.asked_at.unwrap_or(now);
         let (is_spared, mut pause, mut succeeded) = (deleting.is_spared, self.env.latency(), true);
         match step {
-            Step::Ask => {
+            Step::Ask { is_reversible } => {
                 if std::mem::take(&mut self.host(id).drops_zone_in_deletion) {
                     self.freeze_a_zone();
                 }
-                let question = Request::MayDelete { host: id.to_string(), volume: uid };
+                let question = Request::MayDelete { host: id.to_string(), volume: uid, is_reversible };
                 let is_open = self.env.connects(Site::Agent(id), Site::Orchestrator)
                     && self.awaits_last_look(&question, asked_at);
                 self.agent(id).deletions.entry(uid).and_modify(|it| {

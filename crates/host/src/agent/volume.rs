@@ -181,8 +181,9 @@ pub(super) async fn delete(
     loop {
         let (step, folder) = (deletion.step(), folder.clone());
         let succeeded = match step {
-            Step::Ask => {
-                let question = Request::MayDelete { host: agent.settings.name.clone(), volume: uid };
+            Step::Ask { is_reversible } => {
+                let question =
+                    Request::MayDelete { host: agent.settings.name.clone(), volume: uid, is_reversible };
                 matches!(agent.client.request(question).await, Ok(Reply::MayDelete(true)))
             }
             Step::MoveAside => {

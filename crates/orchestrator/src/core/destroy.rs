@@ -53,9 +53,11 @@ struct Warrant(Volume);
 pub fn last_look(objects: &Objects, request: &Request) -> Option<(String, Evidence)> {
     match request {
         // This leaves the folder where it is.
-        Request::Destroy { cluster, .. } => Some((cluster.clone(), Evidence::Heartbeats)),
+        Request::Destroy { cluster, members, .. } => {
+            (!is_renewal(objects, cluster, members)).then(|| (cluster.clone(), Evidence::Heartbeats))
+        }
         // A zone that freezes, is cut off or loses power closes no connection, so its heartbeats are missed late.
-        Request::MayDelete { volume, .. } => {
+        Request::MayDelete { volume, is_reversible: false, .. } => {
             let gone = objects.tombstones.get(volume).filter(|gone| !gone.needs_proof)?;
             let evidence =
                 if Guard::WitnessesAnswer.holds() { Evidence::RollCall } else { Evidence::Heartbeats };
@@ -63,6 +65,11 @@ pub fn last_look(objects: &Objects, request: &Request) -> Option<(String, Eviden
         }
         _ => None,
     }
+}
+
+/// A new proof for tombstones changes nothing that lasts, and each folder still gets a last look of its own.
+fn is_renewal(objects: &Objects, cluster: &str, members: &BTreeSet<MemberId>) -> bool {
+    members.iter().all(|member| !objects.volumes.contains_key(&member_name(cluster, *member)))
 }
 
 impl Transaction<'_> {
@@ -122,7 +129,7 @@ impl Transaction<'_> {
             )));
         }
         let ticket_age =
-            if Guard::Ticket.holds() { self.check_ticket(ticket, proof, seen)? } else { Time::ZERO };
+            if Guard::Ticket.holds() { self.check_ticket(ticket, members, proof, seen)? } else { Time::ZERO };
         self.check_store_is_current(name)?;
         self.check_no_request_is_missed()?;
         self.check_witnesses(name, proof)?;
@@ -180,8 +187,14 @@ impl Transaction<'_> {
 
     /// An agent asks before it moves a folder aside, and again afterwards. So the folder left its place while the
     /// proof was fresh, however long the agent was paused, and every witness has answered since. No clock but this
-    /// process's is read.
-    pub(super) fn may_delete(&mut self, host: &str, volume: Uid, observed: &Observations) -> Result<bool> {
+    /// process's is read. Only the second question waits for the coordinators, who may be seconds behind.
+    pub(super) fn may_delete(
+        &mut self,
+        host: &str,
+        volume: Uid,
+        is_reversible: bool,
+        observed: &Observations,
+    ) -> Result<bool> {
         let Some(gone) = self.objects().tombstones.get(&volume).filter(|gone| gone.host == host).cloned()
         else {
             return Ok(false);
@@ -200,7 +213,11 @@ impl Transaction<'_> {
             let clearance =
                 issued.spent_on.as_ref().filter(|clearance| clearance.volumes.contains(&volume))?;
             let expiry = issued.at + lifetime + clearance.proof.grace;
-            Some((expiry, self.check_fresh(issued, lifetime, &clearance.proof, seen)))
+            let fresh = match is_reversible {
+                true => self.check_age(issued, lifetime, &clearance.proof),
+                false => self.check_fresh(issued, lifetime, &clearance.proof, seen),
+            };
+            Some((expiry, fresh))
         };
         let checks = Vec::from_iter(self.core.tickets.values().filter_map(check));
         let is_allowed = cluster.is_some_and(|cluster| !cluster.requests.hold_removals())
@@ -222,11 +239,30 @@ impl Transaction<'_> {
     }
 
     /// Returns the ticket's age.
-    fn check_ticket(&self, ticket: &Ticket, proof: &Proof, seen: Option<&Observation>) -> Result<Time> {
+    fn check_ticket(
+        &self,
+        ticket: &Ticket,
+        members: &BTreeSet<MemberId>,
+        proof: &Proof,
+        seen: Option<&Observation>,
+    ) -> Result<Time> {
         let is_unspent = |issued: &&IssuedTicket| issued.ticket == *ticket && issued.spent_on.is_none();
+        let lifetime = self.core.settings.ticket_lifetime;
         match self.core.tickets.get(&ticket.id).filter(is_unspent) {
-            Some(issued) => self.check_fresh(issued, self.core.settings.ticket_lifetime, proof, seen),
+            Some(issued) if is_renewal(self.objects(), &issued.cluster, members) => {
+                self.check_age(issued, lifetime, proof)
+            }
+            Some(issued) => self.check_fresh(issued, lifetime, proof, seen),
             None => Err(void("it was spent, has expired, or is from before a restart")),
+        }
+    }
+
+    fn check_age(&self, issued: &IssuedTicket, lifetime: Time, proof: &Proof) -> Result<Time> {
+        let (age, lifetime) = (self.now.monotonic.saturating_sub(issued.at), lifetime + proof.grace);
+        if age < lifetime {
+            Ok(age)
+        } else {
+            Err(void(&format!("it is {age:.1?} old, and lasts {lifetime:?}")))
         }
     }
 
@@ -237,10 +273,7 @@ impl Transaction<'_> {
         proof: &Proof,
         seen: Option<&Observation>,
     ) -> Result<Time> {
-        let (age, lifetime) = (self.now.monotonic.saturating_sub(issued.at), lifetime + proof.grace);
-        if age >= lifetime {
-            return Err(void(&format!("it is {age:.1?} old, and lasts {lifetime:?}")));
-        }
+        let age = self.check_age(issued, lifetime, proof)?;
         // The coordinators notice a lost zone seconds before its hosts count as silent here.
         let silent = || void(&format!("the coordinators of {} do not answer", issued.cluster));
         let views = seen.ok_or_else(silent)?.members.iter();

@@ -281,8 +281,8 @@ impl Transaction<'_> {
                 Some(Reply::Ticket(self.take_ticket(lease, &cluster, &members)?))
             }
             Request::Join(join) => self.join(join)?,
-            Request::MayDelete { host, volume } => {
-                Some(Reply::MayDelete(self.may_delete(&host, volume, observed)?))
+            Request::MayDelete { host, volume, is_reversible } => {
+                Some(Reply::MayDelete(self.may_delete(&host, volume, is_reversible, observed)?))
             }
             Request::Report(report) => self.report(report).map(|()| None)?,
             Request::GatewayStatus { host, ip, status } => {

@@ -268,7 +268,7 @@ fn a_folder_may_go_only_while_its_proof_is_fresh_and_a_new_proof_adds_no_record(
         let volume = story.objects().volumes["db-10"].metadata.uid;
         let may_delete = |story: &mut Story| {
             matches!(
-                story.send(Request::MayDelete { host: "e-1".into(), volume }),
+                story.send(Request::MayDelete { host: "e-1".into(), volume, is_reversible: false }),
                 Ok(Reply::MayDelete(true))
             )
         };
@@ -291,7 +291,7 @@ fn a_question_with_no_last_look_is_refused_and_costs_no_proof_that_is_still_fres
     let mut story = Story::with_verified_leaver();
     let volume = story.objects().volumes["db-10"].metadata.uid;
     let ask = |story: &mut Story| {
-        let reply = story.send(Request::MayDelete { host: "e-1".into(), volume });
+        let reply = story.send(Request::MayDelete { host: "e-1".into(), volume, is_reversible: false });
         (matches!(reply, Ok(Reply::MayDelete(true))), story.objects().tombstones[&volume].needs_proof)
     };
     let ticket = story.ticket(LEAVER);
@@ -306,6 +306,25 @@ fn a_question_with_no_last_look_is_refused_and_costs_no_proof_that_is_still_fres
 }
 
 #[test]
+fn a_folder_moves_aside_on_a_fresh_ticket_alone_and_goes_only_after_a_last_look() {
+    let mut story = Story::with_verified_leaver();
+    let volume = story.objects().volumes["db-10"].metadata.uid;
+    let ask = |story: &mut Story| {
+        [true, false].map(|is_reversible| {
+            let reply = story.send(Request::MayDelete { host: "e-1".into(), volume, is_reversible });
+            matches!(reply, Ok(Reply::MayDelete(true)))
+        })
+    };
+    let ticket = story.ticket(LEAVER);
+    assert_eq!(ask(&mut story), [false, false]);
+    story.destroy(ticket, proof(2)).unwrap();
+    story.observed.remove("db");
+    assert_eq!(ask(&mut story), [true, false]);
+    story.pass(3, &[]);
+    assert_eq!(ask(&mut story), [false, false]);
+}
+
+#[test]
 fn no_setting_lets_a_folder_go_on_an_older_proof() {
     let mut story = Story::with_verified_leaver();
     story.settings.ticket_lifetime = std::time::Duration::from_secs(3600);
@@ -314,7 +333,7 @@ fn no_setting_lets_a_folder_go_on_an_older_proof() {
     let volume = story.objects().volumes["db-10"].metadata.uid;
     let ticket = story.ticket(LEAVER);
     story.destroy(ticket, proof(2)).unwrap();
-    let ask = || Request::MayDelete { host: "e-1".into(), volume };
+    let ask = || Request::MayDelete { host: "e-1".into(), volume, is_reversible: false };
     assert!(matches!(story.send(ask()), Ok(Reply::MayDelete(true))));
     story.pass(3, &[]);
     assert!(matches!(story.send(ask()), Ok(Reply::MayDelete(false))));

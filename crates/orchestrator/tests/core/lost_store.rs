@@ -489,7 +489,11 @@ fn a_store_with_an_unsaved_destruction_deletes_no_folder_of_a_cluster_that_went_
     story.disk = with_the_grave;
     story.restart();
     rejoin_zone(&mut story, "a", &stale);
-    let question = Request::MayDelete { host: "a-1".into(), volume: disks.volumes["db-1"].metadata.uid };
+    let question = Request::MayDelete {
+        host: "a-1".into(),
+        volume: disks.volumes["db-1"].metadata.uid,
+        is_reversible: false,
+    };
     assert!(matches!(story.send(question), Ok(Reply::MayDelete(false))));
     ["b", "c", "d", "e", "a"].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
     assert!(story.cluster().requests.paused);

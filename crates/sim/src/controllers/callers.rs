@@ -126,9 +126,11 @@ impl Job {
             Task::Destroy(ticket, _) => {
                 Some(Request::Destroy { cluster, members, proof: proof(ticket.id), ticket })
             }
-            Task::MayDelete(ticket, _) => {
-                ticket.volumes.iter().next().map(|&volume| Request::MayDelete { host: host("e"), volume })
-            }
+            Task::MayDelete(ticket, _) => ticket.volumes.iter().next().map(|&volume| Request::MayDelete {
+                host: host("e"),
+                volume,
+                is_reversible: false,
+            }),
         };
         let observed = [(CLUSTER.into(), Observation::default())].into();
         let (reply, entries) = match request.map(|request| core.handle(request, &observed, now)) {
