@@ -106,3 +106,8 @@ and the build differs too, so a slowdown in the code isn't ruled out.
 - **Leavers that share their shards.** If all three replicas of a shard left together, only 40% of the shards would be read back, not 78%. That is a quarter of the quick disk's time, and a third at 250 MB/s. But a shrink frees whole hosts, so placement would have to
   align hosts across zones first. And only leavers could then be sources, which between machines would make their links the limit.
 - **A shorter tail between machines.** A copy is still one stream. On one machine the last 1% of the bytes took 0 to 2% of the time.
+
+## The question for separate machines
+
+One disk can't show whether the reading back hides behind a drain that links limit, what a survivor takes in now that copies are encrypted, or whether the last copies are held back by their windows or by their links.
+With capped disks on one machine, the data is read 1.16 times in a shrink. The smallest cluster with five zones, two leavers in each and several sources for each survivor has 25 members.

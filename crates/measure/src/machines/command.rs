@@ -50,6 +50,9 @@ pub struct Drain {
     pub bytes_moved: u64,
     pub bytes_left: u64,
     pub eta_seconds: Option<f64>,
+    /// These two came later.
+    pub bytes_to_read_back: Option<u64>,
+    pub pace_percent: Option<u8>,
 }
 
 impl Ebb {

@@ -83,6 +83,7 @@ pub fn of_shrink(shrink: &Resize) -> Vec<Figure> {
             "% of the time",
         )
         .at_most(5.0),
+        Figure::new("from the last byte to the end", shrink.seconds - reached(1.0), "s"),
         Figure::new("status, slowest", shrink.slowest_status_seconds, "s"),
         Figure::new("status, failed", shrink.failed_statuses.into(), "").at_most(0.0),
     ];
