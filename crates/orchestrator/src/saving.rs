@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use ebb_api::{Objects, RecordKey, Serial};
+use ebb_api::{Objects, RecordKey, Request, Serial};
 use ebb_protocol::COPIES;
 use tokio::time::{Instant, timeout};
 
@@ -23,6 +23,11 @@ const LOOK_AGAIN: Duration = Duration::from_millis(50);
 impl Service {
     /// Returns once a request outlives the store, or else with what to tell the person who made it.
     pub async fn await_saving(&self, serial: Option<Serial>) -> Result<(), String> {
+        // A new installation makes tokens for its first hosts, which will then save them.
+        let has_no_host = self.feed.read().objects.hosts.is_empty();
+        if has_no_host && self.writer.submit(Request::CheckRecords, Default::default()).await.is_ok() {
+            return Ok(());
+        }
         let unsaved = |why: String| format!("the request has taken effect, but is not saved: {why}");
         let serial = serial.ok_or_else(|| {
             unsaved(format!(

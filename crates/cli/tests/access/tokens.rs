@@ -241,3 +241,15 @@ fn tokens_and_revocations_outlast_an_old_or_lost_store() {
     fs::remove_file(store(&ebb)).unwrap();
     is_right_after_up();
 }
+
+#[test]
+fn a_new_installation_makes_tokens_before_it_has_a_host_and_its_first_hosts_save_them() {
+    let ebb = Ebb::up_with("none");
+    let first = laptop(&ebb, "ana --role admin");
+    ebb.ok("up --hosts a=1,b=1,c=1");
+    first.create("db", SMALL);
+    ebb.ok("down");
+    fs::remove_file(store(&ebb)).unwrap();
+    ebb.ok("up");
+    first.ok("endpoint db");
+}
