@@ -48,7 +48,7 @@ use election::Election;
 use leadership::Leadership;
 pub use log::{Integrity, LogError, LogPosition, Recovered};
 use log::{Promises, Record};
-pub use machine::{Home, Machine, Respondent};
+pub use machine::{Machine, Residence, Respondent};
 use membership::node_id;
 pub use membership::{Membership, NodeId, member_of, members_of};
 pub use message::PeerMessage;
@@ -179,8 +179,8 @@ impl<M: Machine> Quorum<M> {
             rejoin,
         };
         let is_alone = quorum.is_rejoining() && quorum.membership().is_sole(quorum.node_id());
-        let homes = if is_alone { quorum.last_machine().homes() } else { BTreeMap::new() };
-        quorum.rejoin = quorum.rejoin.map(|rejoin| rejoin.with_homes(homes));
+        let residences = if is_alone { quorum.last_machine().residences() } else { BTreeMap::new() };
+        quorum.rejoin = quorum.rejoin.map(|rejoin| rejoin.with_residences(residences));
         Ok(quorum)
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Where a member is, and the disk on which it last registered.
-pub struct Home {
+pub struct Residence {
     pub zone: String,
     pub disk: Option<DiskId>,
 }
@@ -46,11 +46,11 @@ pub trait Machine: Default {
     fn members(&self) -> BTreeSet<MemberId>;
 
     /// Only for a group whose voters span three zones once there is more than one.
-    fn homes(&self) -> BTreeMap<MemberId, Home> {
+    fn residences(&self) -> BTreeMap<MemberId, Residence> {
         BTreeMap::new()
     }
 
-    /// Whether to go on from this state, which may lack the last commits. Everyone in [`Self::homes`] was asked.
+    /// Whether to go on from this state, which may lack the last commits. Everyone in [`Self::residences`] was asked.
     fn may_restart_unaided(&self, _respondents: &BTreeMap<MemberId, Respondent>) -> bool {
         false
     }

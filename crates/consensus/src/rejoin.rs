@@ -33,7 +33,7 @@ use ebb_protocol::{MemberId, Time};
 use crate::log::{Integrity, LogPosition};
 use crate::membership::{Membership, NodeId, member_of, members_of};
 use crate::message::{LogSummary, Question};
-use crate::{Home, Machine};
+use crate::{Machine, Residence};
 
 const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
 const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
@@ -63,7 +63,7 @@ pub(crate) struct Rejoin {
     /// Some member has shown that the quorum once had more than one voter.
     has_grown: bool,
     /// As a sole voter's own log has them.
-    homes: BTreeMap<MemberId, Home>,
+    residences: BTreeMap<MemberId, Residence>,
 }
 
 impl Rejoin {
@@ -85,12 +85,12 @@ impl Rejoin {
             integrity: own.integrity,
             named_voters: members_of(proposed_voters),
             has_grown: false,
-            homes: BTreeMap::new(),
+            residences: BTreeMap::new(),
         }
     }
 
-    pub fn with_homes(self, homes: BTreeMap<MemberId, Home>) -> Self {
-        Self { homes, ..self }
+    pub fn with_residences(self, residences: BTreeMap<MemberId, Residence>) -> Self {
+        Self { residences, ..self }
     }
 
     pub fn floor(&self) -> Option<LogPosition> {
@@ -288,13 +288,14 @@ impl Rejoin {
     /// Whether nothing speaks of another voter, and only one zone has members that may have been one.
     fn has_called_no_one(&self) -> bool {
         let is_untouched = |member: &MemberId| {
-            let registered = self.homes.get(member).and_then(|home| home.disk);
+            let registered = self.residences.get(member).and_then(|it| it.disk);
             self.replies
                 .get(member)
                 .is_some_and(|summary| summary.disk.is_some() && summary.disk == registered)
         };
         let others = self.whom_to_ask().into_iter().filter(|member| !is_untouched(member));
-        let zones: Option<BTreeSet<_>> = others.map(|member| Some(&self.homes.get(&member)?.zone)).collect();
+        let zones: Option<BTreeSet<_>> =
+            others.map(|member| Some(&self.residences.get(&member)?.zone)).collect();
         zones.is_some_and(|zones| zones.len() <= 1)
             && self.replies.values().all(LogSummary::is_empty)
             && self.named_voters.iter().all(|voter| *voter == member_of(self.node))

@@ -55,7 +55,7 @@ impl<M: Machine> Survey<M> {
 
     /// Besides the voters.
     fn whom_to_ask(&self) -> impl Iterator<Item = MemberId> {
-        self.candidacy.iter().flat_map(|it| &it.machine).flat_map(|machine| machine.homes().into_keys())
+        self.candidacy.iter().flat_map(|it| &it.machine).flat_map(|machine| machine.residences().into_keys())
     }
 }
 

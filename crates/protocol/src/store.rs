@@ -144,7 +144,7 @@ pub struct Layer {
 }
 
 /// How far [`Store::salvage`] has got.
-pub enum Salvage<Copy> {
+pub enum SalvageProgress<Copy> {
     Writing,
     /// It waits for [`Store::fill_hole`].
     Needs(Place),
@@ -263,7 +263,7 @@ pub trait Store {
     ) -> Result<Option<RowPage>, ReadError>;
     /// Starts or goes on with a mend of the whole committed tree that leaves the replica as it is. The result is a copy
     /// at `position`. A commit starts it again, and [`Self::mend`] calls it off.
-    fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<Self::Copy>;
+    fn salvage(&mut self, shard: ShardId, position: Position) -> SalvageProgress<Self::Copy>;
 
     /// While held, the files that a replica has now, or later offers in a copy, aren't merged away.
     fn hold_files(&mut self, shard: ShardId, hold: bool);

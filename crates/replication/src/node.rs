@@ -30,7 +30,7 @@ use crate::routing::Routing;
 use crate::salvage::Salvage;
 use crate::sending::Verdict;
 use crate::shard::Shard;
-use crate::split::{self, Fence};
+use crate::split::{self, SplitFilter};
 use crate::timing;
 
 /// The most that the time between two ticks counts against a peer. The rest is this process's own pause or overload.
@@ -43,7 +43,7 @@ const NO_MAP: &str = "this member has not heard from the coordinators yet";
 pub struct Node<S, O: Operation> {
     local: Local<S, O::Reply>,
     shards: Shards<O>,
-    fence: Fence,
+    split_filter: SplitFilter,
     /// Requests that came before the first map.
     unrouted: VecDeque<Request<O>>,
     requests: u64,
@@ -107,7 +107,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         Self {
             local: Local::new(me, boot, store, now),
             shards,
-            fence: Fence::default(),
+            split_filter: SplitFilter::default(),
             unrouted: VecDeque::new(),
             requests: 0,
             rows_to_sweep: 0,
@@ -239,7 +239,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         if message.epoch < self.local.routing.lineage() {
             return;
         }
-        let admitted = self.fence.admit(&self.local.store, (from, boot), message);
+        let admitted = self.split_filter.admit(&self.local.store, (from, boot), message);
         let Some(Message { shard, epoch, body, .. }) = admitted else { return };
         let term = Term { shard, epoch };
         match body {
@@ -426,7 +426,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.with_lease(|lease, now| lease.follow_map(now, weights, update.gatherer));
         std::mem::take(&mut self.unrouted).into_iter().for_each(|request| self.route(request));
         if has_split {
-            self.fence.take_early().for_each(|(from, boot, seal)| self.receive(from, boot, seal));
+            self.split_filter.take_early().for_each(|(from, boot, seal)| self.receive(from, boot, seal));
         }
     }
 

@@ -82,10 +82,10 @@ impl Salvage {
         }
         loop {
             let from = match local.store.salvage(shard, Position { epoch, index: last.index + 1 }) {
-                store::Salvage::Writing => return false,
-                store::Salvage::Needs(from) => from,
-                store::Salvage::Impossible => return true,
-                store::Salvage::Ready(copy) => {
+                store::SalvageProgress::Writing => return false,
+                store::SalvageProgress::Needs(from) => from,
+                store::SalvageProgress::Impossible => return true,
+                store::SalvageProgress::Ready(copy) => {
                     if local.store.set_aside(shard) {
                         local.store.install(shard, copy);
                         self.receipts = self.slots().into_iter().map(receipts::restart).collect();

@@ -39,12 +39,12 @@ pub(crate) fn depth(store: &impl Store, shard: ShardId) -> Option<Depth> {
 
 /// Keeps out messages that are about other slots than this member's shard of that id has.
 #[derive(Default)]
-pub(crate) struct Fence {
+pub(crate) struct SplitFilter {
     /// A seal often overtakes the map that tells of the split. Waiting for its resend would stall the shard.
     early_seals: BTreeMap<ShardId, (MemberId, BootId, Message)>,
 }
 
-impl Fence {
+impl SplitFilter {
     pub fn admit(
         &mut self,
         store: &impl Store,

@@ -19,7 +19,8 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
-    KeyPage, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
+    KeyPage, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, SalvageProgress, Store,
+    SyncId,
 };
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -562,11 +563,11 @@ impl Store for MemoryStore {
         }))
     }
 
-    fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<MemoryCopy> {
+    fn salvage(&mut self, shard: ShardId, position: Position) -> SalvageProgress<MemoryCopy> {
         let salvage = self.salvages.entry(shard).or_insert_with(|| self.visible.replicas[&shard].clone());
         match salvage.holes.first() {
-            Some(place) => Salvage::Needs(place),
-            None => Salvage::Ready(salvage.copy(position, self.durable.id)),
+            Some(place) => SalvageProgress::Needs(place),
+            None => SalvageProgress::Ready(salvage.copy(position, self.durable.id)),
         }
     }
 

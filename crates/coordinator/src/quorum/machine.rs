@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_consensus::{Home, Machine, Respondent};
+use ebb_consensus::{Machine, Residence, Respondent};
 use ebb_director::{ClusterMap, Command, Outcome};
 use ebb_protocol::{Lineage, MemberId};
 
@@ -38,8 +38,8 @@ impl Machine for Map {
         self.0.active_members().collect()
     }
 
-    fn homes(&self) -> BTreeMap<MemberId, Home> {
-        self.0.disks().map(|(spec, disk)| (spec.id, Home { zone: spec.zone.clone(), disk })).collect()
+    fn residences(&self) -> BTreeMap<MemberId, Residence> {
+        self.0.disks().map(|(spec, disk)| (spec.id, Residence { zone: spec.zone.clone(), disk })).collect()
     }
 
     fn may_restart_unaided(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {

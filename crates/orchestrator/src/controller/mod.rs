@@ -26,7 +26,7 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     Settings,
     issuer::Issuer,
-    replica::{Amendment, Call, Replica, Rows, Salvage, name_of, not_leader},
+    replica::{Amendment, Call, Replica, Rows, SetAsideLog, name_of, not_leader},
     store::{self, Store},
 };
 
@@ -206,19 +206,19 @@ impl Controller {
         }
         self.until(|standing| standing.log != ControllerLog::default()).await;
         let log = self.standing().log;
-        Ok(ControllerLog { last: log.last.or(self.salvage()?.map(|it| it.last)), ..log })
+        Ok(ControllerLog { last: log.last.or(self.best_set_aside()?.map(|it| it.last)), ..log })
     }
 
     /// The best log that it has set aside, if it has none now. The lineage that it gave way to may have been lost
     /// before it gave this controller another.
-    fn salvage(&self) -> Result<Option<Salvage>> {
+    fn best_set_aside(&self) -> Result<Option<SetAsideLog>> {
         if self.standing().log.last.is_some() {
             return Ok(None);
         }
         let read = || -> anyhow::Result<_> {
             let mut logs = Vec::new();
             for found in Disk::read_set_aside(&self.home.raft_log())? {
-                logs.extend(Replica::salvage(self.place, found)?);
+                logs.extend(Replica::read_set_aside(self.place, found)?);
             }
             Ok(logs.into_iter().max_by_key(|log| log.last))
         };
@@ -302,7 +302,7 @@ impl Controller {
         }
         let store = self.home.store_file();
         let failed = |error: anyhow::Error| Error::failed(format!("{error:#}"));
-        let spare = match self.salvage()? {
+        let spare = match self.best_set_aside()? {
             Some(log) => log.rows,
             None if store.exists() => Store::open(&store).map_err(failed)?.1,
             None => Rows::new(),

@@ -106,7 +106,7 @@ pub fn not_leader() -> Error {
     Error::new(ErrorKind::NotLeader, "this controller doesn't lead")
 }
 
-pub struct Salvage {
+pub struct SetAsideLog {
     /// As in [`ControllerLog`].
     pub last: (Lineage, u64, u64),
     pub rows: Rows,
@@ -162,11 +162,11 @@ impl Replica {
     }
 
     /// The last position and the rows of a log that was set aside, with its uncommitted entries, as a recovery takes it.
-    pub fn salvage(place: ControllerPlace, found: Recovered) -> Result<Option<Salvage>, LogError> {
+    pub fn read_set_aside(place: ControllerPlace, found: Recovered) -> Result<Option<SetAsideLog>, LogError> {
         let mut replica = Self::new(Time::ZERO, place, 0, 0, found, &[])?;
         let (last, mut rows) = (replica.log().last, Rows::new());
         replica.quorum.restart_by_force(Time::ZERO, 0, |state, _| rows = std::mem::take(&mut state.rows));
-        Ok(last.map(|last| Salvage { last, rows }))
+        Ok(last.map(|last| SetAsideLog { last, rows }))
     }
 
     /// Only for the lone controller that stored these rows, when a second is added.

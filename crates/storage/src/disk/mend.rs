@@ -13,7 +13,7 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::log::Position;
-use ebb_protocol::store::{Layer, Place, RowPage, Salvage, Store};
+use ebb_protocol::store::{Layer, Place, RowPage, SalvageProgress, Store};
 
 use super::jobs::{Report, Reporter, Subject};
 use super::layers;
@@ -91,20 +91,24 @@ impl DiskStore {
         self.wanted_by_mend(shard)
     }
 
-    pub(super) fn go_on_salvaging(&mut self, shard: ShardId, position: Position) -> Salvage<DiskCopy> {
+    pub(super) fn go_on_salvaging(
+        &mut self,
+        shard: ShardId,
+        position: Position,
+    ) -> SalvageProgress<DiskCopy> {
         let checksum = self.replica(shard).tree.applied_checksum;
         let clock = self.replicas[&shard].tree.clock.clone();
         let applied = self.replicas[&shard].tree.applied;
         let Some(mend) = self.mend_of(shard).filter(|mend| mend.is_salvage && mend.flushed == applied) else {
             self.mends.remove(&shard);
             if !self.has_room_to_mend(shard) {
-                return Salvage::Impossible;
+                return SalvageProgress::Impossible;
             }
             self.start_mend(shard, true);
-            return Salvage::Writing;
+            return SalvageProgress::Writing;
         };
         let Some(result) = mend.result.take() else {
-            return self.wanted_by_mend(shard).map_or(Salvage::Writing, Salvage::Needs);
+            return self.wanted_by_mend(shard).map_or(SalvageProgress::Writing, SalvageProgress::Needs);
         };
         self.mends.remove(&shard);
         let copy = |run| DiskCopy {
@@ -115,7 +119,7 @@ impl DiskStore {
             runs: Vec::from_iter(run),
             bad_tables: Vec::new(),
         };
-        result.map(copy).map_or(Salvage::Impossible, Salvage::Ready)
+        result.map(copy).map_or(SalvageProgress::Impossible, SalvageProgress::Ready)
     }
 
     fn has_room_to_mend(&self, shard: ShardId) -> bool {

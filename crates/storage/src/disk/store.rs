@@ -13,8 +13,8 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
-    KeyPage, Layer, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, Salvage, Store,
-    SyncId,
+    KeyPage, Layer, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, SalvageProgress,
+    Store, SyncId,
 };
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -240,7 +240,7 @@ impl Store for DiskStore {
         self.read_in_hole(shard, from, max_bytes)
     }
 
-    fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<DiskCopy> {
+    fn salvage(&mut self, shard: ShardId, position: Position) -> SalvageProgress<DiskCopy> {
         self.go_on_salvaging(shard, position)
     }
 

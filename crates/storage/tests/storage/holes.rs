@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::slot_of;
-use ebb_protocol::store::{Place, Ranks, Salvage, Store, end_rank};
+use ebb_protocol::store::{Place, Ranks, SalvageProgress, Store, end_rank};
 use ebb_storage::{DiskStore, Limits};
 
 use crate::support::{EXCLUSION, Home, Running, SHARD, TINY, at, copy, end_of_rows, noise, put, spoil_table};
@@ -336,15 +336,15 @@ fn salvage(running: &mut Running) {
     let position = at(2, running.store.state(SHARD).committed + 1);
     loop {
         match running.store.salvage(SHARD, position) {
-            Salvage::Needs(from) => {
+            SalvageProgress::Needs(from) => {
                 let page = running.store.rows_in_hole(SHARD, &from, 1).unwrap().unwrap();
                 let end = page.next.as_ref().map_or(running.store.sharding().ranks(SHARD).end, end_rank);
                 assert!(shown.cover(&(from.0..end)), "{from:?} to {end} isn't in {shown:?}");
                 running.store.fill_hole(SHARD, page);
             }
-            Salvage::Writing => drop(running.store.maintain()),
-            Salvage::Ready(copy) => break running.store.install(SHARD, copy),
-            Salvage::Impossible => panic!("the disk has room"),
+            SalvageProgress::Writing => drop(running.store.maintain()),
+            SalvageProgress::Ready(copy) => break running.store.install(SHARD, copy),
+            SalvageProgress::Impossible => panic!("the disk has room"),
         }
     }
     running.sync();
