@@ -20,6 +20,10 @@ fn orders_per_shard(members: usize, shard_bytes: u64) -> [u64; 2] {
         ([30, 25, 20, 15, 10].map(|percent| members * percent / 100), default_shard_count(members));
     let mut cluster = Cluster::new(&zones, shards, shard_bytes);
     let leavers = cluster.pick(&zones.map(|count| count * 2 / 5));
+    if members > 400 {
+        // Its last broadcast is still to come.
+        measure(&mut cluster, "creation", |cluster| cluster.run_for(seconds(5)));
+    }
     let idle = measure(&mut cluster, "idle", |cluster| cluster.run_for(seconds(5)));
     assert_eq!((idle.commands, idle.orders), (0, 0));
     measure(&mut cluster, "observe", |cluster| drop(cluster.observe()));
