@@ -135,8 +135,9 @@ pub enum Query {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Filter {
     All,
-    /// For an agent: its host; the pods, volumes, tombstones and `verified` records on it; and every cluster, secret
-    /// and address. Of a cluster's state, `configs` is left out.
+    /// For an agent: its host; the pods, volumes, tombstones and `verified` records on it; and the clusters that it has a
+    /// folder or a gateway of, with their secrets and addresses but little of their state. Of other clusters, only the
+    /// id and whether they are stopped are current.
     Host(String),
     /// For the endpoint: every cluster (trimmed likewise), secret and address.
     Endpoints,

@@ -16,7 +16,7 @@ type LogAnswer = std::result::Result<LogChunk, String>;
 #[derive(Default)]
 pub struct Relay {
     /// For each host that has joined, the version up to which its deleted pods are dead.
-    applied: watch::Sender<BTreeMap<String, u64>>,
+    applied: Mutex<BTreeMap<String, watch::Sender<Option<u64>>>>,
     /// And how far it has saved the record of requests.
     pub saved: watch::Sender<BTreeMap<String, Serial>>,
     /// How many reports each host has sent.
@@ -30,7 +30,10 @@ impl Relay {
     pub fn note_progress(&self, host: String, version: u64, saved: Serial) {
         self.saved.send_if_modified(|hosts| hosts.insert(host.clone(), saved) != Some(saved));
         self.reports.send_modify(|reports| *reports.entry(host.clone()).or_default() += 1);
-        self.applied.send_if_modified(|applied| applied.insert(host, version) != Some(version));
+        self.applied()
+            .entry(host)
+            .or_default()
+            .send_if_modified(|applied| applied.replace(version) != Some(version));
     }
 
     /// Waits for two more reports, since one may have been on its way when the agent died.
@@ -49,13 +52,16 @@ impl Relay {
     }
 
     pub fn has_joined(&self, host: &str) -> bool {
-        self.applied.borrow().contains_key(host)
+        self.applied().get(host).is_some_and(|applied| applied.borrow().is_some())
     }
 
     pub async fn until_applied(&self, host: &str, version: u64) {
-        let reached =
-            |applied: &BTreeMap<String, u64>| applied.get(host).is_some_and(|&applied| applied >= version);
-        let _ = self.applied.subscribe().wait_for(reached).await;
+        let mut applied = self.applied().entry(host.into()).or_default().subscribe();
+        let _ = applied.wait_for(|applied| *applied >= Some(version)).await;
+    }
+
+    fn applied(&self) -> std::sync::MutexGuard<'_, BTreeMap<String, watch::Sender<Option<u64>>>> {
+        self.applied.lock().expect("a panic ends the process")
     }
 
     pub async fn ask_log(&self, host: &str, pod: &str, from: LogPosition) -> Result<LogChunk> {

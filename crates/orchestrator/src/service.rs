@@ -265,19 +265,13 @@ impl Service {
             .await;
     }
 
-    pub async fn changes(&self, filter: &Filter, mut after: Cursor, wait: bool) -> Result<Delta> {
+    pub async fn changes(&self, filter: &Filter, after: Cursor, wait: bool) -> Result<Delta> {
         if let Filter::Host(host) = filter
             && !self.relay.has_joined(host)
         {
             return Err(not_joined(host));
         }
-        let news = self.feed.until(|view| {
-            let delta = view.delta(filter, after);
-            after = delta.cursor;
-            (!wait || delta.reset || !delta.changes.is_empty()).then_some(delta)
-        });
-        let news = timeout(LONG_POLL, news).await;
-        Ok(news.unwrap_or(Delta { cursor: after, reset: false, changes: Vec::new(), now: self.feed.now() }))
+        Ok(self.feed.next_delta(filter, after, if wait { LONG_POLL } else { Duration::ZERO }).await)
     }
 
     pub async fn status(&self, name: &str) -> Result<Status> {

@@ -129,6 +129,38 @@ async fn an_agent_sees_its_own_pods_and_the_addresses_of_all() {
 }
 
 #[tokio::test]
+async fn a_host_follows_a_cluster_only_once_it_has_a_volume_or_a_gateway_of_it() {
+    let Running { client, folder: _folder, .. } = Running::with_pods().await;
+    client.join(Join::new("e2", "e")).await.unwrap();
+    let mut watch = client.watch(Filter::Host("e2".into()));
+    watch.refresh().await.unwrap();
+    let uid = client.objects().await.unwrap().pods["db-1"].metadata.uid;
+    let move_to = async |port| {
+        let status = PodStatus { address: Some(([127, 0, 0, 1], port).into()), ..Default::default() };
+        let pods = vec![PodReport { name: "db-1".into(), uid, status }];
+        client.report(Report { host: "a".into(), pods, ..Default::default() }).await.unwrap();
+        while client.objects().await.unwrap().volumes["db-1"].address.is_none_or(|it| it.port() != port) {}
+    };
+    move_to(7).await;
+    assert!(watch.refresh().await.unwrap().clusters.is_empty());
+    let Objects { clusters, secrets, addresses, .. } = watch.objects();
+    assert!(clusters.contains_key("db") && secrets.is_empty() && addresses.is_empty());
+
+    let status = GatewayStatus { clients: [("db".into(), 0)].into(), ..Default::default() };
+    let ip = watch.objects().hosts["e2"].ip;
+    client.request(Request::GatewayStatus { host: "e2".into(), ip, status }).await.unwrap();
+    for port in [7, 8] {
+        move_to(port).await;
+        let mut anew = client.watch(Filter::Host("e2".into()));
+        tokio::try_join!(watch.refresh(), anew.refresh()).unwrap();
+        for objects in [watch.objects(), anew.objects()] {
+            assert!(objects.secrets.contains_key("db"));
+            assert_eq!(objects.directory("db").members[&MemberId(1)].port(), port);
+        }
+    }
+}
+
+#[tokio::test]
 async fn deleting_a_pod_returns_only_once_its_agent_has_killed_it() {
     let Running { client, folder: _folder, .. } = Running::with_pods().await;
     let mut watch = client.watch(Filter::Host("b".into()));
