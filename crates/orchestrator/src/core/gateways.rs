@@ -34,7 +34,8 @@ impl Transaction<'_> {
     pub(super) fn review_seals(&mut self) {
         let now = self.now.wall;
         let is_asked = |host: &Host| host.is_leaving() || host.in_maintenance(now);
-        let concerned = self.objects().hosts.values().filter(|it| is_asked(it) || it.gateway.seal.is_some());
+        let concerned =
+            self.hosts_concerned().into_iter().filter(|it| is_asked(it) || it.gateway.seal.is_some());
         let mut changes = Vec::new();
         for host in concerned {
             let boot = host.gateway.boot();

@@ -231,6 +231,7 @@ impl Core {
         let mut transaction = Transaction::begin(self, now);
         transaction.is_request = matches!(request, Request::User { .. } | Request::AdvanceRollouts);
         transaction.concerns_keepers = matches!(request, Request::User { .. } | Request::Join(_));
+        transaction.is_report = matches!(request, Request::Report(_) | Request::GatewayStatus { .. });
         let mut reply = transaction.dispatch(request, observed)?;
         let entries = transaction.finish(keep);
         if let Some(Reply::Outcome(outcome)) = &mut reply {

@@ -27,7 +27,7 @@ impl Transaction<'_> {
     /// In the store, since a leader that takes over has no other way to know what this one still waited for.
     pub(super) fn note_unheard_hosts(&mut self) {
         let has_changed = |host: &&Host| host.unheard != self.may_know_more(host);
-        for host in Vec::from_iter(self.objects().hosts.values().filter(has_changed).cloned()) {
+        for host in Vec::from_iter(self.hosts_concerned().into_iter().filter(has_changed).cloned()) {
             self.put_host(Host { unheard: !host.unheard, ..host });
         }
     }

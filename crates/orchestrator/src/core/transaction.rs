@@ -17,8 +17,10 @@ pub(super) struct Transaction<'a> {
     pub now: Now,
     /// It carries out what a person has asked for.
     pub is_request: bool,
-    /// Most transactions are heartbeats, which needn't look at every host and volume.
+    /// Choosing them takes a look at every host and volume.
     pub concerns_keepers: bool,
+    /// It is a host's word about itself. What follows for the others can wait for the next tick.
+    pub is_report: bool,
     entries: Vec<Entry>,
     undo: Vec<Change>,
     events: u64,
@@ -36,12 +38,23 @@ struct Savepoint {
 impl<'a> Transaction<'a> {
     pub fn begin(core: &'a mut Core, now: Now) -> Self {
         let (is_request, concerns_keepers, entries, undo, events, failed) = Default::default();
-        Transaction { core, now, is_request, concerns_keepers, entries, undo, events, failed }
+        Transaction {
+            core,
+            now,
+            is_request,
+            concerns_keepers,
+            is_report: false,
+            entries,
+            undo,
+            events,
+            failed,
+        }
     }
 
     /// Commits, or for a dry run undoes everything.
     pub fn finish(mut self, keep: bool) -> Vec<Entry> {
-        if !keep {
+        let is_heartbeat = self.is_report && !self.concerns_keepers && self.entries.is_empty();
+        if !keep || is_heartbeat {
             return Vec::new();
         }
         self.record_changes_from(0, self.is_request);
@@ -67,6 +80,16 @@ impl<'a> Transaction<'a> {
         }
         entries.iter().for_each(|entry| self.core.absorb(entry));
         entries
+    }
+
+    /// The hosts for which something may follow from this transaction.
+    pub fn hosts_concerned(&self) -> Vec<&Host> {
+        if !self.is_report || self.concerns_keepers {
+            return self.objects().hosts.values().collect();
+        }
+        let changed =
+            self.undo.iter().filter_map(|it| if let Change::Host(name, _) = it { Some(name) } else { None });
+        BTreeSet::from_iter(changed).into_iter().filter_map(|name| self.objects().hosts.get(name)).collect()
     }
 
     fn record_changes_from(&mut self, first: usize, is_request: bool) {
