@@ -19,6 +19,7 @@ pub mod wire;
 
 #[cfg(test)]
 ebb_pins::pin! {
-    postcard: wire::Forward<ebb_resp::Request>, wire::Answer, server::view::Question, server::view::News;
+    postcard: wire::Forward<ebb_resp::Request>, wire::Answer, server::view::Question,
+        server::view::News<server::view::ViewChanges>;
     json: connection::Snapshot;
 }

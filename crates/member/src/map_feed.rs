@@ -101,12 +101,13 @@ pub async fn watch_gateway(member: Rc<Member>) {
 
 pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(), NetError> {
     let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
-    let mut changed = member.map_feed.changed.subscribe();
+    let (mut changed, mut sent) = (member.map_feed.changed.subscribe(), View::default());
     changed.mark_changed();
     loop {
         match timeout(ABANDONED_AFTER, reader.next()).await.map_err(|_| NetError::TimedOut)?? {
             Question::Map => {
                 let view = timeout(LONGEST_POLL, changed.changed()).await.ok().and_then(|_| view(member));
+                let view = view.map(|view| sent.advance_to(view));
                 let lineage = member.node.borrow().routing().lineage();
                 // A lineage's maps are numbered above it.
                 let is_cut_off = member.map_feed.version.get() < lineage

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, timeout};
 
 use super::contacts::{Contacts, Line};
-use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, Welcome};
+use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, View, Welcome};
 use super::{Role, probe};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
@@ -31,9 +31,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A member is also sidelined for a moment after a hiccup, which is no reason to move clients.
 const SLOW_FOR: Duration = Duration::from_secs(5);
 const ASKED_AT_ONCE: usize = 8;
-/// Views come whole, so a large cluster's come less often.
-const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(100);
-const VIEW_GAP_PER_SHARD: Duration = Duration::from_micros(10);
+/// A gateway goes through every member at each change, so a large cluster's are asked for less often.
+const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(50);
 
 pub async fn run(contacts: Arc<Contacts>) {
     let follower = Follower { contacts: &contacts, latest: Mutex::default() };
@@ -42,6 +41,8 @@ pub async fn run(contacts: Arc<Contacts>) {
 
 struct Source {
     line: Line,
+    /// As it has told it.
+    view: View,
     is_cut_off: bool,
 }
 
@@ -78,13 +79,10 @@ impl Follower<'_> {
     async fn follow(&self, source: &mut Source) -> Option<()> {
         loop {
             let poll = timeout(LONGEST_POLL + SOURCE_GRACE, source.line.ask(&Question::Map));
-            let news = poll.await.ok()?.ok()?;
+            let news = source.view.follow(poll.await.ok()?.ok()?);
             let news = self.latest().take_in(news);
             let was_cut_off = std::mem::replace(&mut source.is_cut_off, news.is_cut_off);
-            let gap = news.view.as_ref().map(|view| {
-                VIEW_GAP_PER_MEMBER * view.members.len() as u32
-                    + VIEW_GAP_PER_SHARD * view.primaries.len() as u32
-            });
+            let gap = news.view.as_ref().map(|view| VIEW_GAP_PER_MEMBER * view.members.len() as u32);
             if gap.is_some() || was_cut_off != source.is_cut_off {
                 self.pass_on(news);
             }
@@ -121,22 +119,23 @@ impl Follower<'_> {
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
             loop {
                 tokio::select! {
-                    Some(attempt) = attempts.next() => {
-                        if let Some((line, news)) = attempt {
-                            let news = self.latest().take_in(news);
-                            let source = Source { line, is_cut_off: news.is_cut_off };
-                            self.pass_on(news);
-                            if !(needs_coordinators && source.is_cut_off) {
-                                return source;
-                            }
-                        }
-                    }
-                    Ok(()) = members.changed(), if pause > 4 * FIRST_PAUSE => {
-                        (untried, pause) = (Vec::new(), FIRST_PAUSE);
-                        break;
-                    }
-                    () = &mut next => break,
-                }
+                                    Some(attempt) = attempts.next() => {
+                                        if let Some((line, news)) = attempt {
+                let view = news.view.clone().unwrap_or_default();
+                                            let news = self.latest().take_in(news);
+                                            let source = Source { line, view, is_cut_off: news.is_cut_off };
+                                            self.pass_on(news);
+                                            if !(needs_coordinators && source.is_cut_off) {
+                                                return source;
+                                            }
+                                        }
+                                    }
+                                    Ok(()) = members.changed(), if pause > 4 * FIRST_PAUSE => {
+                                        (untried, pause) = (Vec::new(), FIRST_PAUSE);
+                                        break;
+                                    }
+                                    () = &mut next => break,
+                                }
             }
         }
     }
@@ -162,7 +161,7 @@ impl Follower<'_> {
         if !self.contacts.members.borrow().local.contains(&member) {
             self.contacts.sightings.note_member_of_another_host();
         }
-        Some((line, news))
+        Some((line, View::default().follow(news)))
     }
 }
 

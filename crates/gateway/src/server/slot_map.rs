@@ -101,9 +101,15 @@ impl SlotMap {
     pub fn update(&mut self, outlook: &Outlook) -> bool {
         let Outlook { ref view, ref unfit, is_ready, is_leaving, .. } = *outlook;
         let has_new_primary = self.primaries != view.primaries;
+        let has_same_gateways = (&self.unfit, self.is_leaving, self.ranking.endpoint)
+            == (unfit, is_leaving, outlook.endpoint)
+            && self.members.values().eq(&view.members);
         (self.version, self.sharding) = (view.version, view.sharding);
         (self.is_ready, self.is_leaving) = (is_ready, is_leaving);
         self.primaries.clone_from(&view.primaries);
+        if has_same_gateways {
+            return has_new_primary;
+        }
         self.unfit.clone_from(unfit);
         self.with_side_ports.clone_from(&outlook.with_side_ports);
         self.members = view.members.iter().map(|member| (member.id, *member)).collect();

@@ -1,6 +1,6 @@
 //! What a gateway and a member say on [`Channel::Map`](ebb_net::Channel::Map). Each question gets one answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
-    /// Answered by [`News`], once the member has any that this connection hasn't been sent.
+    /// Answered by [`News`] of [`ViewChanges`], once the member has any that this connection hasn't been sent.
     Map,
     /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered by [`Welcome`].
     CheckIn { address: GatewayAddress, metrics: GatewayMetrics, is_leaving: bool },
@@ -55,13 +55,13 @@ impl std::iter::Sum for KeyCount {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct News {
+pub struct News<V = View> {
     /// The highest that the member has heard of.
     pub lineage: Lineage,
     /// The member hears nothing from the coordinators.
     pub is_cut_off: bool,
     /// `None` if nothing has changed, or the member has no map yet.
-    pub view: Option<View>,
+    pub view: Option<V>,
 }
 
 /// What a gateway knows of a cluster, and each of its event loops copies.
@@ -147,10 +147,8 @@ impl Latest {
         }
         if let Some(view) = &mut news.view {
             // A member that has just started knows of no gateway, which is no news of them.
-            let known =
-                BTreeMap::from_iter(self.view.members.iter().map(|member| (member.id, member.gateway)));
             for member in view.members.iter_mut().filter(|member| member.gateway == Presence::Unknown) {
-                member.gateway = known.get(&member.id).copied().unwrap_or(Presence::Unknown);
+                member.gateway = self.view.member(member.id).map_or(Presence::Unknown, |known| known.gateway);
             }
             self.view.clone_from(view);
         }
@@ -165,10 +163,63 @@ pub struct View {
     pub sharding: Sharding,
     /// By the shards' ids.
     pub primaries: Vec<Option<MemberId>>,
+    /// In the order of their ids.
     pub members: Vec<MemberView>,
 }
 
+/// How a view differs from the one before it on a connection. The first is told from an empty one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewChanges {
+    version: u64,
+    sharding: Sharding,
+    /// Of runs of shards, each with its first.
+    primaries: Vec<(u16, Vec<Option<MemberId>>)>,
+    members: Vec<MemberView>,
+    forgotten: BTreeSet<MemberId>,
+}
+
 impl View {
+    fn member(&self, id: MemberId) -> Option<&MemberView> {
+        self.members.get(self.members.binary_search_by_key(&id, |member| member.id).ok()?)
+    }
+
+    /// Becomes `next`, and returns what that has changed.
+    pub fn advance_to(&mut self, next: View) -> ViewChanges {
+        let old = std::mem::replace(self, next);
+        let has_changed = |shard: &usize| old.primaries.get(*shard) != self.primaries.get(*shard);
+        let shards = Vec::from_iter((0..self.primaries.len()).filter(has_changed));
+        let runs = shards.chunk_by(|before, shard| before + 1 == *shard);
+        ViewChanges {
+            version: self.version,
+            sharding: self.sharding,
+            primaries: runs
+                .map(|run| (run[0] as u16, self.primaries[run[0]..][..run.len()].into()))
+                .collect(),
+            members: self.members.iter().filter(|it| old.member(it.id) != Some(it)).copied().collect(),
+            forgotten: old.members.iter().map(|it| it.id).filter(|id| self.member(*id).is_none()).collect(),
+        }
+    }
+
+    /// Takes in a connection's news, and returns it with the whole view.
+    pub fn follow(&mut self, News { lineage, is_cut_off, view }: News<ViewChanges>) -> News {
+        let Some(ViewChanges { version, sharding, primaries, members, forgotten }) = view else {
+            return News { lineage, is_cut_off, view: None };
+        };
+        (self.version, self.sharding) = (version, sharding);
+        self.primaries.resize(sharding.count(), None);
+        for (first, run) in primaries {
+            self.primaries.iter_mut().skip(first.into()).zip(run).for_each(|(known, new)| *known = new);
+        }
+        self.members.retain(|member| !forgotten.contains(&member.id));
+        for member in members {
+            match self.members.binary_search_by_key(&member.id, |known| known.id) {
+                Ok(place) => self.members[place] = member,
+                Err(place) => self.members.insert(place, member),
+            }
+        }
+        News { lineage, is_cut_off, view: Some(self.clone()) }
+    }
+
     /// The members that aren't leaving: the oldest of each zone, then the second oldest of each, and so on.
     pub fn by_seniority(&self) -> Vec<&MemberView> {
         let mut staying = Vec::from_iter(self.members.iter().filter(|member| !member.is_leaving));
@@ -215,6 +266,42 @@ impl Presence {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gateway_rebuilds_each_view_from_changes_whose_size_is_their_own() {
+        let view = |shards, members: std::ops::Range<u32>| {
+            let member = |id| MemberView {
+                id,
+                address: None,
+                zone: None,
+                is_up: true,
+                is_leaving: false,
+                gateway: Presence::Absent,
+            };
+            let ids = members.map(MemberId);
+            let primaries = ids.clone().map(Some).cycle().take(shards).collect();
+            View {
+                version: 1,
+                sharding: Sharding::even(shards),
+                primaries,
+                members: ids.map(member).collect(),
+            }
+        };
+        let (mut sent, mut received) = (View::default(), View::default());
+        let mut bytes_to_send = |next: &View| {
+            let news = News { lineage: 0, is_cut_off: false, view: Some(sent.advance_to(next.clone())) };
+            let mut bytes = Vec::new();
+            ebb_net::frame::encode(&news, &mut bytes).unwrap();
+            assert_eq!(received.follow(news).view.as_ref(), Some(next));
+            bytes.len()
+        };
+        let mut large = view(8192, 1..1000);
+        [view(64, 5..20), view(128, 1..9), large.clone()].iter().for_each(|it| _ = bytes_to_send(it));
+        (large.members[7].is_up, large.primaries[7], large.primaries[8191]) =
+            (false, None, Some(MemberId(1)));
+        assert!(bytes_to_send(&large) < 64);
+        bytes_to_send(&view(16, 990..1010));
+    }
 
     #[test]
     fn once_a_lineage_is_heard_of_no_earlier_primary_is_used() {
