@@ -63,8 +63,8 @@ pub fn start(executable: &Path, role: process::Role, path: &Path, folder: &Path)
 /// Every local agent does this for the endpoint too, which so comes back as long as any of them runs.
 pub(crate) async fn keep_running(role: process::Role, path: PathBuf, folder: PathBuf) {
     let wanted = path.clone();
-    let running = off_thread(move || process::find(|found, at| found == role && at == wanted)).await;
-    if running.is_ok_and(|running| running.is_empty()) {
+    let running = off_thread(move || process::find(|found, at| found == role && at == wanted));
+    if folder.exists() && running.await.is_ok_and(|running| running.is_empty()) {
         seal::note_host_restart(&folder);
     }
     loop {
@@ -235,13 +235,17 @@ fn folders(home: &Home) -> impl Iterator<Item = PathBuf> + use<> {
     hosts.chain([endpoint_folder(home)])
 }
 
-/// The ports that a home's gateways and endpoints have, whether or not they have started, except for `owner`'s.
-pub(crate) fn ports_kept_for_others(home: &Home, owner: &Path) -> BTreeSet<u16> {
-    let mut ports = BTreeSet::new();
+/// The ports that a home's gateways and endpoints have, whether or not they have started, with their owners.
+pub(crate) fn remembered_ports(home: &Home) -> Vec<(u16, PathBuf)> {
+    let mut ports = Vec::new();
     for folder in folders(home) {
         for (cluster, served) in remembered(&folder) {
-            if port_owners(&folder).join(cluster) != owner {
-                ports.extend(served.ports());
+            let owner = port_owners(&folder).join(&cluster);
+            // A power cut may have taken it.
+            if ebb_api::validate_name("cluster", &cluster).is_ok()
+                && files::create_private_dir(&owner).is_ok()
+            {
+                ports.extend(served.ports().map(|port| (port, owner.clone())));
             }
         }
     }
@@ -462,7 +466,10 @@ impl Front {
             };
             return Ok(vec![listener]);
         }
-        let needed = LazyCell::new(|| self.ports_remembered());
+        let needed = LazyCell::new(|| {
+            ports.restore_reservations(&self.home).unwrap_or_else(|error| warn!("{error:#}"));
+            self.ports_remembered()
+        });
         let is_unclaimed = |port| Some(port) != known && !needed.contains(&port);
         let served = &self.clusters[cluster];
         let keep = || match known.is_some() && served.ports().all(|port| may_keep(&port)) {
@@ -481,13 +488,10 @@ impl Front {
         Ok(vec![listener.map_or_else(|| ports.bind_any(&self.home, &owner, |port| Some(port) == known), Ok)?])
     }
 
-    /// Those of this home's gateways, endpoints and members. After a reboot none is reserved until its owner has started.
+    /// Those that its clusters have on this machine, whether or not their owners have started.
     fn ports_remembered(&self) -> BTreeSet<u16> {
-        let others = folders(&self.home).filter(|folder| *folder != self.folder);
-        let others = others.flat_map(|folder| remembered(&folder).into_values());
         let mut ports = BTreeSet::new();
-        for served @ Served { members, .. } in &Vec::from_iter(others.chain(self.clusters.values().cloned()))
-        {
+        for served @ Served { members, .. } in self.clusters.values() {
             let addresses = members.addresses.values().chain(&members.endpoint);
             ports.extend(addresses.filter(|it| it.ip() == self.ports.ip).map(SocketAddr::port));
             ports.extend(served.ports());
@@ -526,7 +530,7 @@ mod tests {
             let mut ports = Ports { ip: [127, 0, 0, 1].into(), range: Default::default(), memory };
             let owner = port_owners(&folder).join("db");
             let port = ports.bind_any(&home, &owner, |_| false).unwrap().local_addr().unwrap().port();
-            ports.memory.release(port, &owner);
+            std::fs::remove_dir_all(scratch.path().join("shm")).unwrap();
             ports.range = format!("{port}-{port}").parse().unwrap();
 
             let served = Served {
@@ -545,7 +549,7 @@ mod tests {
                     ports.bind_any(&home, &other, |_| false).unwrap_err().to_string().contains("--ports")
                 );
             }
-            assert!(ports_kept_for_others(&home, &owner).is_empty());
+            assert!(!ports.memory.is_reserved_for_another(port, &owner));
         }
     }
 }

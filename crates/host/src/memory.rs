@@ -3,6 +3,7 @@
 //! ```text
 //! /dev/shm/ebb-UID/
 //!     ports/PORT             a link to the folder that the port is reserved for
+//!     ports/home-*           a link to a home whose ports have been reserved
 //!     marks/HASH/owner       a link to a host's folder
 //!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
 //!     marks/HASH/controller  a controller's mark
@@ -67,12 +68,33 @@ impl Memory {
         holder.is_ok_and(|holder| holder != owner && !is_gone(&holder))
     }
 
-    /// Keeps other homes off the port for as long as `owner` exists. The caller has the port bound.
+    /// Keeps other homes off the port for as long as `owner` exists.
     pub fn reserve(&self, port: u16, owner: &Path) -> Result<()> {
         let link = self.folder("ports")?.join(port.to_string());
         if !fs::read_link(&link).is_ok_and(|holder| holder == owner) {
             let _ = fs::remove_file(&link);
-            symlink(owner, &link).with_context(|| format!("cannot create {}", link.display()))?;
+            if let Err(error) = symlink(owner, &link)
+                && error.kind() != io::ErrorKind::AlreadyExists
+            {
+                return Err(error).with_context(|| format!("cannot create {}", link.display()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reserves the ports that a home's files list, unless that has been done since the last reboot.
+    pub fn restore_reservations(
+        &self,
+        home: &Path,
+        list: impl FnOnce() -> Vec<(u16, PathBuf)>,
+    ) -> Result<()> {
+        let name = format!("home-{:016x}", xxhash_rust::xxh3::xxh3_64(home.as_os_str().as_bytes()));
+        let note = self.folder("ports")?.join(name);
+        if !note.is_symlink() {
+            let mut free =
+                list().into_iter().filter(|(port, owner)| !self.is_reserved_for_another(*port, owner));
+            free.try_for_each(|(port, owner)| self.reserve(port, &owner))?;
+            let _ = symlink(home, note);
         }
         Ok(())
     }

@@ -10,8 +10,10 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 use ebb_api::Home;
 use ebb_gateway::block::{BLOCK_PORTS, ports_from};
+use ebb_protocol::launch::MemberLaunch;
 use serde::{Deserialize, Serialize};
 
+use crate::host_dir::{HostDir, children};
 use crate::memory::Memory;
 use crate::{files, gateway, limits};
 
@@ -88,18 +90,30 @@ impl Ports {
         files::soon(|| self.bind(port, owner))
     }
 
-    /// Binds a port that is reserved for no other folder, and isn't avoided. A reboot clears the reservations, so
-    /// those that the home's gateways remember count too.
+    /// Binds a port that is reserved for no other folder, and isn't avoided.
     pub fn bind_any(
         &self,
         home: &Home,
         owner: &Path,
         is_avoided: impl Fn(u16) -> bool,
     ) -> Result<TcpListener> {
-        let kept = gateway::ports_kept_for_others(home, owner);
-        let listener = self.bind_where(owner, |port| !is_avoided(port) && !kept.contains(&port))?;
+        self.restore_reservations(home)?;
+        let listener = self.bind_where(owner, |port| !is_avoided(port))?;
         listener
             .with_context(|| format!("every port in {} is taken; widen the range with --ports", self.range))
+    }
+
+    /// Due before a new port is chosen. A reboot clears the reservations, and some owners may start late.
+    pub fn restore_reservations(&self, home: &Home) -> Result<()> {
+        self.memory.restore_reservations(home.root(), || {
+            let pods = children(&home.hosts_dir()).flat_map(|host| HostDir(host).pods());
+            let members = pods.filter_map(|pod| files::read_json::<MemberLaunch>(&pod.launch()).ok());
+            let members = members.filter(|it| it.volume.starts_with(home.root()));
+            gateway::remembered_ports(home)
+                .into_iter()
+                .chain(members.map(|it| (it.address.port(), it.volume)))
+                .collect()
+        })
     }
 
     pub fn bind_block(
