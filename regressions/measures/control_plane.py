@@ -105,7 +105,7 @@ with Lab() as lab:
         lab.say(f"the orchestrator has {len(sockets.splitlines()) / hosts:.1f} connections for each host")
     if "restart" in phases:
         with phase("restart"):
-            lab.ebb("delete", "pods", "--all")
+            lab.ebb("delete", "pods", "--all", "--new-addresses")
             lab.ebb("wait", "--all", *patience)
     if "shrink" in phases:
         lab.ebb("bench", "db", "--data", f"{mib * members // 3}MiB", "--value-size", "1KiB", "--duration", "1s")
