@@ -9,6 +9,10 @@ def run(command):
     subprocess.run(command, shell=True, check=True)
 
 
+def card(number):
+    return f"02:00:00:00:00:{number:02x}"
+
+
 class Machines:
     """The script's own namespace is the control machine's. Needs root."""
 
@@ -21,12 +25,18 @@ class Machines:
         self.lab.children.append(holder)
         self.lab.until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5)
         self.entries[name] = entry = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
-        run(f"ip link add to{number} master lan up type veth peer name own netns {holder.pid}")
+        run(f"ip link add to{number} master lan up type veth peer name own address {card(number)} netns {holder.pid}")
         setup = f"ip address add 10.9.0.{number}/24 dev own && ip link set own up && ip link set lo up"
         subprocess.run([*entry, "sh", "-c", setup], check=True)
         (home := self.lab.root / name).mkdir(mode=0o700)
         self.lab.homes.append(home)
         return home
+
+    def acquaint(self):
+        """Tells each machine the others' cards. The kernel learns only 1,024 of those, over all namespaces."""
+        lines = "".join(f"neigh replace 10.9.0.{n} lladdr {card(n)} dev own\n" for n in range(2, len(self.entries) + 2))
+        for entry in self.entries.values():
+            subprocess.run([*entry, "ip", "-batch", "-"], input=lines, text=True, check=True)
 
     def start(self, name, *words, program=EBB):
         words = [*self.entries[name], program, "--home", self.lab.root / name, *words]
