@@ -180,6 +180,7 @@ fn the_schema_lists_every_key_and_forbids_others() {
         min_members: Some(3),
         once_window: "1h".parse().ok(),
         deletion_protection: true,
+        tls: ebb_api::Tls { clients: ebb_api::ClientTls::Required },
         ..ClusterSpec::new(9)
     };
     let keys = |object: &serde_json::Value| {

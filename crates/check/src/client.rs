@@ -9,7 +9,7 @@ use ebb_protocol::slots::slot_of;
 
 use crate::routes::{Routes, SlotMap};
 use crate::wire::{self, Setback};
-use crate::{Connection, Endpoint, Value};
+use crate::{Connection, Dialler, Value};
 
 const READS: [&str; 4] = ["GET", "MGET", "EXISTS", "STRLEN"];
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
@@ -24,7 +24,7 @@ pub enum CallError {
 }
 
 pub struct Client {
-    endpoint: Endpoint,
+    dialler: Dialler,
     map: SlotMap,
     routes: Routes,
     connections: BTreeMap<usize, Connection>,
@@ -41,10 +41,10 @@ struct Batch {
 
 impl Client {
     pub fn connect(url: &str) -> anyhow::Result<Self> {
-        let endpoint = Endpoint::parse(url)?;
-        let map = SlotMap::first(&endpoint)?;
+        let dialler = Dialler::plain(url)?;
+        let map = SlotMap::first(&dialler)?;
         let routes = Routes::new(&map);
-        Ok(Self { endpoint, map, routes, connections: BTreeMap::new(), patience: Duration::from_secs(30) })
+        Ok(Self { dialler, map, routes, connections: BTreeMap::new(), patience: Duration::from_secs(30) })
     }
 
     /// How long a call goes on retrying: 30 s unless set.
@@ -89,7 +89,7 @@ impl Client {
                 },
                 Err(error) => error,
             };
-            if let Ok(map) = self.map.newer(&self.endpoint) {
+            if let Ok(map) = self.map.newer(&self.dialler) {
                 self.routes.adopt(&map);
                 self.map = map;
             }
@@ -107,7 +107,9 @@ impl Client {
         let address = self.routes.address(member);
         let mut connection = match self.connections.remove(&member) {
             Some(connection) if !connection.was_closed() => connection,
-            _ => Connection::log_in(address, &self.endpoint.password, self.patience.min(MAX_REPLY_WAIT))
+            _ => self
+                .dialler
+                .log_in(address, self.patience.min(MAX_REPLY_WAIT))
                 .map_err(|error| CallError::Refused(format!("{address}: {error}")))?,
         };
         let reply = exchange(&mut connection, batch)

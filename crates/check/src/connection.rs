@@ -2,12 +2,15 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use ebb_tls::rustls::ClientConfig;
 use rustix::net::RecvFlags;
 
 use crate::routes::ask_patiently;
+use crate::transport::Transport;
 use crate::wire::{self, Value};
 
 /// A cluster's lasting address, and its password.
@@ -20,19 +23,45 @@ pub struct Endpoint {
 impl Endpoint {
     /// Reads what `ebb endpoint` prints.
     pub fn parse(url: &str) -> anyhow::Result<Self> {
-        let (password, host) = (url.trim().strip_prefix("redis://"))
-            .and_then(|rest| rest.split_once(':')?.1.rsplit_once('@'))
-            .context("an endpoint looks like redis://:PASSWORD@HOST:PORT")?;
+        let (password, host) =
+            (["redis://", "rediss://"].iter().find_map(|scheme| url.trim().strip_prefix(scheme)))
+                .and_then(|rest| rest.split_once(':')?.1.rsplit_once('@'))
+                .context("an endpoint looks like redis://:PASSWORD@HOST:PORT")?;
         let mut addresses = host.to_socket_addrs().with_context(|| format!("cannot resolve {host}"))?;
         let address = addresses.next().with_context(|| format!("{host} has no address"))?;
         Ok(Self { address, password: password.into() })
     }
+}
+
+/// How to log in anywhere in one cluster.
+#[derive(Clone)]
+pub struct Dialler {
+    pub endpoint: Endpoint,
+    pub(crate) tls: Option<Arc<ClientConfig>>,
+}
+
+impl Dialler {
+    pub fn plain(url: &str) -> anyhow::Result<Self> {
+        Ok(Self { endpoint: Endpoint::parse(url)?, tls: None })
+    }
+
+    /// `authority` is what `ebb ca` prints.
+    pub fn over_tls(url: &str, authority: &str) -> anyhow::Result<Self> {
+        Ok(Self { tls: Some(ebb_tls::config_for_api(authority)?.into()), ..Self::plain(url)? })
+    }
+
+    pub fn open(&self, address: SocketAddr, timeout: Duration) -> io::Result<Connection> {
+        Connection::open_with(address, timeout, self.tls.as_ref())
+    }
+
+    pub fn log_in(&self, address: SocketAddr, timeout: Duration) -> io::Result<Connection> {
+        self.open(address, timeout)?.logged_in(&self.endpoint.password)
+    }
 
     /// The addresses of the hosts' gateways, in order. A new client can start from any of them.
     pub fn gateways(&self) -> anyhow::Result<Vec<SocketAddr>> {
-        ask_patiently(self, |timeout| {
-            let reply =
-                Connection::log_in(self.address, &self.password, timeout)?.call(&["CLUSTER", "GATEWAYS"])?;
+        ask_patiently(&self.endpoint, |timeout| {
+            let reply = self.log_in(self.endpoint.address, timeout)?.call(&["CLUSTER", "GATEWAYS"])?;
             let addresses: Option<_> = match &reply {
                 Value::Array(addresses) => addresses.iter().map(|it| it.text()?.parse().ok()).collect(),
                 _ => None,
@@ -43,26 +72,37 @@ impl Endpoint {
 }
 
 pub struct Connection {
-    stream: TcpStream,
+    stream: Transport<TcpStream>,
     input: Vec<u8>,
 }
 
 impl Connection {
     /// Connects without logging in. `timeout` applies to each later read and write too.
     pub fn open(address: SocketAddr, timeout: Duration) -> io::Result<Self> {
+        Self::open_with(address, timeout, None)
+    }
+
+    fn open_with(
+        address: SocketAddr,
+        timeout: Duration,
+        tls: Option<&Arc<ClientConfig>>,
+    ) -> io::Result<Self> {
         let stream = TcpStream::connect_timeout(&address, timeout)?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;
-        Ok(Self { stream, input: Vec::new() })
+        Ok(Self { stream: Transport::new(stream, tls)?, input: Vec::new() })
     }
 
     /// A wrong password is [`ErrorKind::PermissionDenied`].
     pub fn log_in(address: SocketAddr, password: &str, timeout: Duration) -> io::Result<Self> {
-        let mut connection = Self::open(address, timeout)?;
-        connection.send_bytes(&wire::login(password))?;
-        match connection.receive()? {
-            Value::Status(_) => connection.receive().map(|_| connection),
+        Self::open(address, timeout)?.logged_in(password)
+    }
+
+    fn logged_in(mut self, password: &str) -> io::Result<Self> {
+        self.send_bytes(&wire::login(password))?;
+        match self.receive()? {
+            Value::Status(_) => self.receive().map(|_| self),
             refusal if refusal.setback().is_some() => Err(io::Error::other(format!("{refusal:?}"))),
             refusal => Err(io::Error::new(ErrorKind::PermissionDenied, format!("{refusal:?}"))),
         }
@@ -101,7 +141,7 @@ impl Connection {
 
     /// Whether the server hung up while no request was open. A write sent then would be uncertain for nothing.
     pub(crate) fn was_closed(&self) -> bool {
-        let peeked = rustix::net::recv(&self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+        let peeked = rustix::net::recv(&self.stream.socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
         peeked.err() != Some(rustix::io::Errno::AGAIN)
     }
 }

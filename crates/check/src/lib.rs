@@ -11,6 +11,7 @@ mod connection;
 pub mod history;
 mod oracle;
 mod routes;
+mod transport;
 mod wire;
 
 pub use bench::report::{
@@ -19,5 +20,5 @@ pub use bench::report::{
 pub use bench::workload::{Mix, Pace, Workload};
 pub use bench::{Bench, probe};
 pub use client::{CallError, Client};
-pub use connection::{Connection, Endpoint};
+pub use connection::{Connection, Dialler, Endpoint};
 pub use wire::Value;

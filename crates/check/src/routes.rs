@@ -11,7 +11,7 @@ use ebb_protocol::slots::SLOTS;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
-use crate::{Connection, Endpoint, Value};
+use crate::{Dialler, Endpoint, Value};
 
 /// Short, because the member that is asked may be frozen, and another would answer at once.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -49,20 +49,19 @@ pub(crate) fn ask_patiently<T>(
 }
 
 impl SlotMap {
-    pub fn first(endpoint: &Endpoint) -> anyhow::Result<Self> {
-        ask_patiently(endpoint, |timeout| Self::fetch(endpoint.address, &endpoint.password, timeout))
+    pub fn first(dialler: &Dialler) -> anyhow::Result<Self> {
+        ask_patiently(&dialler.endpoint, |timeout| Self::fetch(dialler.endpoint.address, dialler, timeout))
     }
 
     /// Asks a node of this map first, so that clients leave the control machine alone.
-    pub fn newer(&self, endpoint: &Endpoint) -> io::Result<Self> {
-        let (fetch, random) =
-            (|address| Self::fetch(address, &endpoint.password, FETCH_TIMEOUT), &mut rand::rng());
+    pub fn newer(&self, dialler: &Dialler) -> io::Result<Self> {
+        let (fetch, random) = (|address| Self::fetch(address, dialler, FETCH_TIMEOUT), &mut rand::rng());
         let from_node = self.0.choose(random).and_then(|(_, nodes)| fetch(*nodes.choose(random)?).ok());
-        from_node.map_or_else(|| fetch(endpoint.address), Ok)
+        from_node.map_or_else(|| fetch(dialler.endpoint.address), Ok)
     }
 
-    fn fetch(address: SocketAddr, password: &str, timeout: Duration) -> io::Result<Self> {
-        let reply = Connection::log_in(address, password, timeout)?.call(&["CLUSTER", "SLOTS"])?;
+    fn fetch(address: SocketAddr, dialler: &Dialler, timeout: Duration) -> io::Result<Self> {
+        let reply = dialler.log_in(address, timeout)?.call(&["CLUSTER", "SLOTS"])?;
         let ranges = match &reply {
             Value::Array(ranges) if !ranges.is_empty() => ranges.iter().map(parse_range).collect(),
             _ => None,

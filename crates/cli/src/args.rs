@@ -319,6 +319,9 @@ pub enum Read {
         /// Also list the hosts' gateways, from any of which a client can start
         #[arg(long)]
         all: bool,
+        /// As rediss://, for a client that trusts what `ebb ca` prints
+        #[arg(long)]
+        tls: bool,
     },
     /// Open the read-only web page
     Ui {

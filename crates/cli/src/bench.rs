@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use ebb_api::{Client, Error, Period, Size};
-use ebb_check::{Mix, Pace, Workload};
+use ebb_check::{Dialler, Mix, Pace, Workload};
 
 use crate::args::{skew, value_size};
 use crate::lab::load::Load;
@@ -46,6 +46,9 @@ pub struct Options {
     /// Weights, such as get=1,set=5,insert=0,del=0,incr=0,mget=0,mset=0 [default: all but inserts, 5 writes to a read]
     #[arg(long)]
     mix: Option<Mix>,
+    /// Connect over TLS, as it does anyway if the cluster requires that
+    #[arg(long)]
+    tls: bool,
 }
 
 impl Options {
@@ -70,7 +73,12 @@ impl Options {
 pub async fn run(client: &Client, options: Options, format: Format) -> Result<()> {
     let workload = options.workload();
     workload.validate().map_err(|error| Error::invalid(error.to_string()))?;
-    let load = Load::connect(client.endpoint(&options.name).await?, workload).await?;
+    let url = client.endpoint(&options.name).await?;
+    let dialler = match options.tls || url.starts_with("rediss:") {
+        true => Dialler::over_tls(&url, &client.authority().await?)?,
+        false => Dialler::plain(&url)?,
+    };
+    let load = Load::connect(dialler, workload).await?;
     if options.data.is_some() {
         until_interrupted(load.preload(Some(Progress::new()))).await?;
     }

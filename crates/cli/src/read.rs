@@ -1,7 +1,7 @@
 //! Commands that change nothing.
 
 use std::io::IsTerminal;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -94,9 +94,10 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
             .iter()
             .try_for_each(|row| format.print(&row.manifest(), |_| String::new())),
         Read::Get { kind: Kind::Clusters } => format.print(&client.clusters().await?[..], lists::clusters),
-        Read::Endpoint { name, all: false } => print_url(&client.endpoint(&name).await?, format),
-        Read::Endpoint { name, all: true } => {
-            print_all_urls(client.endpoint(&name).await?, &client.endpoint_ips().await?, format)
+        Read::Endpoint { name, all, tls } => {
+            let url = client.endpoint(&name).await?;
+            let url = if tls { url.replacen("redis://", "rediss://", 1) } else { url };
+            if all { print_all_urls(client, url, format).await } else { print_url(&url, format) }
         }
         Read::Ui { no_open } => {
             let link = client.ui_link().await?;
@@ -119,12 +120,12 @@ fn print_url(url: &str, format: Format) -> Result<()> {
     format.print(&json!({ "url": url }), |_| format!("{url}\n"))
 }
 
-fn print_all_urls(url: String, controllers: &[IpAddr], format: Format) -> Result<()> {
-    let endpoint = ebb_check::Endpoint::parse(&url)?;
-    let first: SocketAddr = url.rsplit('@').next().unwrap_or_default().parse()?;
-    let twins = controllers.iter().map(|ip| SocketAddr::new(*ip, first.port())).filter(|it| *it != first);
-    let addresses = [first].into_iter().chain(twins).chain(endpoint.gateways()?);
-    let urls = Vec::from_iter(addresses.map(|address| format!("redis://:{}@{address}", endpoint.password)));
+async fn print_all_urls(client: &Client, url: String, format: Format) -> Result<()> {
+    let dialler = ebb_check::Dialler::over_tls(&url, &client.authority().await?)?;
+    let (first, login) = (dialler.endpoint.address, url.rsplit_once('@').unwrap_or_default().0);
+    let twins = client.endpoint_ips().await?.into_iter().map(|ip| SocketAddr::new(ip, first.port()));
+    let addresses = [first].into_iter().chain(twins.filter(|it| *it != first)).chain(dialler.gateways()?);
+    let urls = Vec::from_iter(addresses.map(|address| format!("{login}@{address}")));
     format.print(&json!({ "url": url, "urls": urls }), |_| urls.join("\n") + "\n")
 }
 

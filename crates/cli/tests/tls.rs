@@ -9,13 +9,13 @@ use std::path::Path;
 use std::process::Stdio;
 
 use ebb_api::{Client, ErrorKind, Login};
-use ebb_check::Endpoint;
+use ebb_check::{Connection, Dialler, Endpoint};
 use ebb_net::{Channel, OPERATOR};
 use ebb_protocol::BootId;
 use ebb_protocol::launch::MemberLaunch;
 use ebb_tls::rustls::{ClientConnection, StreamOwned};
 use ebb_tls::{Authority, Identity, Keyring};
-use support::{Ebb, PATIENCE, Tool, check, eventually, gateways, text};
+use support::{Ebb, PATIENCE, Tool, check, eventually, log_in, text};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
 
@@ -83,7 +83,9 @@ fn write_over_tls(address: SocketAddr, url: &str, authority: &str) -> std::io::R
 
 /// The endpoint's, the gateways' and the members'.
 fn ports_for_clients(ebb: &Ebb, url: &str) -> Vec<SocketAddr> {
-    let hosts = eventually("three gateways", || Some(gateways(url)).filter(|all| all.len() == 3));
+    let hosts = eventually("three gateways", || {
+        Dialler::over_tls(url, &ebb.ok("ca")).and_then(|it| it.gateways()).ok().filter(|all| all.len() == 3)
+    });
     let members = ebb.member_pods().into_iter().map(|pod| text(&pod["address"]).parse().unwrap());
     hosts.into_iter().chain(members).chain([Endpoint::parse(url).unwrap().address]).collect()
 }
@@ -217,4 +219,47 @@ fn every_port_shows_a_supplied_certificate_for_as_long_as_its_file_is_there() {
     }
     fs::remove_file(file).unwrap();
     assert_eq!((shown(&own), shown(&company.certificate)), (ports.len(), 0));
+}
+
+#[test]
+fn required_tls_holds_at_every_port_from_a_clusters_start_or_from_a_change_and_without_the_orchestrator() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    let required = format!("{SPEC}, tls: {{clients: required}}");
+    ebb.create("db", &required);
+    let (url, authority) = (ebb.endpoint("db"), ebb.ok("ca"));
+    let (ports, password) = (ports_for_clients(&ebb, &url), Endpoint::parse(&url).unwrap().password);
+    let takes_only_tls = || {
+        for &port in &ports {
+            eventually("a write", || {
+                write_over_tls(port, &url, &authority).ok().filter(|reply| reply == "+OK")
+            });
+            for login in [format!("AUTH {password}"), format!("HELLO 3 AUTH proxy {password}")] {
+                let mut plain = Connection::open(port, PATIENCE).unwrap();
+                plain.send_bytes(format!("{login}\r\nSET plain 1\r\n").as_bytes()).unwrap();
+                assert!(
+                    format!("{:?}", plain.receive()).contains("requires TLS") && plain.receive().is_err()
+                );
+            }
+        }
+    };
+    takes_only_tls();
+    assert!(ebb.ok("endpoint db --all").lines().all(|url| url.starts_with("rediss://")));
+    ebb.ok("bench db --duration 1s --rate 300 --data 8MiB --value-size 100KiB");
+
+    ebb.create("db", SPEC);
+    assert_eq!(
+        (ebb.endpoint("db --tls"), ebb.endpoint("db")),
+        (url.clone(), url.replacen("rediss", "redis", 1))
+    );
+    let open = |port| eventually("a plain login", || Connection::log_in(port, &password, PATIENCE).ok());
+    let connections = Vec::from_iter(ports.iter().copied().map(open));
+    assert_eq!(log_in(ports[0], &url).call(&["EXISTS", "plain"]).unwrap(), ebb_check::Value::Integer(0));
+
+    ebb.create("db", &required);
+    for mut connection in connections {
+        assert!(format!("{:?}", connection.receive()).contains("requires TLS"));
+    }
+    ebb.ok("chaos kill orchestrator");
+    ebb.ok("chaos kill db-1 db-2 db-3 endpoint");
+    takes_only_tls();
 }

@@ -26,7 +26,7 @@ pub use hello::{Channel, Handshake};
 pub use keepalive::keep_alive;
 pub use link::{LinkSocket, LocalListener};
 pub use occupants::{Occupants, open_file_limit};
-pub use socket::{Socket, Stream};
+pub use socket::{Socket, Stream, acknowledge_now};
 pub use stopwatch::Stopwatch;
 pub use unauthenticated::{Place, Unauthenticated};
 

@@ -96,6 +96,12 @@ impl Write for Socket {
     }
 }
 
+/// Due after a server's handshake, to whose last message it has no reply. Under Nagle's rule, a client would hold its
+/// first request for 40 ms.
+pub fn acknowledge_now(socket: impl AsFd) {
+    let _ = rustix::net::sockopt::set_tcp_quickack(socket, true);
+}
+
 #[allow(unsafe_code)]
 pub(crate) fn watch(socket: Socket, interest: Interest) -> io::Result<AsyncFd<Socket>> {
     // SAFETY: its descriptor stays open, and the same, until it is dropped.

@@ -116,6 +116,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("drainRate", spec.drain_rate.to_string()),
             ("replaceAfter", spec.replace_after.to_string()),
             ("deletionProtection", spec.deletion_protection.to_string()),
+            ("tls.clients", if spec.tls.is_required() { "required" } else { "optional" }.into()),
             ("onceWindow", spec.once_window().to_string()),
             ("backup", spec.backup.as_ref().map_or("none".into(), ToString::to_string)),
             ("config.logLevel", format!("{:?}", spec.config.log_level).to_lowercase()),

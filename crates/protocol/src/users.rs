@@ -32,6 +32,9 @@ pub struct Users {
     /// Rises with each change. A gateway takes no lower one, since that comes from an old store.
     pub version: u64,
     pub by_name: Arc<BTreeMap<String, User>>,
+    /// As the spec says.
+    #[serde(default)]
+    pub need_tls: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +62,6 @@ impl Users {
 
     pub fn only_default(password: &str) -> Self {
         let user = User { verifier: Verifier::of(password), ..User::default() };
-        Self { version: 1, by_name: Arc::new([(DEFAULT_USER.into(), user)].into()) }
+        Self { version: 1, by_name: Arc::new([(DEFAULT_USER.into(), user)].into()), need_tls: false }
     }
 }

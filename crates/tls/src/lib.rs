@@ -32,7 +32,7 @@ pub const API_NAME: &str = "api.ebb";
 /// What earlier releases called the API.
 pub const OLD_API_NAME: &str = "orchestrator.ebb";
 /// Every host's and controller's certificate for its peers has this name.
-const PEER_NAME: &str = "peer.ebb";
+pub const PEER_NAME: &str = "peer.ebb";
 
 /// Since 1970.
 pub type Seconds = u64;

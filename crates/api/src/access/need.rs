@@ -220,6 +220,7 @@ fn need_to_apply(manifests: &[Manifest], objects: &Objects) -> Need {
 fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
     let ClusterSpec {
         deletion_protection,
+        tls,
         backup,
         // An operator may change the rest.
         members: _,
@@ -237,7 +238,7 @@ fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
     let [was, is] = [&old.backup, backup].map(|it| it.as_ref().map(|it| (&it.to, it.keep)).unzip());
     if was.0 != is.0 {
         Entrust
-    } else if is.1 < was.1 || (old.deletion_protection && !deletion_protection) {
+    } else if is.1 < was.1 || (old.deletion_protection && !deletion_protection || old.tls != *tls) {
         Administer
     } else {
         Operate

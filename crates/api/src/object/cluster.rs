@@ -44,7 +44,8 @@ impl Cluster {
     /// `None` until it has an endpoint.
     pub fn url(&self, user: &str, password: &str) -> Option<String> {
         let user = if user == ebb_protocol::users::DEFAULT_USER { "" } else { user };
-        Some(format!("redis://{user}:{password}@{}", self.endpoint?))
+        let scheme = if self.spec.tls.is_required() { "rediss" } else { "redis" };
+        Some(format!("{scheme}://{user}:{password}@{}", self.endpoint?))
     }
 
     pub fn revision(&self) -> Revision {

@@ -94,6 +94,9 @@ pub struct ClusterSpec {
     /// Any request to delete the cluster is refused, whether or not it would destroy the data.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deletion_protection: bool,
+    /// Whether clients must use TLS.
+    #[serde(default, skip_serializing_if = "Tls::is_default")]
+    pub tls: Tls,
     /// The most that a member may hold, whatever its disk has.
     #[serde(default = "default_volume_size", deserialize_with = "units::volume_size")]
     pub volume_size: Size,
@@ -112,6 +115,31 @@ pub struct ClusterSpec {
     /// What every member must be running with.
     #[serde(default, deserialize_with = "default_if_empty")]
     pub config: Config,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields, default)]
+pub struct Tls {
+    /// With `required`, no port takes a plain login.
+    pub clients: ClientTls,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ClientTls {
+    #[default]
+    Optional,
+    Required,
+}
+
+impl Tls {
+    pub fn is_required(self) -> bool {
+        self.clients == ClientTls::Required
+    }
+
+    fn is_default(&self) -> bool {
+        *self == Tls::default()
+    }
 }
 
 /// A member's configuration, with the spec's keys. Converts to and from [`MemberConfig`].
@@ -215,6 +243,7 @@ impl ClusterSpec {
             once_window: None,
             backup: None,
             deletion_protection: false,
+            tls: Tls::default(),
             config: Config::default(),
         }
     }

@@ -11,15 +11,15 @@ use mio::{Interest, Registry, Token};
 
 use super::checker::Checker;
 use super::request::Request;
-use crate::Value;
-use crate::wire;
+use crate::transport::Transport;
+use crate::{Dialler, Value, wire};
 
 const MAX_UNSENT_BYTES: usize = 256 << 10;
 /// A member this quiet may be frozen. What is held back from it can go elsewhere, instead of ending uncertain.
 pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(250);
 
 pub(super) struct Link {
-    stream: TcpStream,
+    stream: Transport<TcpStream>,
     /// No request is sent until they have come, so a gateway that is down makes none uncertain.
     login_replies_owed: u8,
     output: Vec<u8>,
@@ -32,7 +32,7 @@ pub(super) struct Link {
 impl Link {
     pub fn open(
         address: SocketAddr,
-        password: &str,
+        dialler: &Dialler,
         registry: &Registry,
         token: Token,
         now: Time,
@@ -41,9 +41,10 @@ impl Link {
         stream.set_nodelay(true)?;
         ebb_net::keep_alive(&stream)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        let (output, input, in_flight) = (wire::login(password), Vec::new(), VecDeque::new());
+        let (output, input, in_flight) =
+            (wire::login(&dialler.endpoint.password), Vec::new(), VecDeque::new());
         Ok(Self {
-            stream,
+            stream: Transport::new(stream, dialler.tls.as_ref())?,
             login_replies_owed: 2,
             output,
             output_sent: 0,
@@ -97,7 +98,7 @@ impl Link {
         }
         self.output.clear();
         self.output_sent = 0;
-        Ok(())
+        self.stream.send_sealed()
     }
 
     /// Delivers the replies that have arrived, even if the connection then failed.
@@ -136,7 +137,7 @@ impl Link {
             self.input.extend_from_slice(&buffer[..length]);
             self.waiting_since = now;
             // A short read emptied the socket, so the system call that would say so can be saved.
-            if length < buffer.len() && !closing {
+            if length < buffer.len() && !closing && self.stream.is_plain() {
                 return Ok(());
             }
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::Endpoint;
+use crate::Dialler;
 use crate::routes::SlotMap;
 
 const MIN_PAUSE: Duration = Duration::from_millis(40);
@@ -15,7 +15,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(200);
 const UNASKED_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct MapWatch {
-    endpoint: Endpoint,
+    dialler: Dialler,
     map: Mutex<Arc<SlotMap>>,
     version: AtomicU64,
     wanted: SyncSender<()>,
@@ -23,17 +23,17 @@ pub(super) struct MapWatch {
 
 impl MapWatch {
     /// Its thread ends when it is dropped.
-    pub fn start(endpoint: Endpoint) -> anyhow::Result<Arc<Self>> {
-        let map = Mutex::new(Arc::new(SlotMap::first(&endpoint)?));
+    pub fn start(dialler: Dialler) -> anyhow::Result<Arc<Self>> {
+        let map = Mutex::new(Arc::new(SlotMap::first(&dialler)?));
         let (wanted, requests) = mpsc::sync_channel(1);
-        let watch = Arc::new(Self { endpoint, map, version: AtomicU64::new(0), wanted });
+        let watch = Arc::new(Self { dialler, map, version: AtomicU64::new(0), wanted });
         let weak = Arc::downgrade(&watch);
         thread::Builder::new().name("bench-map".into()).spawn(move || fetch_on_request(&weak, &requests))?;
         Ok(watch)
     }
 
-    pub fn password(&self) -> &str {
-        &self.endpoint.password
+    pub fn dialler(&self) -> &Dialler {
+        &self.dialler
     }
 
     pub fn version(&self) -> u64 {
@@ -55,7 +55,7 @@ fn fetch_on_request(watch: &Weak<MapWatch>, requests: &Receiver<()>) {
         && let Some(watch) = watch.upgrade()
     {
         let started = Instant::now();
-        if let Ok(map) = watch.latest().1.newer(&watch.endpoint) {
+        if let Ok(map) = watch.latest().1.newer(&watch.dialler) {
             *watch.map.lock().unwrap() = Arc::new(map);
             watch.version.fetch_add(1, Ordering::Release);
         }

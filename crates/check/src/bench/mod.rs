@@ -31,7 +31,7 @@ use self::report::{Distribution, Progress, Report, Stage};
 use self::request::Share;
 use self::worker::Worker;
 use self::workload::{Pace, Workload};
-use crate::Endpoint;
+use crate::Dialler;
 
 const REQUESTS_A_SECOND_FOR_A_THREAD: u64 = 50_000;
 const OPEN_REQUESTS_FOR_A_THREAD: usize = 64;
@@ -66,13 +66,17 @@ struct Crew {
 impl Bench {
     /// `url` is what `ebb endpoint` prints.
     pub fn connect(url: &str, workload: Workload) -> anyhow::Result<Self> {
+        Self::connect_with(Dialler::plain(url)?, workload)
+    }
+
+    pub fn connect_with(dialler: Dialler, workload: Workload) -> anyhow::Result<Self> {
         workload.validate()?;
         let keyspace = Keyspace::new(&workload);
         let threads = thread_count(&workload, &keyspace);
         let shared = Arc::new(Shared {
             workload,
             keyspace,
-            map: MapWatch::start(Endpoint::parse(url)?)?,
+            map: MapWatch::start(dialler)?,
             origin: Instant::now(),
             meter: Mutex::default(),
             stopping: AtomicBool::new(false),

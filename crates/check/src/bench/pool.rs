@@ -225,7 +225,7 @@ impl Pool {
         }
         member.links.resize_with(member.links.len().max(place + 1), || None);
         let token = Token(number << LINK_BITS | place);
-        match Link::open(self.routes.address(number), self.map.password(), self.poll.registry(), token, now) {
+        match Link::open(self.routes.address(number), self.map.dialler(), self.poll.registry(), token, now) {
             Ok(link) => member.links[place] = Some(link),
             Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
                 return Err(io::Error::other("too many open files: raise `ulimit -n`, or use fewer clients"));

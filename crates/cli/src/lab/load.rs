@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ebb_check::{Bench, Report, Stage, Workload};
+use ebb_check::{Bench, Dialler, Report, Stage, Workload};
 use tokio::task::spawn_blocking;
 
 use crate::output::Progress;
@@ -14,8 +14,8 @@ use crate::view::units::bar;
 pub struct Load(Arc<Bench>);
 
 impl Load {
-    pub async fn connect(url: String, workload: Workload) -> Result<Load> {
-        Ok(Load(Arc::new(spawn_blocking(move || Bench::connect(&url, workload)).await??)))
+    pub async fn connect(dialler: Dialler, workload: Workload) -> Result<Load> {
+        Ok(Load(Arc::new(spawn_blocking(move || Bench::connect_with(dialler, workload)).await??)))
     }
 
     /// Writes every key once.

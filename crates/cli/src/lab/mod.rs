@@ -92,7 +92,7 @@ impl Lab {
     }
 
     pub async fn load(&self, name: &str, workload: Workload) -> Result<Load> {
-        Load::connect(self.client.endpoint(name).await?, workload).await
+        Load::connect(ebb_check::Dialler::plain(&self.client.endpoint(name).await?)?, workload).await
     }
 
     /// Kills every member and the operator.

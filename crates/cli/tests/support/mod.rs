@@ -290,7 +290,7 @@ pub fn log_in_as_proxy(url: &str) -> Connection {
 /// The addresses of the hosts' live gateways, in order.
 #[track_caller]
 pub fn gateways(url: &str) -> Vec<SocketAddr> {
-    Endpoint::parse(url).and_then(|endpoint| endpoint.gateways()).expect("a map")
+    ebb_check::Dialler::plain(url).and_then(|dialler| dialler.gateways()).expect("a map")
 }
 
 /// The row of `ebb shards` that holds the key.

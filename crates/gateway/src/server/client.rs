@@ -58,6 +58,10 @@ impl Client {
         }
     }
 
+    pub fn lacks_tls(&self, users: &ebb_protocol::users::Users) -> bool {
+        users.need_tls && self.connection.socket.inner.session.is_none()
+    }
+
     /// Due once it is known how its bytes are to be read.
     pub fn open(&mut self, session: Option<ebb_tls::Session>) {
         let Connection { socket, replies, is_readable, is_writable, .. } = &mut self.connection;

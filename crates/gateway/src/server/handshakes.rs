@@ -43,7 +43,10 @@ impl Handshakes {
             ),
         };
         let handshake = async move {
-            Ok(ebb_tls::accept(&mut Stream::new(socket)?, &keyring.current().for_clients).await?.session)
+            let mut stream = Stream::new(socket)?;
+            let established = ebb_tls::accept(&mut stream, &keyring.current().for_clients).await?;
+            ebb_net::acknowledge_now(&stream);
+            Ok(established.session)
         };
         let task = runtime.spawn(async { done(handshake.await) });
         Ok(Handshake(task.abort_handle()))

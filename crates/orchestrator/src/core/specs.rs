@@ -141,6 +141,7 @@ impl Transaction<'_> {
     ) -> Result<Preview> {
         // Only a spec that says so lifts it.
         origin.spec.deletion_protection |= cluster.spec.deletion_protection;
+        origin.spec.tls = cluster.spec.tls;
         origin.spec.backup.clone_from(&cluster.spec.backup);
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;

@@ -175,6 +175,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn put_cluster(&mut self, mut cluster: Cluster) {
+        self.tell_users_of_tls(&cluster);
         cluster.metadata.resource_version = self.version();
         self.change(Change::Cluster(cluster.name().into(), Some(Box::new(cluster))));
     }

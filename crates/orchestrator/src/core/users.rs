@@ -92,11 +92,25 @@ impl Transaction<'_> {
         }
     }
 
-    /// Terms are far apart, so starting from one passes whatever an earlier store has told the gateways.
-    fn put_users(&mut self, cluster: Cluster, mut secret: Secret) {
-        secret.users.version = (secret.users.version + 1).max(self.core.term.number().unwrap_or(0));
-        self.change(Change::Secret(cluster.name().into(), Some(secret)));
+    /// Gateways learn of it with the users, so that no old store can lift it.
+    pub(super) fn tell_users_of_tls(&mut self, cluster: &Cluster) {
+        let (secret, is_required) =
+            (self.objects().secrets.get(cluster.name()), cluster.spec.tls.is_required());
+        if let Some(mut secret) = secret.filter(|it| it.users.need_tls != is_required).cloned() {
+            secret.users.need_tls = is_required;
+            self.put_secret(cluster.name(), secret);
+        }
+    }
+
+    fn put_users(&mut self, cluster: Cluster, secret: Secret) {
+        self.put_secret(cluster.name(), secret);
         self.put_cluster(cluster);
+    }
+
+    /// Terms are far apart, so starting from one passes whatever an earlier store has told the gateways.
+    fn put_secret(&mut self, cluster: &str, mut secret: Secret) {
+        secret.users.version = (secret.users.version + 1).max(self.core.term.number().unwrap_or(0));
+        self.change(Change::Secret(cluster.into(), Some(secret)));
     }
 }
 

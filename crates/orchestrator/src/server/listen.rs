@@ -134,7 +134,10 @@ pub async fn serve(listener: TcpListener, issuer: Arc<Issuer>, secure: Router, p
 async fn accept(issuer: &Issuer, stream: TcpStream) -> std::io::Result<TlsStream<TcpStream>> {
     let mut config = issuer.keyring.last().for_api(issuer.shared().old.as_ref().map(|old| &*old.tls_pem))?;
     config.alpn_protocols = vec![HTTP2.into(), b"http/1.1".into()];
-    TlsAcceptor::from(Arc::new(config)).accept(stream).await
+    TlsAcceptor::from(Arc::new(config))
+        .accept(stream)
+        .await
+        .inspect(|it| ebb_net::acknowledge_now(it.get_ref().0))
 }
 
 async fn is_plain_and_local(stream: &TcpStream) -> bool {

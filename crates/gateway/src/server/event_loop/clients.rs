@@ -27,6 +27,7 @@ const FIRST_MAP_WITHIN: Duration = Duration::from_secs(4);
 /// A machine that loses power never closes its connections.
 const PROBE_AFTER: Duration = Duration::from_secs(300);
 const TOO_MANY: &str = "ERR max number of clients reached";
+pub const NEEDS_TLS: &str = "ERR this cluster requires TLS; connect with what `ebb endpoint --tls` prints";
 
 impl EventLoop {
     pub(super) fn accept(&mut self, key: usize) {
@@ -175,6 +176,10 @@ impl EventLoop {
     }
 
     pub(super) fn admit(&mut self, key: usize) {
+        let client = &self.sockets.clients[key];
+        if client.lacks_tls(&self.services[&client.service].users) {
+            return self.close_client(key, Some(NEEDS_TLS));
+        }
         let Sockets { clients, now, .. } = &self.sockets;
         let idle_since = |other: usize| {
             let (other, heard) = (&clients[other], clients[other].connection.last_heard());

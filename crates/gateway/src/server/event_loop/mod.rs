@@ -299,6 +299,10 @@ impl EventLoop {
                     |it| it.service == id && it.connection.session().login().is_some_and(is_revoked),
                     None,
                 );
+                self.close_clients(
+                    |it| it.service == id && it.connection.is_admitted && it.lacks_tls(&users),
+                    Some(clients::NEEDS_TLS),
+                );
             }
             self.redial_stray_links(id);
             self.release_held();
