@@ -85,7 +85,7 @@ with Lab() as lab:
     lab.until(lambda: len(lab.get("hosts")) == len(HOSTS), 20)
     for cluster in NAMES:
         lab.create(cluster, members=5, coordinators=3)
-    urls = [lab.json("endpoint", cluster)["url"] for cluster in NAMES]
+    urls = [lab.json("endpoint", cluster, "--all")["urls"][-1] for cluster in NAMES]
     secrets += [Client(url).password for url in urls]
     words = ["scanned:", VALUE, *secrets[2:]]
     capture = Capture(lab, [*words, *secrets, "INCR\r\n", "LETTER"])

@@ -254,6 +254,11 @@ impl Credentials {
         ebb_tls::installation_of(&self.ca_pem).is_none()
     }
 
+    /// The one for which the API shows a certificate of its authority.
+    pub fn server_name(&self) -> &'static str {
+        if self.is_old() { ebb_tls::OLD_API_NAME } else { crate::SERVER_NAME }
+    }
+
     /// An upgrade keeps it.
     pub fn installation(&self) -> u64 {
         ebb_tls::installation_of(&self.ca_pem)

@@ -153,11 +153,11 @@ pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
                 Role::Admin => CallerRole::Admin,
                 Role::Join => CallerRole::Join,
             };
-            let own = Credentials::read(&home.token_file())?;
+            let ca_pem = client.authority().await?;
             let create =
                 TokenCommand::Create { grant: Grant { name, role, selector }, ttl: ttl.map(|it| it.0) };
             let mut outcome = client.command(Command::Token(create), mode.dry_run).await?;
-            outcome.secret = outcome.secret.map(|token| Credentials { token, ..own }.text());
+            outcome.secret = outcome.secret.map(|token| Credentials { token, ca_pem }.text());
             show_secret(outcome, "tokenFile", format)
         }
     }

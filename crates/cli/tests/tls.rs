@@ -13,9 +13,11 @@ use ebb_check::{Connection, Dialler, Endpoint};
 use ebb_net::{Channel, OPERATOR};
 use ebb_protocol::BootId;
 use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::users::Verifier;
 use ebb_tls::rustls::{ClientConnection, StreamOwned};
 use ebb_tls::{Authority, Identity, Keyring};
 use support::{Ebb, PATIENCE, Tool, check, eventually, log_in, text};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
 
@@ -56,14 +58,20 @@ fn call_api(control: &Ebb, keyring: &Keyring) -> Result<(), ErrorKind> {
     block_on(client.hosts()).map(drop).map_err(|error| error.kind)
 }
 
-/// That of host a-1, with the cluster's key, over TCP and over its Unix socket.
-fn opens_a_member(control: &Ebb, keyring: &Keyring) -> [bool; 2] {
+/// What it opens on host a-1, with the cluster's key: a member's port, its Unix socket, and the login for gateways.
+fn opens(control: &Ebb, keyring: &Keyring) -> [bool; 3] {
     let pod = control.member_pods().into_iter().find(|pod| pod["host"] == "a-1").unwrap();
     let file = control.home().join(format!("hosts/a-1/pods/{}/launch.json", text(&pod["name"])));
     let launch: MemberLaunch = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
     let endpoint = ebb_net::Endpoint::new(launch.cluster, OPERATOR, BootId(1), &launch.peer_key, keyring);
-    [Channel::Map, Channel::Gateway]
-        .map(|channel| block_on(endpoint.dial(launch.member, launch.address, channel)).is_ok())
+    let dials = |channel| block_on(endpoint.dial(launch.member, launch.address, channel)).is_ok();
+    let log_in = async {
+        let mut stream = endpoint.dial_gateway(launch.address).await.ok()?;
+        let password = Verifier::of(format!("login 1 {}", launch.peer_key));
+        stream.write_all(format!("AUTH gateway {}\r\n", password.as_str()).as_bytes()).await.ok()?;
+        stream.read_u8().await.ok()
+    };
+    [dials(Channel::Map), dials(Channel::Gateway), block_on(log_in) == Some(b'+')]
 }
 
 /// The reply to a write, from a client that checks the certificate against its address.
@@ -101,7 +109,7 @@ fn a_host_trades_its_token_for_an_identity_which_forget_ends_even_if_the_store_i
     let _second = agent(&machine, &control);
     control.create("db", "members: 4, coordinators: 3, shards: 4, zones: {a: 1, b: 1, c: 2}");
     let identity = copy_of_identity(&machine.home().join("hosts/far"));
-    assert_eq!((call_api(&control, &identity), opens_a_member(&control, &identity)), (Ok(()), [true; 2]));
+    assert_eq!((call_api(&control, &identity), opens(&control, &identity)), (Ok(()), [true; 3]));
 
     let namesake = Ebb::extra();
     give_token(&namesake, &control, "namesake");
@@ -117,20 +125,20 @@ fn a_host_trades_its_token_for_an_identity_which_forget_ends_even_if_the_store_i
     machine.ok("down");
     eventually("the host to be forgotten", || (control.run("forget far").code == Some(0)).then_some(()));
     assert_eq!(call_api(&control, &identity), Err(ErrorKind::Unauthorized));
-    eventually("members to refuse it", || (opens_a_member(&control, &identity) == [false; 2]).then_some(()));
+    eventually("members to refuse it", || (opens(&control, &identity) == [false; 3]).then_some(()));
 
     control.ok("down");
     files.iter().zip(backup).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     control.ok("up");
     control.wait("db");
     assert_eq!(
-        (call_api(&control, &identity), opens_a_member(&control, &identity)),
-        (Err(ErrorKind::Unauthorized), [false; 2])
+        (call_api(&control, &identity), opens(&control, &identity)),
+        (Err(ErrorKind::Unauthorized), [false; 3])
     );
 
     give_token(&machine, &control, "again");
     let _third = agent(&machine, &control);
-    assert_eq!(opens_a_member(&control, &copy_of_identity(&machine.home().join("hosts/far"))), [true; 2]);
+    assert_eq!(opens(&control, &copy_of_identity(&machine.home().join("hosts/far"))), [true; 3]);
     assert_eq!(call_api(&control, &identity), Err(ErrorKind::Unauthorized));
 }
 
@@ -151,10 +159,7 @@ fn a_host_that_was_away_past_its_certificates_end_renews_it_but_a_copy_of_a_live
     machine.ok("up");
     control.wait("db");
     check(control.load("db", 1));
-    assert_eq!(
-        (call_api(&control, &old), opens_a_member(&control, &old)[0]),
-        (Err(ErrorKind::Unauthorized), false)
-    );
+    assert_eq!((call_api(&control, &old), opens(&control, &old)[0]), (Err(ErrorKind::Unauthorized), false));
     let client = Client::for_url_with(&url(&control), Login::Identity(old), None).unwrap();
     for (host, refusal) in [("far", ErrorKind::Conflict), ("another", ErrorKind::Refused)] {
         let application = ebb_tls::Key::generate([127, 0, 0, 1].into()).1;
@@ -179,14 +184,12 @@ fn a_rotation_waits_for_every_host_fails_no_request_and_then_shuts_the_old_key_o
     let warnings = || ebb.status("db")["warnings"].to_string();
     eventually("only that host to be awaited", || warnings().contains("heard from d-1;").then_some(()));
     assert!(ebb.fails(3, "ca --rotate").contains("not finished"));
-    assert_eq!((call_api(&ebb, &by_old_key), opens_a_member(&ebb, &by_old_key)[0]), (Ok(()), true));
+    assert_eq!((call_api(&ebb, &by_old_key), opens(&ebb, &by_old_key)[0]), (Ok(()), true));
 
     ebb.ok("chaos revive d-1");
     let is_finished =
         || ["", "controllers/2", "controllers/3"].into_iter().all(|home| authority(home).steps == 2);
-    eventually("the old key to go", || {
-        (is_finished() && !opens_a_member(&ebb, &by_old_key)[0]).then_some(())
-    });
+    eventually("the old key to go", || (is_finished() && !opens(&ebb, &by_old_key)[0]).then_some(()));
     assert!(call_api(&ebb, &by_old_key).is_err());
     assert_eq!(check(load).counts.uncertain, 0);
 

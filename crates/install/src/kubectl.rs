@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use ebb_api::{Client, Credentials, Home, SERVER_NAME};
+use ebb_api::{Client, Credentials, Home};
 use ebb_host::files;
 use ebb_host::process::{Process, Role};
 use ebb_net::{Place, Unauthenticated};
@@ -30,7 +30,8 @@ impl Installation {
     /// It holds the token. The contexts that are named after controllers work on any machine.
     pub fn kubeconfig(&self) -> Result<String> {
         let client = Client::for_home(&self.home)?;
-        let Credentials { token, ca_pem } = Credentials::read(&self.home.token_file())?;
+        let credentials = Credentials::read(&self.home.token_file())?;
+        let (server_name, Credentials { token, ca_pem }) = (credentials.server_name(), credentials);
         let rows = ebb_host::block_on(async { Ok(client.controllers().await.unwrap_or_default()) })?;
         let mut users = format!("- name: ebb\n  user:\n    token: \"{token}\"\n");
         let mut servers = vec![("ebb".to_owned(), client.url()?, "ebb")];
@@ -49,7 +50,7 @@ impl Installation {
         let (ca, mut clusters, mut contexts) = (BASE64_STANDARD.encode(ca_pem), String::new(), String::new());
         for (name, url, user) in servers {
             clusters += &format!(
-                "- name: {name}\n  cluster:\n    server: {url}\n    tls-server-name: {SERVER_NAME}\n    \
+                "- name: {name}\n  cluster:\n    server: {url}\n    tls-server-name: {server_name}\n    \
                  certificate-authority-data: {ca}\n"
             );
             contexts += &format!(

@@ -53,11 +53,8 @@ impl Opening {
         })
     }
 
-    fn secure(
-        stream: TcpStream,
-        Established { session, peer, binding }: Established,
-    ) -> Result<Self, NetError> {
-        let certified = Some(peer.ok_or(ebb_tls::Refusal::Unknown)?);
+    fn secure(stream: TcpStream, Established { session, binding }: Established) -> Result<Self, NetError> {
+        let certified = Some(session.peer.clone().ok_or(ebb_tls::Refusal::Unknown)?);
         Ok(Self {
             stream: Stream::new(Socket::plain(stream.into_std()?).under(session))?,
             certified,
@@ -194,7 +191,7 @@ impl Endpoint {
     pub async fn dial_gateway(&self, address: SocketAddr) -> Result<Stream, NetError> {
         let (mut stream, configs) = (self.connect(address).await?, self.keyring.current());
         let established = ebb_tls::connect(&mut stream, &configs.to_peers).await?;
-        established.peer.iter().try_for_each(|holder| configs.identity.trust.check(holder))?;
+        established.session.peer.iter().try_for_each(|holder| configs.identity.trust.check(holder))?;
         Ok(Opening::secure(stream, established)?.stream)
     }
 

@@ -17,7 +17,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
-use crate::{DAY, Holder, Identity, OLD_API_NAME, PEER_NAME, Refusal, Seconds, invalid, timeless};
+use crate::{DAY, Holder, Identity, OLD_API_NAME, Refusal, Seconds, invalid, timeless};
 
 /// No certificate for peers begins after this, or ends before it.
 const BEFORE_ANY_EXPIRY: Seconds = 10 * 365 * DAY;
@@ -34,8 +34,9 @@ pub struct Configs {
     pub identity: Identity,
     pub to_peers: ClientConfig,
     pub for_peers: ServerConfig,
-    /// Other gateways come to the clients' port too, and are shown the certificate for peers.
     pub for_clients: ServerConfig,
+    /// For another gateway, which shows its certificate, or for `ebb bench`, which has none.
+    pub(crate) for_own_clients: ServerConfig,
     roots: Arc<RootCertStore>,
     peers: Arc<dyn ClientCertVerifier>,
     own_for_clients: Arc<CertifiedKey>,
@@ -48,18 +49,19 @@ impl Configs {
         let roots = roots(&own.authorities)?;
         let key = certified(&(own.for_peers.clone() + &identity.key.0))?;
         let own_for_clients = Arc::new(CertifiedKey::new(chain(&own.for_clients)?, key.key.clone()));
-        let shown = Arc::new(SingleCertAndKey::from(key.clone()));
+        let shown = Arc::new(SingleCertAndKey::from(key));
         let peers = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
+        let anyone = peers.clone().allow_unauthenticated().build().map_err(invalid)?;
         let peers = peers.build().map_err(invalid)?;
         let mut to_peers =
             client(time).with_root_certificates(roots.clone()).with_client_cert_resolver(shown.clone());
         to_peers.resumption = Resumption::disabled();
-        let by_name =
-            ByName { name: PEER_NAME, named: Some(key), other: supplied.unwrap_or(own_for_clients.clone()) };
+        let for_clients = SingleCertAndKey::from(supplied.unwrap_or(own_for_clients.clone()));
         Ok(Self {
             to_peers,
-            for_peers: server(time, peers.clone(), shown),
-            for_clients: server(time, Arc::new(NoClientAuth), Arc::new(by_name)),
+            for_peers: server(time, peers.clone(), shown.clone()),
+            for_own_clients: server(time, anyone, shown),
+            for_clients: server(time, Arc::new(NoClientAuth), Arc::new(for_clients)),
             identity,
             roots,
             peers,
@@ -79,8 +81,8 @@ impl Configs {
     pub fn for_api(&self, old: Option<&str>) -> io::Result<ServerConfig> {
         let callers = WebPkiClientVerifier::builder_with_provider(self.roots.clone(), PROVIDER.clone());
         let callers = callers.allow_unauthenticated().build().map_err(invalid)?;
-        let (named, other) = (old.and_then(|pem| certified(pem).ok()), self.own_for_clients.clone());
-        Ok(server(At(BEFORE_ANY_EXPIRY), callers, Arc::new(ByName { name: OLD_API_NAME, named, other })))
+        let (old, new) = (old.and_then(|pem| certified(pem).ok()), self.own_for_clients.clone());
+        Ok(server(At(BEFORE_ANY_EXPIRY), callers, Arc::new(ApiCertificates { old, new })))
     }
 
     /// For a chain that is valid.
@@ -156,19 +158,18 @@ impl TimeProvider for At {
 }
 
 #[derive(Debug)]
-struct ByName {
-    name: &'static str,
-    named: Option<Arc<CertifiedKey>>,
-    other: Arc<CertifiedKey>,
+struct ApiCertificates {
+    old: Option<Arc<CertifiedKey>>,
+    new: Arc<CertifiedKey>,
 }
 
-impl ResolvesServerCert for ByName {
+impl ResolvesServerCert for ApiCertificates {
     fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
         Some(
-            self.named
+            self.old
                 .as_ref()
-                .filter(|_| hello.server_name() == Some(self.name))
-                .unwrap_or(&self.other)
+                .filter(|_| hello.server_name() == Some(OLD_API_NAME))
+                .unwrap_or(&self.new)
                 .clone(),
         )
     }

@@ -4,19 +4,18 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, Connection, KeyLog, ServerConfig, ServerConnection};
+use rustls::server::Acceptor;
+use rustls::{ClientConfig, ClientConnection, Connection, KeyLog, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::record::{Secret, size_of_first};
-use crate::{Holder, PEER_NAME, Session, invalid};
+use crate::{Configs, Holder, PEER_NAME, Session, invalid};
 
 const READ_BYTES: usize = 2 << 10;
 const LABELS: [&str; 2] = ["CLIENT_TRAFFIC_SECRET_0", "SERVER_TRAFFIC_SECRET_0"];
 
 pub struct Established {
     pub session: Session,
-    /// Whom the peer's certificate names. Whether that identity has ended is for the caller to ask.
-    pub peer: Option<Holder>,
     /// The same at both ends of this session, and of no other (RFC 9266).
     pub binding: [u8; 32],
 }
@@ -28,52 +27,100 @@ pub async fn connect(
     let (mut config, secrets) = (config.clone(), Arc::<Secrets>::default());
     config.key_log = secrets.clone();
     let name = ServerName::try_from(PEER_NAME).expect("it is a name");
-    complete(stream, ClientConnection::new(config.into(), name).map_err(invalid)?.into(), &secrets).await
+    complete(
+        stream,
+        ClientConnection::new(config.into(), name).map_err(invalid)?.into(),
+        Vec::new(),
+        &secrets,
+    )
+    .await
 }
 
 pub async fn accept(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     config: &ServerConfig,
 ) -> io::Result<Established> {
-    let (mut config, secrets) = (config.clone(), Arc::<Secrets>::default());
+    accept_by_name(stream, config, config).await
+}
+
+/// At a port for clients, where Ebb's own processes come too. They ask for [`PEER_NAME`].
+pub async fn accept_client(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    configs: &Configs,
+) -> io::Result<Established> {
+    accept_by_name(stream, &configs.for_own_clients, &configs.for_clients).await
+}
+
+async fn accept_by_name(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    for_peers: &ServerConfig,
+    for_others: &ServerConfig,
+) -> io::Result<Established> {
+    let (mut acceptor, mut received, secrets) = (Acceptor::default(), Vec::new(), Arc::<Secrets>::default());
+    let hello = loop {
+        feed_one_record(stream, &mut received, |record| acceptor.read_tls(record)).await?;
+        if let Some(hello) = acceptor.accept().map_err(|(error, _)| invalid(error))? {
+            break hello;
+        }
+    };
+    let mut config =
+        if hello.client_hello().server_name() == Some(PEER_NAME) { for_peers } else { for_others }.clone();
     // With no tickets, `rustls` seals nothing under the traffic's keys, and the session's first record is number 0.
     (config.key_log, config.send_tls13_tickets) = (secrets.clone(), 0);
-    complete(stream, ServerConnection::new(config.into()).map_err(invalid)?.into(), &secrets).await
+    match hello.into_connection(config.into()) {
+        Ok(connection) => complete(stream, connection.into(), received, &secrets).await,
+        Err((error, mut alert)) => {
+            let mut reason = Vec::new();
+            alert.write_all(&mut reason)?;
+            stream.write_all(&reason).await.and(Err(invalid(error)))
+        }
+    }
+}
+
+/// Only one, so that none after the handshake is taken.
+async fn feed_one_record(
+    stream: &mut (impl AsyncRead + Unpin),
+    received: &mut Vec<u8>,
+    mut feed: impl FnMut(&mut dyn io::Read) -> io::Result<usize>,
+) -> io::Result<()> {
+    let size = loop {
+        if let Some(size) = size_of_first(received)?.filter(|size| *size <= received.len()) {
+            break size;
+        }
+        received.reserve(READ_BYTES);
+        if stream.read_buf(received).await? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    };
+    let mut record = &received[..size];
+    while !record.is_empty() {
+        if feed(&mut record)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+    received.drain(..size);
+    Ok(())
 }
 
 async fn complete(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     mut connection: Connection,
+    mut received: Vec<u8>,
     secrets: &Secrets,
 ) -> io::Result<Established> {
-    let mut received = Vec::new();
     send(stream, &mut connection).await?;
-    // One record at a time, so that none after the handshake is taken.
     while connection.is_handshaking() {
-        let Some(size) = size_of_first(&received)?.filter(|size| *size <= received.len()) else {
-            received.reserve(READ_BYTES);
-            match stream.read_buf(&mut received).await? {
-                0 => return Err(ErrorKind::UnexpectedEof.into()),
-                _ => continue,
-            }
-        };
-        let mut record = &received[..size];
-        while !record.is_empty() {
-            if connection.read_tls(&mut record)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-        }
-        received.drain(..size);
+        feed_one_record(stream, &mut received, |record| connection.read_tls(record)).await?;
         let outcome = connection.process_new_packets().map_err(invalid);
         outcome.and(send(stream, &mut connection).await)?;
     }
+    let peer = connection.peer_certificates().and_then(|chain| Holder::named_in(chain.first()?));
     let [client, server] = secrets.0.each_ref().map(|it| *it.get().expect("only TLS 1.3 is offered"));
     Ok(Established {
         session: match connection {
-            Connection::Client(_) => Session::new(server, client, received),
-            Connection::Server(_) => Session::new(client, server, received),
+            Connection::Client(_) => Session::new(server, client, received, peer),
+            Connection::Server(_) => Session::new(client, server, received, peer),
         },
-        peer: connection.peer_certificates().and_then(|chain| Holder::named_in(chain.first()?)),
         binding: connection
             .export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None)
             .map_err(invalid)?,

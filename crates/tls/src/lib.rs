@@ -18,7 +18,7 @@ mod timeless;
 
 pub use authority::{Application, Authority, installation_of};
 pub use configs::{Configs, config_for_api};
-pub use handshake::{Established, accept, connect};
+pub use handshake::{Established, accept, accept_client, connect};
 pub use identity::{Certificates, Holder, Identity, Key, Refusal, Trust};
 pub use keyring::Keyring;
 pub use record::MOST_RECORD_BYTES;

@@ -16,10 +16,10 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use serde::{Deserialize, Serialize};
 
-use crate::invalid;
 use crate::record::{
     ALERT, DATA, Direction, HANDSHAKE, HEADER_BYTES, MOST_RECORD_BYTES, OVERHEAD_BYTES, Secret, size_of_first,
 };
+use crate::{Holder, invalid};
 
 /// For one system call. It stays in the processor's cache between the cipher and the copy.
 const BATCH_BYTES: usize = 128 << 10;
@@ -35,6 +35,8 @@ thread_local! {
 }
 
 pub struct Session {
+    /// Whom the other end's certificate names. Whether that identity has ended is for the caller to ask.
+    pub peer: Option<Holder>,
     reader: Mutex<Reader>,
     writer: Mutex<Writer>,
     /// The peer has asked for a new key.
@@ -65,6 +67,7 @@ struct Writer {
 /// A session, between two processes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Saved {
+    peer: Option<Holder>,
     receiving: (Secret, u64),
     sending: (Secret, u64),
     plain: Vec<u8>,
@@ -80,9 +83,10 @@ fn lock<T>(half: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Session {
     /// `sealed` was received after the handshake.
-    pub(crate) fn new(receiving: Secret, sending: Secret, sealed: Vec<u8>) -> Self {
+    pub(crate) fn new(receiving: Secret, sending: Secret, sealed: Vec<u8>, peer: Option<Holder>) -> Self {
         let (receiving, sending, plain, unsent) = ((receiving, 0), (sending, 0), Vec::new(), Vec::new());
         Self::from_saved(Saved {
+            peer,
             receiving,
             sending,
             plain,
@@ -94,7 +98,7 @@ impl Session {
     }
 
     fn from_saved(
-        Saved { receiving, sending, plain, sealed, unsent, has_ended, owes_update }: Saved,
+        Saved { peer, receiving, sending, plain, sealed, unsent, has_ended, owes_update }: Saved,
     ) -> Self {
         let opener = Opener {
             direction: Direction::new(receiving.0, receiving.1),
@@ -104,6 +108,7 @@ impl Session {
             is_asked_for_update: false,
         };
         Self {
+            peer,
             reader: Mutex::new(Reader { opener, kept: [plain, sealed].concat(), received_bytes: 0 }),
             writer: Mutex::new(Writer { direction: Direction::new(sending.0, sending.1), unsent }),
             owes_update: owes_update.into(),
@@ -114,6 +119,7 @@ impl Session {
     pub fn save(self) -> String {
         let (Reader { opener, kept, .. }, writer) = (&*lock(&self.reader), lock(&self.writer));
         let saved = Saved {
+            peer: self.peer.clone(),
             receiving: (opener.direction.secret, opener.direction.sequence),
             sending: (writer.direction.secret, writer.direction.sequence),
             plain: kept[opener.plain.clone()].into(),
@@ -292,7 +298,7 @@ mod tests {
     #[test]
     fn a_key_is_replaced_before_it_has_sealed_too_much() {
         let (near, far) = UnixStream::pair().unwrap();
-        let [sender, receiver] = [(); 2].map(|()| Session::new([1; 32], [1; 32], Vec::new()));
+        let [sender, receiver] = [(); 2].map(|()| Session::new([1; 32], [1; 32], Vec::new(), None));
         lock(&sender.writer).direction.sequence = RECORDS_FOR_A_KEY - 1;
         lock(&receiver.reader).opener.direction.sequence = RECORDS_FOR_A_KEY - 1;
         let mut read = [0; 6];

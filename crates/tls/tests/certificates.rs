@@ -27,7 +27,9 @@ async fn link(dialler: &Identity, acceptor: &Identity) -> bool {
         ebb_tls::accept(&mut far, &acceptor.for_peers)
     );
     ends.is_ok_and(|(near, far)| {
-        near.peer == Some(host()) && far.peer == near.peer && near.binding == far.binding
+        near.session.peer == Some(host())
+            && far.session.peer == near.session.peer
+            && near.binding == far.binding
     })
 }
 

@@ -1,7 +1,7 @@
 //! What a client shows to the orchestrator, and the calls that concern certificates.
 
 use ebb_tls::rustls::ClientConfig;
-use ebb_tls::{API_NAME, Application, Keyring, OLD_API_NAME, installation_of};
+use ebb_tls::{Application, Keyring, installation_of};
 
 use super::transport::{Repeat, decode, exchange};
 use super::{Client, Link, TIMEOUT};
@@ -43,11 +43,7 @@ impl Login {
     }
 
     pub(super) fn server_name(&self) -> &'static str {
-        if matches!(self, Login::Token(credentials) if credentials.is_old()) {
-            OLD_API_NAME
-        } else {
-            API_NAME
-        }
+        if let Login::Token(credentials) = self { credentials.server_name() } else { crate::SERVER_NAME }
     }
 
     pub(super) fn config(&self) -> Result<ClientConfig> {

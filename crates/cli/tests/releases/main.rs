@@ -7,12 +7,14 @@ mod faults;
 mod support;
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
 use counting::Counting;
 use ebb_check::Value;
+use ebb_tls::rustls::{ClientConnection, StreamOwned};
 use rustix::process::Signal;
 use support::{BINARY, Ebb, check, eventually, gateways, log_in, log_in_as_proxy, number, signal, text};
 
@@ -75,6 +77,44 @@ fn write_a_table(ebb: &Ebb, prefix: &'static str) -> impl FnOnce() + use<> {
 
 fn go_to(program: &str) -> String {
     format!("--to {program} --soak 1s")
+}
+
+#[test]
+fn tls_sessions_pass_to_each_successor_with_a_record_half_received_or_half_sent() {
+    let ebb = Ebb::with_three_members(4);
+    let (url, authority) = (ebb.endpoint("db"), ebb.ok("ca"));
+    let dialler = ebb_check::Dialler::over_tls(&url, &authority).unwrap();
+    let (mut unread, large) = (support::dial_as_proxy(&dialler), support::noise(1, 1 << 20));
+    unread.call(&["SET", "large", &large]).unwrap();
+    (0..20).for_each(|_| unread.send_bytes(b"GET large\r\nINCR after\r\n").unwrap());
+    let mut silent = dialler.open(dialler.endpoint.address, support::PATIENCE).unwrap();
+
+    let ebb_check::Endpoint { address, password } = &dialler.endpoint;
+    let config = ebb_tls::config_for_api(&authority).unwrap();
+    let session = ClientConnection::new(config.into(), address.ip().into()).unwrap();
+    let (mut sending, mut record) =
+        (StreamOwned::new(session, TcpStream::connect(address).unwrap()), Vec::new());
+    let mut replies = [0; 5];
+    sending.write_all(format!("AUTH proxy {password}\r\n").as_bytes()).unwrap();
+    sending.read_exact(&mut replies).unwrap();
+    sending
+        .conn
+        .writer()
+        .write_all(b"INCRBY half 17\r\n")
+        .and_then(|()| sending.conn.write_tls(&mut record))
+        .unwrap();
+    sending.sock.write_all(&record[..20]).unwrap();
+
+    upgrade(&ebb, &go_to(&next()));
+    assert_eq!(silent.call(&["AUTH", password]).unwrap(), Value::Status("OK".into()));
+    upgrade(&ebb, "--rollback");
+    assert_all_run(&ebb, BINARY);
+    sending.sock.write_all(&record[20..]).and_then(|()| sending.read_exact(&mut replies)).unwrap();
+    assert_eq!(&replies, b":17\r\n");
+    for count in 1..=20 {
+        assert!(unread.receive().unwrap().text() == Some(&large));
+        assert_eq!(unread.receive().unwrap(), Value::Integer(count));
+    }
 }
 
 #[test]
@@ -232,7 +272,7 @@ fn a_host_of_a_later_version_is_refused_and_one_that_was_away_catches_up() {
     machine.ok("down");
     let _agent = support::Tool(machine.command(&join).spawn().unwrap());
     let address = text(&member["address"]).parse().unwrap();
-    eventually("its member to listen", || std::net::TcpStream::connect(address).ok());
+    eventually("its member to listen", || TcpStream::connect(address).ok());
     let info = log_in(address, &url).call(&["INFO"]).unwrap();
     assert!(info.text().unwrap().contains(version_of(&next()).split('+').next().unwrap()));
 

@@ -279,8 +279,13 @@ pub fn log_in(address: SocketAddr, url: &str) -> Connection {
 /// A connection that is never redirected.
 #[track_caller]
 pub fn log_in_as_proxy(url: &str) -> Connection {
-    let Endpoint { address, password } = Endpoint::parse(url).expect("a URL from `ebb endpoint`");
-    let mut connection = Connection::open(address, PATIENCE).expect("connect");
+    dial_as_proxy(&ebb_check::Dialler::plain(url).expect("a URL from `ebb endpoint`"))
+}
+
+#[track_caller]
+pub fn dial_as_proxy(dialler: &ebb_check::Dialler) -> Connection {
+    let Endpoint { address, password } = dialler.endpoint.clone();
+    let mut connection = dialler.open(address, PATIENCE).expect("connect");
     let reply = connection.call(&["AUTH", "proxy", &password]).expect("log in");
     assert_eq!(reply, ebb_check::Value::Status("OK".into()));
     connection.call(&["CLIENT", "NO-TIMEOUT", "ON"]).expect("log in");

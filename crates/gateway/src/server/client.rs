@@ -62,6 +62,13 @@ impl Client {
         users.need_tls && self.connection.socket.inner.session.is_none()
     }
 
+    /// A forgotten host still has the gateways' password.
+    pub fn poses_as_a_gateway(&self, keyring: &ebb_tls::Keyring) -> bool {
+        let peer = self.connection.socket.inner.session.as_ref().and_then(|session| session.peer.as_ref());
+        self.connection.session().user() == ebb_protocol::users::GATEWAY_USER
+            && peer.is_none_or(|peer| keyring.last().identity.trust.check(peer).is_err())
+    }
+
     /// Due once it is known how its bytes are to be read.
     pub fn open(&mut self, session: Option<ebb_tls::Session>) {
         let Connection { socket, replies, is_readable, is_writable, .. } = &mut self.connection;

@@ -44,7 +44,7 @@ impl Handshakes {
         };
         let handshake = async move {
             let mut stream = Stream::new(socket)?;
-            let established = ebb_tls::accept(&mut stream, &keyring.current().for_clients).await?;
+            let established = ebb_tls::accept_client(&mut stream, &keyring.current()).await?;
             ebb_net::acknowledge_now(&stream);
             Ok(established.session)
         };

@@ -179,6 +179,8 @@ impl EventLoop {
         let client = &self.sockets.clients[key];
         if client.lacks_tls(&self.services[&client.service].users) {
             return self.close_client(key, Some(NEEDS_TLS));
+        } else if client.poses_as_a_gateway(&self.services[&client.service].contacts.handshakes.keyring) {
+            return self.close_client(key, Some("WRONGPASS a gateway must show its host's certificate"));
         }
         let Sockets { clients, now, .. } = &self.sockets;
         let idle_since = |other: usize| {
