@@ -7,6 +7,7 @@ one more sends a stream that never waits. Each round seals the clients' gateway,
 `ebb rebalance` bring them back. The seed decides the rounds and the workers' pauses.
 
 SEED, ROUNDS, COPIES (of each client), CLIENTS and WAYS may be set. LINK, such as "delay 1ms rate 100mbit", slows every link.
+With TLS=1 the clients use rediss://.
 """
 
 from harness import *
@@ -59,9 +60,12 @@ with Lab() as lab:
             shell=True,
             check=True,
         )
+    url = lab.json("endpoint", "db", *["--tls"] * ("TLS" in os.environ))["url"]
+    (authority := lab.root / "ca.pem").write_text(lab.ebb("ca").stdout)
+    os.environ |= {"SSL_CERT_FILE": str(authority), "NODE_EXTRA_CA_CERTS": str(authority)}
     for kind in CLIENTS:
         for name in (f"{kind}.{copy}" for copy in range(COPIES)):
-            words = [*PROGRAMS[kind], lab.url, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
+            words = [*PROGRAMS[kind], url, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
             lab.children.append(subprocess.Popen(words, stdout=subprocess.PIPE, text=True))
             threading.Thread(target=listen, args=(kind, name, lab.children[-1]), daemon=True).start()
     lab.expect(lab.until(lambda: len({name for name, _ in list(heard)}) == len(lab.children), 30), "all have begun")

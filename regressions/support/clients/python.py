@@ -50,7 +50,7 @@ class Glide:
         glide.Logger.init(glide.LogLevel.OFF)
         parts = urllib.parse.urlparse(url)
         addresses, login = [glide.NodeAddress(parts.hostname, parts.port)], glide.ServerCredentials(parts.password)
-        settings = glide.GlideClusterClientConfiguration(addresses, credentials=login)
+        settings = glide.GlideClusterClientConfiguration(addresses, credentials=login, use_tls=parts.scheme == "rediss")
         self.glide, self.client = glide, await glide.GlideClusterClient.create(settings)
 
     async def count(self, way, keys):
