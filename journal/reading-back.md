@@ -31,7 +31,7 @@ table's, or twelve bad bits would have started the reading twelve times.
 ## When it runs
 
 The coordinators say how long the copies will last, and a member reads fast enough to finish what it has in half of that. With tables arriving at a steady rate,
-what is unread then falls to nothing as the drain ends. It reads for no more of the time than its pace allows copies, waits while over 20 minutes are
+what is unread then falls to nothing as the drain ends. It [takes turns](#seats) with others on its disk, waits while over 20 minutes are
 left, and runs flat out once the drain is over. A pass that has lapsed is made again only when a proof asks, or a removal that is held up would read for ever.
 
 The log's last segment can't be read for each nonce: 8 MiB at 4 MB/s outlasts a round, and the proof would never pass. It is read once after a shard's first
@@ -84,9 +84,11 @@ The time left is the longer of that and the copies' time, plus the logs. Adding 
 | Of each table's reader | 1.31 | 1.04 | 1.43 |
 | Of all readers together, the log's too | 1.55 | 0.90 | 0.95 |
 | And the log's scrub follows the tables', where it ran beside it | 0.63 | 0.92 | 0.97 |
-| **And the scrub reads 16 MiB at a time, not 4** | 0.80 | 0.80 | 0.94 |
+| And the scrub reads 16 MiB at a time, not 4 | 0.80 | 0.80 | 0.94 |
+| And the pace makes no pauses, and 4 MB after a rest of 0.5 s don't count | 0.71, 0.77 | 0.98, 0.94 | 0.99, 0.94 |
+| **And 1 ms is a rest, and a scrub's first 16 MiB have no pauses** | 1.02 | 0.99 | 0.96 |
 
-These are single runs, and the last just misses the 20%. A cap lets a reader that pauses save up for bursts, so we think that both the scrub and paced reading overrate such a disk.
+Each figure is one run. A cap lets a reader that pauses save up for bursts, so only an unbroken reading shows its rate. The scrub's pauses for the governor were enough to overrate it by a third.
 
 ## The last seconds
 

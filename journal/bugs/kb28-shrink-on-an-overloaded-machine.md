@@ -1,6 +1,6 @@
 # A shrink of 1,000 members did not end on an overloaded machine (KB28)
 
-**Found by** one outside run, which was stopped at 23% after 10 minutes. It is partly fixed.
+**Found by** one outside run, which was stopped at 23% after 10 minutes.
 
 **What was run.** 1,000 members on 100 hosts of one 32-core machine shrank to 600, while three coordinators' hosts retired, under eight `ebb bench --clients 400 --pipeline 8`.
 Smaller runs had 200 members on 6 cores. All are single runs beside other work. The stall at 23% itself did not recur, and neither earlier release was run.
@@ -17,7 +17,18 @@ Smaller runs had 200 members on 6 cores. All are single runs beside other work. 
 
 **The last step.** The leavers' folders went slowly under that load: about 45 of 400 in 50 s, and the rest within seconds of its end. A ticket's grace goes by the round of nonces, which took
 under half a second. But the commit and the three last looks each waited a second or two for the leader, so most tickets ran out at 3 s. A folder's last look is now
-a *roll call*: it had been a full round of pings, which also waits for retired members that are being killed, and asks again about every shard that is changing hands. One took 2.5 s, and cost 79 folders their ticket. With grace for a slow commit too, no ticket lapsed in three runs, but that widens the promised age of a proof, so it was taken out again. Without it, none lapsed in three runs on an otherwise idle machine. On a busy one about 60 of 80 still needed a second proof, and all were gone after 19 s (two runs). The script also passed its one run before the roll call, so the issue stays listed. A grace that needs no slow proof was rejected, since it would let any busy machine delete on an older proof.
+a *roll call*: it had been a full round of pings, which also waits for retired members that are being killed, and asks again about every shard that is changing hands. One took 2.5 s, and cost 79 folders their ticket. With grace for a slow commit too, no ticket lapsed in three runs, but that widens the promised age of a proof, so it was taken out again. Without it, none lapsed in three runs on an otherwise idle machine. On a busy one about 60 of 80 still needed a second proof, and all were gone after 19 s (two runs). A grace that needs no slow proof was rejected, since it would let any busy machine delete on an older proof.
+
+**Fewer questions.** After the commit, a folder still needed up to five answers from the leader: one for the tombstone, and for each of the agent's two questions the roll call that was running and then its own.
+We had meant to give them a way past the leader's queue, but a roll call waits for starved members, which no priority helps. So the steps that can be undone no longer ask: moving the folder aside, and renewing a tombstone's proof.
+The roll call after the move decides, as before. The script passes on six cores either way, so it was run on three, on a busy machine, alternately:
+
+| | Of 80 folders, left after 100 s | Lapses |
+| --- | --- | --- |
+| Before | 71, 0 | 572, 80 |
+| After | 0 | 79 |
+
+A folder's first proof still mostly lapses there, since its member must be stopped within it too. The price is that a folder may lie aside for as long as a roll call lasts, when a zone has just dropped.
 
 **Cost.** Where more than three members wait for a core, a slow proof's ticket lasts longer, within the same 28 s. A machine with over 60 staying members runs more copies at its least pace. For 5 s after a late answer, a
 scrape or a request may wait 5 s more for coordinators that have gone. `status` asks no longer than before unless the leader has answered it. Heartbeats have a new field.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Five members shrink to three on disks so slow that reading back takes longer than copying.
 The dry run, and `status` a quarter and half of the way, must foresee the end within 20%.
 

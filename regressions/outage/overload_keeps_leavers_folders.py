@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """200 members on 50 hosts share six processors with far more load than they can serve, and shrink to 120.
 
 Every shard keeps its three copies, so the leavers' folders must be gone within 100 s. Their tickets often run out first,

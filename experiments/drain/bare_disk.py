@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What the temporary folder's disk gives, with nothing else on it. Each line has a figure for each second.
 
-usage: disk.py [GIGABYTES TO WRITE]
+usage: bare_disk.py [GIGABYTES TO WRITE]
 """
 
 import mmap
