@@ -58,4 +58,7 @@ A client that stands still for those 100 ms still reads both at once. It sends n
 **node-redis can't be spared failed scans.** It fails one whose node has left its map, and one that it begins while it connects to the successor, without sending anything. If the old gateway stays in its map, it scans both.
 A false last page would have it begin again at the successor, to which that is the same `SCAN 0` as a new scan's. So the choice is an error or repeated keys.
 
+ioredis lists a redirect's node as a second master until its next map, and scanned both in 6 of its first 80 moves (`ioredis_scans_two_masters`). An empty page from the old gateway would be right only if the client had
+already read the redirect, so that scan now fails.
+
 The stricter count also showed valkey-glide giving each key up to four times. It scans a node again if `cluster_my_epoch` has changed, as it did with every map. That is now constant. It also does so if the node has lost its slots, as its own manual allows.

@@ -169,10 +169,13 @@ impl<S> Connection<S> {
         let is_moving =
             self.takes_notices() && self.departure.as_ref().is_some_and(|it| it.has_another_map());
         let has_a_mixed_map = is_moving && self.is_redis_py() || self.side_port == Some(SidePort::UNLISTED);
-        if has_a_mixed_map && page.begins_a_scan() {
-            Gate::SendAway(Bytes::from_static(OLD_MAP))
-        } else {
-            Gate::Open
+        // Until it has loaded a map, ioredis lists a redirect's node as a second master. redis-rs scans only one.
+        let has_two_masters = self.is_a_cluster_library()
+            && !(self.library.times_out || self.library.resends_in_any_order)
+            && self.departure.as_ref().is_some_and(|it| it.is_redirected);
+        match (has_a_mixed_map || has_two_masters) && page.begins_a_scan() {
+            true => Gate::SendAway(Bytes::from_static(OLD_MAP)),
+            false => Gate::Open,
         }
     }
 
