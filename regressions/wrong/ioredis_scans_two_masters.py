@@ -18,7 +18,9 @@ client.get("key").then(() => setInterval(() => client.get("key"), 50, console.lo
 with Lab() as lab:
     streams = Streams(lab)
     Client(streams.url).insist([("SET", f"k{number}", 1) for number in range(100)], time.monotonic() + 20)
-    lab.children.append(client := subprocess.Popen(["node", "-e", CLIENT, streams.url], stdout=subprocess.PIPE, text=True))
+    lab.children.append(
+        client := subprocess.Popen(["node", "-e", CLIENT, streams.url], stdout=subprocess.PIPE, text=True)
+    )
     assert client.stdout.readline() == "begun\n"
     lab.ebb("maintenance", streams.host, "--for", "10m")
     first, second = client.communicate(timeout=30)[0].split()

@@ -36,6 +36,8 @@ pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no
 const NOTICE: &[u8] = b">3\r\n+FAILING_OVER\r\n:0\r\n:1\r\n>2\r\n+FAILED_OVER\r\n:0\r\n";
 /// A longer reply to a read may be dropped if its client leaves it unread.
 const KEPT_REPLY_BYTES: usize = 1 << 10;
+/// The output makes room for this many of the replies that are ready, so that it needn't grow step by step.
+const RESERVED_BYTES: usize = 32 << 10;
 const SCAN_CUT: &[u8] = b"-ERR this client has been moved to another gateway; start the scan again\r\n";
 const LAST_PAGE: &[u8] = b"*2\r\n$1\r\n0\r\n";
 
@@ -286,6 +288,7 @@ impl Replies {
                 None => return self.places.shrink_to(FREE_PLACES),
                 Some(Place::Awaited { .. }) => return,
                 Some(Place::Ready { reply, may_drop }) => {
+                    self.output.reserve(self.ready_bytes.min(RESERVED_BYTES));
                     self.ready_bytes -= reply.len();
                     if self.pages.pop_front_if(|page| *page == self.first_tag).is_some()
                         && reply.starts_with(LAST_PAGE)

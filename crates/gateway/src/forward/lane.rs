@@ -24,6 +24,14 @@ pub(super) struct Lane {
 }
 
 impl Lane {
+    /// A new one, with the little room that this empty one has.
+    pub fn renewed(self) -> Self {
+        let Self { mut queued, mut reads, .. } = self;
+        queued.shrink_to(4);
+        reads.shrink_to(4);
+        Self { queued, reads, ..Self::default() }
+    }
+
     pub fn push(&mut self, id: RequestId, may_write: bool) {
         self.queued.push_back((id, may_write));
         self.queued_writes += usize::from(may_write);

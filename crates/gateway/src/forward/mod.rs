@@ -170,9 +170,8 @@ pub trait Shell<O> {
 }
 
 struct Finished<O> {
-    work: Work<O>,
+    request: Box<Request<O>>,
     reply: Reply,
-    times: Option<RequestTimes>,
 }
 
 struct Request<O> {
@@ -293,9 +292,11 @@ pub struct Forwarder<O> {
     session: Session,
     now: Time,
     last_request: RequestId,
-    requests: FxHashMap<RequestId, Request<O>>,
+    requests: FxHashMap<RequestId, Box<Request<O>>>,
     clients: FxHashMap<ClientId, Client>,
     lanes: FxHashMap<(ClientId, u16), Lane>,
+    /// Most requests have a lane of their own, and would allocate for it.
+    spare_lanes: Vec<Lane>,
     streams: FxHashMap<u16, Stream>,
     links: BTreeMap<MemberId, Link>,
     windows: Windows,
@@ -327,6 +328,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             requests: FxHashMap::default(),
             clients: FxHashMap::default(),
             lanes: FxHashMap::default(),
+            spare_lanes: Vec::new(),
             streams: FxHashMap::default(),
             links: BTreeMap::new(),
             windows: Windows::default(),
@@ -402,16 +404,24 @@ impl<O: Operation + Serialize> Forwarder<O> {
             let slot = operation.slot();
             if is_redirectable && client.redirects.sends_away(slot, may_redirect && is_elsewhere) {
                 let work = Work { client: client_id, tag, operation };
-                self.replies.push(Finished { work, reply: Reply::Moved { slot }, times: None });
+                self.replies.push(Finished {
+                    request: Box::new(Request::new(Some(work), slot, since)),
+                    reply: Reply::Moved { slot },
+                });
                 continue;
             }
             self.last_request += 1;
             client.requests.push_back(self.last_request);
-            self.lanes.entry((client_id, slot)).or_default().push(self.last_request, operation.may_write());
+            self.lanes
+                .entry((client_id, slot))
+                .or_insert_with(|| self.spare_lanes.pop().unwrap_or_default())
+                .push(self.last_request, operation.may_write());
             let work = Work { client: client_id, tag, operation };
             let claim = Claim::new(bytes, sending == Sending::Bulk);
-            self.requests
-                .insert(self.last_request, Request { claim, ..Request::new(Some(work), slot, since) });
+            self.requests.insert(
+                self.last_request,
+                Box::new(Request { claim, ..Request::new(Some(work), slot, since) }),
+            );
         }
         self.bursts.push_back(Burst { client: client_id, requests: first..=self.last_request, sending });
     }
@@ -421,7 +431,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let Some(Client { requests, .. }) = self.clients.remove(&client) else { return };
         self.bursts.retain(|burst| burst.client != client);
         requests.into_iter().for_each(|id| self.finish(id, Reply::Uncertain));
-        self.replies.retain(|finished| finished.work.client != client);
+        self.replies
+            .retain(|finished| finished.request.work.as_ref().is_some_and(|work| work.client != client));
     }
 
     /// Refuses those of a client's requests that wait for it to read earlier replies, for its earlier requests or for room.
@@ -587,10 +598,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 break;
             }
         }
-        for Finished { work, reply, times } in self.replies.drain(..) {
-            times
-                .into_iter()
-                .for_each(|times| shell.note_finished(work.client, &work.operation, &reply, times));
+        for Finished { request, reply } in self.replies.drain(..) {
+            let work = request.work.as_ref().expect("only clients get replies");
+            if !matches!(reply, Reply::Moved { .. }) {
+                shell.note_finished(work.client, &work.operation, &reply, request.times(now));
+            }
             shell.reply(work.client, work.tag, reply);
         }
         if !self.requests.is_empty() || !self.releases.is_empty() {
@@ -828,7 +840,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 self.last_request += 1;
                 let stage = Stage::Numbered(stream.add_numbered(self.last_request));
                 stream.has_bulky_receipts = false;
-                self.requests.insert(self.last_request, Request { stage, ..Request::new(None, slot, now) });
+                self.requests
+                    .insert(self.last_request, Box::new(Request { stage, ..Request::new(None, slot, now) }));
                 self.fresh.push(self.last_request);
             }
         }
@@ -874,8 +887,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 self.releases.insert(slot, self.now + RELEASE_DELAY);
             }
         }
-        let times = Some(request.times(self.now));
-        let Some(work @ Work { client, .. }) = request.work else { return };
+        let Some(Work { client, .. }) = request.work else { return };
         if let Some(Client { requests, served_at, credit, .. }) = self.clients.get_mut(&client) {
             if let Reply::Done(reply) = &reply {
                 let is_first = requests.front() == Some(&id);
@@ -888,11 +900,15 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 requests.shrink_to(KEPT_REQUESTS);
             }
         }
-        self.replies.push(Finished { work, reply, times });
+        self.replies.push(Finished { request, reply });
         let lane = self.lanes.get_mut(&(client, slot)).expect("an open request has a lane");
         match lane.remove(id) {
             true => self.due_lanes.extend(lane.next().map(|_| (client, slot))),
-            false => drop(self.lanes.remove(&(client, slot))),
+            false => {
+                let spare =
+                    self.lanes.remove(&(client, slot)).filter(|_| self.spare_lanes.len() < KEPT_REQUESTS);
+                self.spare_lanes.extend(spare.map(Lane::renewed));
+            }
         }
         self.unpark(client);
     }
@@ -941,7 +957,7 @@ fn stream_of(streams: &mut FxHashMap<u16, Stream>, slot: u16, session: Session) 
 }
 
 /// Stops waiting for the answers to a stream's copies. They stay in doubt.
-fn recall<O>(stream: &mut Stream, requests: &mut FxHashMap<RequestId, Request<O>>) {
+fn recall<O>(stream: &mut Stream, requests: &mut FxHashMap<RequestId, Box<Request<O>>>) {
     stream.is_behind = true;
     for id in stream.requests() {
         requests.get_mut(&id).expect("a stream holds open requests").is_under_way = false;

@@ -13,11 +13,48 @@ const LARGE_REPLY_BYTES: usize = 1 << 10;
 /// After this many tries in a row, only the first write and the first read are sent, until one gets through.
 const TRIES_OF_ALL: u32 = 3;
 
+/// In the order of their ids. Most slots have one at a time, which then costs no further trip to memory.
+#[derive(Default)]
+struct Reads {
+    first: Option<RequestId>,
+    later: BTreeSet<RequestId>,
+}
+
+impl Reads {
+    fn insert(&mut self, id: RequestId) {
+        let first = self.first.get_or_insert(id);
+        if *first != id {
+            self.later.insert(id.max(*first));
+            *first = id.min(*first);
+        }
+    }
+
+    fn remove(&mut self, id: RequestId) {
+        if self.first != Some(id) {
+            self.later.remove(&id);
+        } else {
+            self.first = if self.later.is_empty() { None } else { self.later.pop_first() };
+        }
+    }
+
+    fn len(&self) -> usize {
+        usize::from(self.first.is_some()) + self.later.len()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.first.is_none()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &RequestId> {
+        self.first.iter().chain(&self.later)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Stream {
     /// In the order of their numbers.
     numbered: VecDeque<(u64, RequestId)>,
-    reads: BTreeSet<RequestId>,
+    reads: Reads,
     last_number: u64,
     pub generation: u64,
     /// Where the copies that are under way went.
@@ -64,7 +101,7 @@ impl Stream {
     pub fn remove(&mut self, id: RequestId, number: Option<u64>) {
         match number {
             Some(number) => drop(self.numbered.remove(self.count_below(number))),
-            None => drop(self.reads.remove(&id)),
+            None => self.reads.remove(id),
         }
         if self.is_empty() {
             (self.is_behind, self.retry_at, self.failures, self.trouble) = (false, None, 0, None);

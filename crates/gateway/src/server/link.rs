@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use ebb_net::{Socket, frame};
 use ebb_protocol::{MemberId, Time};
 use ebb_resp::Request;
@@ -19,6 +19,7 @@ use crate::wire::{Answer, Forward};
 
 /// A larger buffer is freed once it is empty.
 const KEPT_BYTES: usize = 128 << 10;
+const USUAL_FRAME_BYTES: usize = 1 << 10;
 
 pub struct Link {
     pub service: ServiceId,
@@ -116,11 +117,24 @@ impl Link {
             Err(error) => return Err(error),
         };
         self.is_readable = count == scratch.len() || count > 0 && self.has_hung_up;
-        self.input.extend_from_slice(&scratch[..count]);
-        while let Some((answer, used)) = frame::decode(&self.input).map_err(io::Error::other)? {
-            self.input.advance(used);
+        // Only a frame that came in parts is copied.
+        let mut rest = &scratch[..count];
+        while !self.input.is_empty() && !rest.is_empty() {
+            let part = rest
+                .split_off(..rest.len().min(self.input.len().max(USUAL_FRAME_BYTES)))
+                .expect("it has so many");
+            self.input.extend_from_slice(part);
+            if let Some((answer, used)) = frame::decode(&self.input).map_err(io::Error::other)? {
+                rest = &scratch[count - rest.len() - (self.input.len() - used)..count];
+                self.input.clear();
+                receive(answer);
+            }
+        }
+        while let Some((answer, used)) = frame::decode(rest).map_err(io::Error::other)? {
+            rest = &rest[used..];
             receive(answer);
         }
+        self.input.extend_from_slice(rest);
         if self.input.is_empty() && self.input.try_reclaim(KEPT_BYTES + 1) {
             self.input = BytesMut::new();
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ebb_protocol::Time;
 use slab::Slab;
 
-use crate::connection::Charge;
+use crate::connection::{ALLOWANCE, Charge};
 use crate::forward::{ClientId, Tag};
 use crate::server::budget::Budget;
 use crate::server::client::Client;
@@ -67,8 +67,16 @@ impl Sockets {
     }
 
     pub fn reply(&mut self, client: ClientId, tag: Tag, reply: Bytes) {
-        let came = self.clients[client as usize].connection.replies.fill(tag, reply);
+        let asker = &mut self.clients[client as usize];
+        let (is_short, was_open) = (reply.len() <= ALLOWANCE, asker.connection.replies.is_window_open());
+        let came = asker.connection.replies.fill(tag, reply);
         self.pacer.note_reply(self.now - came);
+        // Its write will review it, once for all of a pipeline's replies.
+        if is_short && was_open {
+            return self
+                .unsent_clients
+                .extend((!std::mem::replace(&mut asker.is_unsent, true)).then_some(client as usize));
+        }
         self.review(client as usize);
         // The forwarder counts a reply as unread until the next write, and a join may leave nothing to write.
         let (key, client) = (client as usize, &mut self.clients[client as usize]);
