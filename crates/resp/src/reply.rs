@@ -146,7 +146,8 @@ fn write_number(marker: u8, number: impl itoa::Integer, out: &mut BytesMut) {
 }
 
 fn write_blob(marker: u8, bytes: &[u8], out: &mut BytesMut) {
-    out.reserve("$4294967295\r\n\r\n".len() + bytes.len());
+    // Exactly, since a buffer with room to spare costs a second allocation when it is frozen.
+    out.reserve("$0\r\n\r\n".len() + bytes.len().max(1).ilog10() as usize + bytes.len());
     write_number(marker, bytes.len(), out);
     out.put_slice(bytes);
     out.put_slice(b"\r\n");

@@ -174,6 +174,10 @@ impl Operation for Request {
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
         match &self.work {
+            // The commonest request needs no draft: it writes nothing, and one value is within every limit.
+            Work::One(Call { once: None, command: Command::Get(key) }) => {
+                Ok(Reply::optional(keys.value(key)?.map(|value| value.bytes)))
+            }
             Work::One(call) => Draft::run(keys, |keys| call.run(keys, self.protocol)),
             Work::Transaction(once, calls, watched) => Draft::run(keys, |keys| {
                 for watched in watched {
