@@ -43,7 +43,10 @@ const LEAST_SHARE: usize = 2;
 const STEPS_PER_TURN: (usize, usize) = (16, 256);
 
 const PUBLISHED_STEP: usize = 64 << 10;
-const MOST_LOOPS: usize = 4;
+/// A machine with many cores gets more loops, which only a crowd of connections uses.
+pub const USUAL_LOOPS: usize = 4;
+const CORES_FOR_A_LOOP: usize = 4;
+const MOST_LOOPS: usize = 8;
 /// Each loop may need a link to each of 1,000 members.
 const LEAST_LINKS_PER_LOOP: usize = 1024;
 const MOST_CONNECTIONS: usize = 65_536;
@@ -67,7 +70,8 @@ impl Limits {
     pub fn of_process() -> Self {
         let limits = Self::within(open_file_limit(), BUFFER_BYTES);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { loops: cores.min(limits.links / LEAST_LINKS_PER_LOOP).clamp(1, MOST_LOOPS), ..limits }
+        let wanted = cores.min(USUAL_LOOPS).max(cores / CORES_FOR_A_LOOP);
+        Self { loops: wanted.min(limits.links / LEAST_LINKS_PER_LOOP).clamp(1, MOST_LOOPS), ..limits }
     }
 
     /// For a member's own port, which leaves most to storage and peers.

@@ -13,9 +13,12 @@ use ebb_protocol::metrics::GatewayMetrics;
 use mio::{Poll, Waker};
 use tokio::sync::oneshot;
 
-use super::budget::Budget;
+use super::budget::{Budget, USUAL_LOOPS};
 use super::event_loop::{self, EventLoop};
 use super::{Event, Limits, ServiceId};
+
+/// Each loop sends packets of its own to the members, so a cluster uses more than the usual ones only once each has this many.
+const FEW: usize = 4;
 
 /// A loop's place among the gateway's.
 pub type LoopId = usize;
@@ -108,10 +111,10 @@ impl Loops {
     pub fn place(self: &Arc<Self>) -> Placement {
         let Threads { handles, logins_in_each, last_connection } = &*self.threads;
         let total = |id: &LoopId| handles[*id].connections.load(SeqCst);
-        let is_free =
-            |id: &LoopId| self.parts[*id].connections.load(SeqCst) == 0 && total(id) < *logins_in_each;
+        let own = |id: &LoopId| self.parts[*id].connections.load(SeqCst);
+        let usual = self.all().take(USUAL_LOOPS).filter(|id| own(id) < FEW && total(id) < *logins_in_each);
         let in_loop =
-            self.all().find(is_free).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
+            usual.min_by_key(own).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
         handles[in_loop].connections.fetch_add(1, SeqCst);
         self.parts[in_loop].connections.fetch_add(1, SeqCst);
         Placement { loops: self.clone(), in_loop, number: last_connection.fetch_add(1, SeqCst) + 1 }
