@@ -58,7 +58,25 @@ A client that stands still for those 100 ms still reads both at once. It sends n
 **node-redis can't be spared failed scans.** It fails one whose node has left its map, and one that it begins while it connects to the successor, without sending anything. If the old gateway stays in its map, it scans both.
 A false last page would have it begin again at the successor, to which that is the same `SCAN 0` as a new scan's. So the choice is an error or repeated keys.
 
-ioredis lists a redirect's node as a second master until its next map, and scanned both in 6 of its first 80 moves (`ioredis_scans_two_masters`). An empty page from the old gateway would be right only if the client had
+ioredis lists a redirect's node as a second master until its next map, and scanned both in 10 of 206 moves (`ioredis_scans_two_masters`). An empty page from the old gateway would be right only if the client had
 already read the redirect, so that scan now fails.
 
 The stricter count also showed valkey-glide giving each key up to four times. It scans a node again if `cluster_my_epoch` has changed, as it did with every map. That is now constant. It also does so if the node has lost its slots, as its own manual allows.
+
+## Counts
+
+`generators/hand_overs` made 103 hand-overs of two processes of each client, with seeds 1 and 2, on a crowded machine. That is 1,030 moves of the first five. It ran before ioredis's two masters were mended. **No write doubled or lost its order.**
+
+| Client | Of its 206 moves, those with a failed write | With a failed scan | With repeated keys |
+| --- | --- | --- | --- |
+| Blocking redis-py, redis-rs | 0 | 0 | 0 |
+| Asyncio redis-py | 0 | 4, each over 4 s after the request, when the host went off | 0 |
+| ioredis | 0 | 4, in three retirements | 10 |
+| node-redis | 1 | About 158 | 0 |
+| valkey-glide | About 13 had timeouts | | About 114 |
+
+- node-redis's was `DisconnectsClientError` for a pipeline, at its notice. By its source, it gives that to the rest of a pipeline that it has sent in part. That wasn't reproduced.
+- ioredis closed its connection under a scan about 1.2 s after the request. A retirement adds a member, so its old standby may not be among those that are told to keep the old gateway in its map. That is a guess.
+- The first run ended at its 51st hand-over, when two streams took over 20 s for their 1,000 writes, [as they have before](order-across-gateways.md#counts). Whether they would have gone on wasn't seen.
+
+`once_through_deaths` with `FAULTS=200` counted 151,480 writes 151,480 times, through 200 deaths and freezes of gateways, with resizes and deletions of every pod.

@@ -46,8 +46,8 @@ const PUBLISHED_STEP: usize = 64 << 10;
 /// A machine with many cores gets more loops, which only a crowd of connections uses.
 pub const USUAL_LOOPS: usize = 4;
 const CORES_FOR_A_LOOP: usize = 4;
-const MOST_LOOPS: usize = 8;
-/// Each loop may need a link to each of 1,000 members.
+pub const MOST_LOOPS: usize = 8;
+/// Each usual loop may need a link to each of 1,000 members.
 const LEAST_LINKS_PER_LOOP: usize = 1024;
 const MOST_CONNECTIONS: usize = 65_536;
 const BUFFER_BYTES: usize = 256 << 20;
@@ -71,7 +71,12 @@ impl Limits {
         let limits = Self::within(open_file_limit(), BUFFER_BYTES);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let wanted = cores.min(USUAL_LOOPS).max(cores / CORES_FOR_A_LOOP);
-        Self { loops: wanted.min(limits.links / LEAST_LINKS_PER_LOOP).clamp(1, MOST_LOOPS), ..limits }
+        let affordable = limits.links / LEAST_LINKS_PER_LOOP;
+        Self {
+            loops: if affordable < USUAL_LOOPS { wanted.min(affordable) } else { wanted }
+                .clamp(1, MOST_LOOPS),
+            ..limits
+        }
     }
 
     /// For a member's own port, which leaves most to storage and peers.

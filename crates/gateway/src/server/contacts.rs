@@ -179,6 +179,11 @@ impl Contacts {
         self.loops.in_use().for_each(|id| self.loops.tell(id, Event::News));
     }
 
+    pub fn place(&self) -> super::loops::Placement {
+        let most_links = super::budget::MOST_LOOPS * self.members.borrow().addresses.len();
+        self.loops.place(self.dials.links.available_permits() >= 2 * most_links)
+    }
+
     /// Takes this gateway out of every map, or puts it back.
     pub fn set_leaving(&self, is_leaving: bool) {
         if self.is_leaving.send_if_modified(|was| std::mem::replace(was, is_leaving) != is_leaving) {

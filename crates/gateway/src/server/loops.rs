@@ -108,11 +108,14 @@ impl Loops {
         self.all().filter(|&id| self.in_use().any(|used| used == id) || self.parts[id].metrics().requests > 0)
     }
 
-    pub fn place(self: &Arc<Self>) -> Placement {
+    pub fn place(self: &Arc<Self>, has_links_to_spare: bool) -> Placement {
         let Threads { handles, logins_in_each, last_connection } = &*self.threads;
         let total = |id: &LoopId| handles[*id].connections.load(SeqCst);
         let own = |id: &LoopId| self.parts[*id].connections.load(SeqCst);
-        let usual = self.all().take(USUAL_LOOPS).filter(|id| own(id) < FEW && total(id) < *logins_in_each);
+        let usual = self
+            .all()
+            .take(USUAL_LOOPS)
+            .filter(|id| (own(id) < FEW || !has_links_to_spare) && total(id) < *logins_in_each);
         let in_loop =
             usual.min_by_key(own).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
         handles[in_loop].connections.fetch_add(1, SeqCst);
@@ -188,7 +191,7 @@ mod tests {
         let threads =
             Arc::new(Threads::start(Limits { loops: 4, connections: 4096, ..Limits::of_process() }).unwrap());
         let [one, other] = [1, 2].map(|service| Arc::new(Loops::new(threads.clone(), service)));
-        let place = |loops: &Arc<Loops>, count| Vec::from_iter((0..count).map(|_| loops.place()));
+        let place = |loops: &Arc<Loops>, count| Vec::from_iter((0..count).map(|_| loops.place(true)));
         let _few = [place(&one, 1), place(&other, 3)];
         assert!(one.in_use().eq([1]) && other.in_use().eq([2, 3, 0]));
 
@@ -196,5 +199,15 @@ mod tests {
         assert!(threads.handles.iter().all(|handle| handle.connections.load(SeqCst) == 250));
         drop(crowd);
         assert!(one.in_use().eq([1]) && one.metrics().connections == 1);
+    }
+
+    #[test]
+    fn only_a_crowd_with_links_to_spare_uses_more_than_the_usual_loops() {
+        let threads = Threads::start(Limits { loops: 8, connections: 4096, ..Limits::of_process() }).unwrap();
+        let loops = Arc::new(Loops::new(Arc::new(threads), 1));
+        for (connections, has_links_to_spare, used) in [(16, true, 4), (100, false, 4), (100, true, 8)] {
+            let _placed = Vec::from_iter((0..connections).map(|_| loops.place(has_links_to_spare)));
+            assert_eq!(loops.in_use().count(), used);
+        }
     }
 }

@@ -249,7 +249,7 @@ impl Service {
     /// Takes a connection from this peer, of which nothing has been read. It waits while the event loop is behind.
     pub async fn adopt(&self, client: tokio::net::TcpStream, peer: SocketAddr) -> io::Result<()> {
         let turn = self.adoptions.clone().acquire_owned().await.expect("it is never closed");
-        let (socket, placement) = (TcpStream::from_std(client.into_std()?), self.contacts.loops.place());
+        let (socket, placement) = (TcpStream::from_std(client.into_std()?), self.contacts.place());
         self.contacts.loops.tell(placement.in_loop, Event::Client(socket, peer, placement, Some(turn)));
         Ok(())
     }

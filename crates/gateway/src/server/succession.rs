@@ -95,7 +95,7 @@ impl Service {
     }
 
     pub fn inherit(&self, Passed { socket, state }: Passed) -> io::Result<()> {
-        let (mut snapshot, placement) = (Snapshot::decode(&state)?, self.contacts.loops.place());
+        let (mut snapshot, placement) = (Snapshot::decode(&state)?, self.contacts.place());
         let session = snapshot.tls.take().map(|saved| ebb_tls::Session::restore(&saved)).transpose()?;
         let introductions = std::mem::take(&mut snapshot.introductions);
         self.contacts.post.moves(|moves, now| moves.predecessors.inherit(introductions, now));

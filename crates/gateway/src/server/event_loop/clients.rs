@@ -48,7 +48,7 @@ impl EventLoop {
     fn place_client(&mut self, service: ServiceId, socket: TcpStream, peer: SocketAddr) {
         self.services[&service].contacts.statistics.note_connection();
         let loops = &self.services[&service].contacts.loops;
-        match loops.place() {
+        match self.services[&service].contacts.place() {
             placement if placement.in_loop == self.id => self.add_client(service, socket, peer, placement),
             placement => loops.tell(placement.in_loop, Event::Client(socket, peer, placement, None)),
         }
