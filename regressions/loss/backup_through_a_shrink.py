@@ -2,23 +2,23 @@
 """A backup that ran through a shrink, with every pod deleted midway, has one unbroken span. In an empty installation it
 restores to any instant of that, at other sizes, with just what the clients' history allows.
 
---full makes it the main job: 90 members to 54, under 150,000 writes a second. --folder uses no S3 server, and --control
+FULL=1 makes it the main job: 90 members to 54, under 150,000 writes a second. FOLDER=1 uses no S3 server, and --control
 deletes no pod.
 """
 
 from restores import *
 from s3 import S3
 
-FULL = "--full" in sys.argv
+FULL = "FULL" in os.environ
 BEFORE, AFTER, RATE, DATA, DRAIN = (90, 54, 150_000, "2GiB", "auto") if FULL else (15, 9, 2000, "32MiB", "2MiB")
-RATE = int(os.environ.get("RATE", RATE))
+RATE, DATA = os.environ.get("RATE", RATE), os.environ.get("DATA", DATA)
 
-with Lab() as lab:
+with Lab() as lab, tempfile.TemporaryDirectory(dir="/dev/shm") as store:
     signal.alarm(280)
-    if "--folder" in sys.argv:
-        place = f"file://{lab.root}/backups"
+    if "FOLDER" in os.environ:
+        place = f"file://{store}"
     else:
-        place, server = "s3://backups/db", S3(lab)
+        place, server = "s3://backups/db", S3(lab, pathlib.Path(store))
     lab.ebb("up", "--hosts", ",".join(f"{zone}={BEFORE // 5}" for zone in "abcde"))
     lab.create(members=BEFORE, drainRate=DRAIN, backup={"to": place, "every": "15s"})
     lab.load(8)
@@ -34,9 +34,12 @@ with Lab() as lab:
             lags.append(status["backup"]["lagSeconds"])
             return is_over(status)
 
-        return lab.until(look, seconds, 0.25)
+        first, held = len(lags), lab.until(look, seconds, 0.25)
+        lab.say(f"the lag reached {max(lags[first:])} s")
+        return held
 
-    watch(25 if FULL else 5)
+    time.sleep(20 * FULL)
+    watch(10 if FULL else 5)
     instants = [time.time()]
     lab.scale(AFTER)
     assert watch(60, lambda status: status["drain"]["bytesMoved"] > status["drain"]["bytesLeft"] / 2)

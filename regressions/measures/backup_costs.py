@@ -15,6 +15,12 @@ def catch_up(lab):
     assert lab.until(lambda: unix(lab.status()["backup"]["latest"] or rfc3339(0)) > now, 120, 0.2)
 
 
+def processor_seconds(lab):
+    """Of the members and the operator."""
+    stats = [pathlib.Path(f"/proc/{pod['pid']}/stat").read_text().split() for pod in lab.get("pods").values()]
+    return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
 def alternate(lab, store, members, *load):
     lab.ebb("up", "--hosts", ",".join(f"{zone}={members // 5}" for zone in "abcde"))
     lab.create(members=members)
@@ -24,9 +30,10 @@ def alternate(lab, store, members, *load):
         lab.create(members=members, **({"backup": {"to": f"file://{store}/{turn}"}} if is_on else {}))
         if is_on:
             catch_up(lab)
+        before = processor_seconds(lab)
         writes = lab.json("bench", "db", "--duration", "8s", *load)["writes"]
         figures = f"{writes['perSecond']:.0f}/s, p50 {writes['p50Ms']:.1f} ms, p99 {writes['p99Ms']:.1f} ms"
-        lab.say(f"{'with' if is_on else 'without'}: {figures}")
+        lab.say(f"{'with' if is_on else 'without'}: {figures}, {processor_seconds(lab) - before:.1f} s of processor")
 
 
 def download(lab, server, prefix):

@@ -29,6 +29,7 @@ pub struct Passes {
     pub refusals: u64,
     pub durations: Histogram,
     pub backup: Option<crate::BackupStatus>,
+    pub requested_backup: Option<crate::BackupStatus>,
     pub restore: Option<crate::RestoreStatus>,
 }
 

@@ -60,6 +60,8 @@ pub struct Status {
     /// Of the spec's backup.
     pub backup: Option<crate::BackupStatus>,
     pub backup_request: Option<crate::BackupRequest>,
+    /// Of that request, while it is open.
+    pub requested_backup: Option<crate::BackupStatus>,
     pub restore: Option<crate::RestoreStatus>,
 }
 

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use ebb_protocol::backup::ShardCut;
 use ebb_protocol::log::EntryId;
+use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{ClusterId, Lineage, MemberId, ShardId};
 use jiff::Timestamp;
 use object_store::PutMode;
@@ -21,9 +22,11 @@ use crate::{Archive, Catalog, Error, Members, Packer, Result, retention};
 /// How long to wait for a silent member, which may have entries that the others lack.
 const STRANDED_FOR: Duration = Duration::from_secs(30);
 
+/// A later lineage of the cluster takes its place over if the earlier one is silent for this long.
+const TAKE_OVER_AFTER: Duration = Duration::from_secs(15);
+
 /// What people have asked for.
 pub struct Wish {
-    pub lineage: Lineage,
     pub spec: String,
     pub schedule: Option<Schedule>,
     /// The number of an open `ebb backup create`.
@@ -48,6 +51,7 @@ pub struct Writer {
     archive: Archive,
     members: Members,
     head: Head,
+    pub lineage: Lineage,
     last: watch::Sender<Step>,
     /// The archive's age when this writer began.
     began: (Duration, Instant),
@@ -64,7 +68,12 @@ pub struct Writer {
 
 impl Writer {
     /// Claims the place, or goes on from what it holds.
-    pub async fn open(url: &str, members: Members, cluster: ClusterId, name: &str) -> Result<Self> {
+    pub async fn open(
+        url: &str,
+        members: Members,
+        (cluster, lineage): (ClusterId, Lineage),
+        name: &str,
+    ) -> Result<Self> {
         let archive = Archive::create(url).await?;
         let head = match archive.head().await {
             Err(Error::Missing(_)) if archive.is_unused().await? => {
@@ -91,6 +100,18 @@ impl Writer {
             }
         }
         let mut last = archive.last_step(&head).await?;
+        if last.lineage > lineage {
+            return Err(Error::Refused(format!(
+                "a recovered or copied twin of this cluster has taken {url} over"
+            )));
+        } else if last.lineage < lineage && last.moment.step > 0 {
+            tokio::time::sleep(TAKE_OVER_AFTER).await;
+            if archive.head().await? != head {
+                return Err(Error::Refused(format!(
+                    "this cluster is a copy, and its original still writes to {url}"
+                )));
+            }
+        }
         let mut pieces = Vec::new();
         if let Some(newest) = &last.newest {
             match archive.value::<Snapshot>(&newest.snapshot).await {
@@ -102,6 +123,7 @@ impl Writer {
             archive,
             members,
             head,
+            lineage,
             began: (last.moment.age, Instant::now()),
             pieces,
             series: Vec::new(),
@@ -122,6 +144,12 @@ impl Writer {
     /// Whether it has had a first cut.
     pub fn has_begun(&self) -> bool {
         self.uploads.is_some() || self.last.borrow().is_unbroken
+    }
+
+    /// Of the slots, while a snapshot is being uploaded.
+    pub fn uploaded_percent(&self) -> Option<u8> {
+        let pieces = &self.uploads.as_ref()?.unfinished.pieces;
+        Some((100 * pieces.iter().map(|piece| piece.slots.len()).sum::<usize>() / SLOTS) as u8)
     }
 
     pub fn has_met(&self, request: u64) -> bool {
@@ -145,20 +173,15 @@ impl Writer {
     /// After any error but [`Error::Store`], the archive is not as this writer left it, and must be opened again.
     pub async fn step(&mut self, wish: &Wish) -> Result<Stepped> {
         let last = self.last.borrow().clone();
-        if self.archive.head().await?.cluster != last.cluster {
+        let head = self.archive.head().await?;
+        if head.cluster != last.cluster || head.step > last.moment.step {
             return Err(Error::Taken(self.archive.url().into()));
-        }
-        if last.lineage > wish.lineage {
-            let url = self.archive.url();
-            return Err(Error::Refused(format!(
-                "a recovered or copied twin of this cluster has taken {url} over"
-            )));
         }
         let (logs, cut) = self.members.look_and_cut(|member| Some(self.keep(&last, member)), false).await;
         let at = cut.as_ref().map_or_else(Timestamp::now, |cut| cut.at);
         let moment = Moment { step: last.moment.step + 1, at, age: self.began.0 + self.began.1.elapsed() };
         let mut step =
-            Step { lineage: wish.lineage, moment, log: Vec::new(), clocks: Vec::new(), ..last.clone() };
+            Step { lineage: self.lineage, moment, log: Vec::new(), clocks: Vec::new(), ..last.clone() };
         if !step.is_unbroken && self.uploads.is_none() {
             step.ends = Default::default();
         }

@@ -126,10 +126,10 @@ async fn create(
                 return format.print(&made, |_| format!("backed {name} up to {to} as of {at}\n"));
             }
             Some(BackupRequest { to, .. }) => {
-                let cause = status
-                    .foremost_wait()
-                    .map_or(String::new(), |wait| format!("; the cluster waits on {wait}"));
-                let line = || format!("uploading to {to}, which goes on without this command{cause}");
+                let so_far = status.requested_backup.take().unwrap_or_default();
+                let cause = so_far.trouble.as_ref().or(status.foremost_wait());
+                let cause = cause.map_or(String::new(), |cause| format!("; waiting on: {cause}"));
+                let line = || format!("{}% uploaded to {to}{cause}", so_far.uploaded_percent.unwrap_or(0));
                 progress.show(line, || line() + "\n");
             }
         }

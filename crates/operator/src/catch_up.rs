@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::{broadcast, mpsc};
 use tokio::time::timeout;
 
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A backup drops it once it has all that was committed when it came, or if its store fails.
 pub type Waiter = mpsc::Sender<()>;

@@ -11,7 +11,8 @@ pub fn add_to(
     report: Option<(Duration, Passes)>,
     operator_away: Duration,
 ) {
-    let (age, Passes { backup, restore, .. }) = report.unwrap_or((operator_away, Passes::default()));
+    let (age, Passes { backup, requested_backup, restore, .. }) =
+        report.unwrap_or((operator_away, Passes::default()));
     if let Some(spec) = cluster.spec.backup.as_ref().filter(|_| !cluster.requests.deleted) {
         let own = backup.filter(|it| it.to == spec.to.trim_end_matches('/')).unwrap_or_default();
         let lag_seconds = ((own.lag_seconds + age.as_secs_f64()) * 10.0).round() / 10.0;
@@ -20,6 +21,9 @@ pub fn add_to(
         status.backup = Some(backup);
     }
     status.backup_request.clone_from(&cluster.requests.backup);
+    let open = cluster.requests.backup.as_ref().filter(|it| it.outcome.is_none());
+    status.requested_backup =
+        requested_backup.filter(|it| open.is_some_and(|open| open.to.trim_end_matches('/') == it.to));
     if cluster.requests.restore.is_some() && !cluster.requests.deleted {
         let restore = status.restore.insert(restore.unwrap_or_default());
         if let Some(cause) = restore.trouble.as_ref().map(|why| format!("the restore can't go on: {why}")) {

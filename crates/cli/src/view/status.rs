@@ -75,9 +75,10 @@ pub fn progress(status: &Status) -> String {
 
 /// What `wait` prints now and then in a pipe.
 fn backup(backup: &ebb_api::BackupStatus) -> String {
+    let tables = backup.uploaded_percent.map_or(String::new(), |it| format!("; {it}% of the tables are up"));
     match backup.latest {
-        Some(_) => format!("{} behind, to {}", seconds(backup.lag_seconds), backup.to),
-        None => format!("none known yet, to {}", backup.to),
+        Some(_) => format!("{} behind, to {}{tables}", seconds(backup.lag_seconds), backup.to),
+        None => format!("none known yet, to {}{tables}", backup.to),
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Work, event, wanted, write};
-use crate::catch_up::{Waiter, Waiters};
+use crate::catch_up::{self, Waiter, Waiters};
 use crate::links::OrchestratorLink;
 
 /// Each step costs a request to the store for every member, and holds clients' writes for a round trip.
@@ -46,7 +46,17 @@ impl Job {
         while let Some(wish) = self.wish() {
             waiters.extend((0..arrivals.len()).filter_map(|_| arrivals.try_recv().ok()));
             let (began, latest) = (Instant::now(), self.status.borrow().latest);
-            let Stepped { is_level, failure } = self.step(&wish).await.unwrap_or_else(|error| {
+            let patience = if self.store_fails_since.is_some() { Duration::ZERO } else { catch_up::PATIENCE };
+            let turn_away = async {
+                sleep(patience).await;
+                waiters.clear();
+                first_waiter(&mut arrivals, true).await
+            };
+            let stepped = tokio::select! {
+                stepped = self.step(&wish) => stepped,
+                _ = turn_away => unreachable!("all are turned away"),
+            };
+            let Stepped { is_level, failure } = stepped.unwrap_or_else(|error| {
                 self.writer.take_if(|_| !matches!(error, Error::Store(_)));
                 Stepped { is_level: false, failure: Some(error) }
             });
@@ -85,7 +95,6 @@ impl Job {
         let cluster = &self.link.snapshots.borrow().cluster;
         let own = cluster.spec.backup.as_ref().filter(|it| it.to.trim_end_matches('/') == self.to);
         wanted(cluster).contains(&Work::Backup(self.to.clone())).then(|| Wish {
-            lineage: cluster.state.lineage,
             spec: serde_json::to_string(&cluster.spec).expect("a spec's keys are text"),
             schedule: own.map(|it| Schedule { every: it.every.0, keep: it.keep.0 }),
             request: open_request(cluster, &self.to),
@@ -93,20 +102,20 @@ impl Job {
     }
 
     async fn step(&mut self, wish: &Wish) -> Result<Stepped, Error> {
+        let snapshot = self.link.snapshots.borrow().clone();
+        let lineage = snapshot.cluster.state.lineage;
+        self.writer.take_if(|writer| writer.lineage != lineage);
         let writer = match &mut self.writer {
             Some(writer) => writer,
-            none => {
-                let snapshot = self.link.snapshots.borrow().clone();
-                none.insert(
-                    Writer::open(
-                        &self.to,
-                        self.members.clone(),
-                        snapshot.cluster.id,
-                        snapshot.cluster.name(),
-                    )
-                    .await?,
+            none => none.insert(
+                Writer::open(
+                    &self.to,
+                    self.members.clone(),
+                    (snapshot.cluster.id, lineage),
+                    snapshot.cluster.name(),
                 )
-            }
+                .await?,
+            ),
         };
         writer.step(wish).await
     }
@@ -118,6 +127,7 @@ impl Job {
                 status.latest = self.writer.as_ref().and_then(Writer::latest);
                 status.gap = self.writer.as_ref().is_some_and(Writer::is_broken);
             }
+            status.uploaded_percent = self.writer.as_ref().and_then(Writer::uploaded_percent);
             let is_news = |error: &&Error| status.latest.is_some() || !matches!(error, Error::Cluster(_));
             status.trouble = failure.filter(is_news).map(Error::to_string);
         });
@@ -163,6 +173,11 @@ async fn report(mut link: OrchestratorLink, statuses: watch::Receiver<BackupStat
     loop {
         sleep(REPORT_EVERY).await;
         let (mut status, snapshot) = (statuses.borrow().clone(), link.snapshots.borrow().clone());
+        if open_request(&snapshot.cluster, &status.to).is_some() {
+            link.session
+                .meter
+                .note_backup(snapshot.cluster.name(), |it| it.requested_backup = Some(status.clone()));
+        }
         if snapshot.cluster.spec.backup.as_ref().is_none_or(|it| it.to.trim_end_matches('/') != status.to) {
             continue;
         }
