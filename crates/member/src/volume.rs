@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use anyhow::Context;
 use ebb_files::Readers;
 use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_protocol::launch::DATA;
-use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore};
+use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore, Stamper};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{error, warn};
 
@@ -81,43 +82,32 @@ impl Volume {
             self.note(&progress)?;
         }
         let volume = Arc::new(self);
-        store.before_reporting_syncs(volume.clone().follower(store.progress()));
+        store.set_stamper(LogStamper {
+            volume: volume.clone(),
+            progress: store.progress(),
+            has_warned: false.into(),
+        });
         std::thread::Builder::new()
             .name("ebb-volume".into())
             .spawn(move || volume.watch(&mounts, progress))
             .map(drop)
     }
 
-    /// Outdates every copy of the log that lacks its latest sync.
-    fn follower(self: Arc<Self>, progress: impl Fn() -> Progress) -> impl FnMut((&File, &Path)) {
-        let (mut readers, mut has_warned) = (Readers::default(), false);
-        move |log| {
-            let outcome = readers.outdate_copies(log, || self.note(&progress).map(drop));
-            self.warn_once(outcome, &mut has_warned);
-            // Whoever holds the lock is advancing it. The other thread syncs it, and reports a failure.
-            if let Ok(mut stamp) = self.stamp.try_lock()
-                && stamp.advanced.elapsed() >= QUIET
-            {
-                let _ = stamp.advance(progress());
-            }
-        }
-    }
-
     fn watch(&self, mounts: &File, progress: impl Fn() -> Progress) {
-        let (mut stamped, mut due, mut has_warned) = (None, Instant::now(), false);
+        let (mut stamped, mut due, has_warned) = (None, Instant::now(), false.into());
         loop {
             let _ = poll(&mut [PollFd::new(mounts, PollFlags::PRI)], Some(&LOOK_EVERY));
             self.stop_if_replaced();
             if stamped != Some(progress()) && Instant::now() >= due {
                 due = Instant::now() + STAMP_EVERY;
-                self.warn_once(self.note(&progress).map(|noted| stamped = Some(noted)), &mut has_warned);
+                self.warn_once(self.note(&progress).map(|noted| stamped = Some(noted)), &has_warned);
             }
         }
     }
 
     /// A full disk may refuse a rename, and must still take the deletions that make room.
-    fn warn_once(&self, outcome: io::Result<()>, has_warned: &mut bool) {
-        if let (false, Err(error)) = (std::mem::replace(has_warned, outcome.is_err()), outcome) {
+    fn warn_once(&self, outcome: io::Result<()>, has_warned: &AtomicBool) {
+        if let (false, Err(error)) = (has_warned.swap(outcome.is_err(), Ordering::Relaxed), outcome) {
             warn!("cannot keep the stamp of {}: {error}", self.data.display());
         }
     }
@@ -139,6 +129,36 @@ impl Volume {
         if is_replaced {
             error!("stopping, because {} was removed, replaced or mounted over", self.data.display());
             std::process::exit(DISK_FAILURE_EXIT_CODE);
+        }
+    }
+}
+
+/// Outdates every copy of the log that lacks its latest sync.
+struct LogStamper<P> {
+    volume: Arc<Volume>,
+    progress: P,
+    has_warned: AtomicBool,
+}
+
+impl<P: Fn() -> Progress + Send + Sync> Stamper for LogStamper<P> {
+    /// A copy that listed the folder earlier lacks the segment, and has the stamp's old name. If the stamp can't change
+    /// now, the segment's first sync sees to that.
+    fn segment_named(&self, readers: &mut Readers, segment: (&File, &Path)) {
+        let _ = readers.outdate_copies(segment, || {
+            let before = self.volume.stamp().stamp.origin();
+            let has_changed = Origin::Original(self.volume.note(&self.progress)?) != before;
+            if has_changed { Ok(()) } else { Err(ErrorKind::AlreadyExists.into()) }
+        });
+    }
+
+    fn segment_synced(&self, readers: &mut Readers, segment: (&File, &Path)) {
+        let outcome = readers.outdate_copies(segment, || self.volume.note(&self.progress).map(drop));
+        self.volume.warn_once(outcome, &self.has_warned);
+        // Whoever holds the lock is advancing it. The other thread syncs it, and reports a failure.
+        if let Ok(mut stamp) = self.volume.stamp.try_lock()
+            && stamp.advanced.elapsed() >= QUIET
+        {
+            let _ = stamp.advance((self.progress)());
         }
     }
 }

@@ -69,6 +69,7 @@ use self::housekeeping::{Activity, CATCH_UP_SLICE_BYTES, Housekeeping};
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
+pub use self::log::segments::Stamper;
 use self::log::segments::{MarkFile, Segments, Syncs};
 use self::log::{Log, Orders, Records, Start};
 use self::mend::Mends;
@@ -247,12 +248,9 @@ impl DiskStore {
         move || Progress { history, count: syncs.count.load(Ordering::Relaxed) }
     }
 
-    /// Has the log's thread call this, with the file that it synced, between each sync and the news of it.
-    pub fn before_reporting_syncs(
-        &self,
-        observer: impl FnMut((&std::fs::File, &std::path::Path)) + Send + 'static,
-    ) {
-        *self.syncs.observer.lock().unwrap() = Some(Box::new(observer));
+    /// Only the first call counts.
+    pub fn set_stamper(&self, stamper: impl Stamper + 'static) {
+        self.syncs.stamper.get_or_init(|| Box::new(stamper));
     }
 
     /// Free space on the file system that holds the volume.
@@ -345,6 +343,7 @@ impl DiskStore {
             frees_spares,
             delay,
             cycle: self.sync_cycle,
+            room: Some(self.segment_bytes().saturating_sub(self.log.segment_bytes())),
         });
         let due = self.least_clock + bytes + padding;
         self.clock = due.clamp(self.clock, self.clock + padding);

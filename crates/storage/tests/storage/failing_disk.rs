@@ -60,6 +60,39 @@ fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
     }
 }
 
+/// A busy log names its next segment early, and retires old ones without waiting for the manifest file.
+#[test]
+fn losing_power_at_any_sync_of_a_busy_log_loses_nothing_that_was_acknowledged() {
+    let (home, after) = (Home::in_memory(), Home::in_memory());
+    let device = Device::under(home.data());
+    *device.spoils_blocks.lock().unwrap() = Some(rand::SeedableRng::seed_from_u64(1));
+    let mut running = home.open(Limits { segment_bytes: 12 << 10, ..TINY });
+    let disk = running.store.disk_id();
+    running.store.hold_log(SHARD, false);
+    for last in (5..=600).step_by(5) {
+        let earlier = running.store.pending_sync();
+        running.store.append(SHARD, &Vec::from_iter((last - 4..=last).map(crate::support::numbered)));
+        running.until(|store| store.synced() >= earlier);
+        device.acknowledged.store(last - 5, SeqCst);
+        running.store.commit(SHARD, last - 5);
+        // So that the log's thread takes this batch alone, and the next one waits during its sync.
+        running.store.set_sync_drag(std::time::Duration::from_millis(3));
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    drop(running);
+
+    for (image, acknowledged) in device.power_cuts().into_iter().filter(|(_, acknowledged)| *acknowledged > 0)
+    {
+        after.restore(&image);
+        let mut running = after.open(TINY);
+        assert_eq!(running.store.disk_id(), disk, "a loss of power is not damage");
+        running.store.commit(SHARD, acknowledged);
+        running.assert_holds(SHARD, 1..=acknowledged);
+        assert_eq!(running.damaged, []);
+        after.lose_mark();
+    }
+}
+
 #[test]
 fn a_table_whose_rows_are_sound_offers_none_to_a_salvage_while_it_cannot_be_written_again() {
     rebuild_a_table_on_a_full_disk(true);

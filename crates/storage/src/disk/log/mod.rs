@@ -31,6 +31,10 @@ use super::volume::{is_full, spawn, stop};
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 /// An entry of this size is written from where it is, and not copied into its batch.
 const SHARED_ENTRY_BYTES: usize = 64 << 10;
+/// The next segment is prepared about this many syncs before its turn, but no more bytes. A log that then rests gives it back.
+const SYNCS_AHEAD: u64 = 6;
+const MOST_BYTES_AHEAD: u64 = 512 << 10;
+const REST: Duration = Duration::from_millis(20);
 
 struct Batch {
     sync: SyncId,
@@ -74,6 +78,10 @@ impl Records {
         self.has_fork |= later.has_fork;
     }
 
+    fn bytes(&self) -> u64 {
+        (frame::OVERHEAD_BYTES + self.slices().map(<[u8]>::len).sum::<usize>()) as u64
+    }
+
     fn slices(&self) -> impl Iterator<Item = &[u8]> {
         self.pieces.iter().map(|piece| &piece[..]).chain([&self.rest[..]])
     }
@@ -103,6 +111,8 @@ pub struct Orders {
     pub delay: Duration,
     /// The least time from this sync's start to the next one's.
     pub cycle: Duration,
+    /// About how many more bytes the segment will take.
+    pub room: Option<u64>,
 }
 
 #[derive(Default)]
@@ -170,7 +180,15 @@ impl Log {
         manifest_files.add(segment, abridged, 0);
         // A start goes on to remove the tables that the log no longer names.
         manifest_files.wait();
-        let syncer = Syncer { shared: shared.clone(), segments, manifest_files, segment: 0, wake };
+        let syncer = Syncer {
+            shared: shared.clone(),
+            segments,
+            manifest_files,
+            segment: 0,
+            last_local: 0,
+            retirement: None,
+            wake,
+        };
         let thread = Some(spawn("ebb-log", move || syncer.run()));
         Ok(Self {
             shared,
@@ -243,7 +261,7 @@ impl Log {
         self.submitted += 1;
         let rest = Vec::with_capacity(self.unsubmitted.rest.len().min(64 << 10));
         let records = std::mem::replace(&mut self.unsubmitted, Records { rest, ..Records::default() });
-        let bytes = (frame::OVERHEAD_BYTES + records.slices().map(<[u8]>::len).sum::<usize>()) as u64;
+        let bytes = records.bytes();
         let padding = self.shared.padding.swap(0, Ordering::Relaxed);
         self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes + padding));
         let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };
@@ -299,6 +317,10 @@ struct Syncer {
     segments: Segments,
     manifest_files: ManifestFiles,
     segment: u64,
+    /// The last sync with local records.
+    last_local: SyncId,
+    /// Segments below this one can go once the manifest file has that sync.
+    retirement: Option<(u64, SyncId)>,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -309,7 +331,7 @@ impl Syncer {
             self.drag();
             let began = Instant::now();
             let records = Vec::from_iter(batch.records.slices());
-            if !self.write(batch.segment, &records) {
+            if !self.write(&batch, &records) {
                 return;
             }
             let file =
@@ -328,15 +350,43 @@ impl Syncer {
                     vec![self.segments.abridge(&batch.records.local)],
                     batch.sync,
                 );
+                self.last_local = batch.sync;
             }
-            if batch.records.has_fork || self.segments.has_any_below(batch.orders.oldest_segment) {
+            let is_busy = !self.shared.queue.lock().unwrap().batches.is_empty();
+            let ahead = MOST_BYTES_AHEAD.min(SYNCS_AHEAD * batch.records.bytes());
+            if is_busy && batch.orders.room.is_some_and(|room| room < ahead) {
+                self.segments.prepare_next();
+            }
+            if batch.records.has_fork {
                 self.manifest_files.wait();
             }
-            self.segments.retire_below(batch.orders.oldest_segment, batch.orders.newest_unfit);
+            if self.segments.has_any_below(batch.orders.oldest_segment) {
+                let earlier = self.retirement.filter(|_| is_busy);
+                self.retirement = earlier.or(Some((batch.orders.oldest_segment, self.last_local)));
+                self.retire(batch.orders, !is_busy);
+            }
             if batch.orders.frees_spares {
                 self.segments.remove_spares();
             }
             std::thread::sleep(next_sync.saturating_duration_since(Instant::now()));
+            if self.segments.has_next() && self.rests() {
+                self.segments.give_back_next();
+            }
+        }
+    }
+
+    fn rests(&self) -> bool {
+        let queue = self.shared.queue.lock().unwrap();
+        self.shared.changed.wait_timeout_while(queue, REST, |it| it.batches.is_empty()).unwrap().1.timed_out()
+    }
+
+    fn retire(&mut self, latest: Orders, may_wait: bool) {
+        if may_wait {
+            self.manifest_files.wait();
+        }
+        let saved = self.shared.saved.load(Ordering::Acquire);
+        if let Some((oldest_segment, _)) = self.retirement.take_if(|(_, sync)| *sync <= saved) {
+            self.segments.retire_below(oldest_segment, latest.newest_unfit);
         }
     }
 
@@ -350,10 +400,11 @@ impl Syncer {
     }
 
     /// Waits for space if there is none. Returns false if the log was closed meanwhile.
-    fn write(&mut self, segment: u64, records: &[&[u8]]) -> bool {
+    fn write(&mut self, batch: &Batch, records: &[&[u8]]) -> bool {
         let mut warned = false;
-        let count = |padding| self.shared.padding.fetch_add(padding, Ordering::Relaxed);
-        while let Err(error) = self.segments.write(segment, records).map(count) {
+        while let Err(error) = (self.segments.write(batch.segment, records))
+            .map(|padding| self.shared.padding.fetch_add(padding, Ordering::Relaxed))
+        {
             if !is_full(&error) {
                 stop("the log can't be written", error);
             }
@@ -363,6 +414,7 @@ impl Syncer {
             if self.shared.queue.lock().unwrap().closed {
                 return false;
             }
+            self.retire(batch.orders, true);
             self.segments.remove_spares();
             std::thread::sleep(FULL_DISK_RETRY);
         }

@@ -6,8 +6,9 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, OnceLock, mpsc};
 
+use ebb_files::Readers;
 use ebb_files::log::{HEADER_BYTES, Tail, Writer};
 use serde::de::DeserializeOwned;
 
@@ -17,7 +18,7 @@ use super::manifest_file::Abridged;
 use super::mirror::Mirror;
 use super::reading::SegmentEnd;
 use crate::disk::block;
-use crate::disk::volume::{Kind, Volume, in_context};
+use crate::disk::volume::{Kind, Volume, in_context, spawn, stop};
 use crate::mark::{Mark, Reach};
 
 /// Old segments are written over, which costs less than freeing their blocks and taking new ones. This many
@@ -34,10 +35,16 @@ pub struct MarkFile {
 #[derive(Default)]
 pub struct Syncs {
     pub count: AtomicU64,
-    pub observer: Mutex<Option<Box<Observer>>>,
+    pub stamper: OnceLock<Box<dyn Stamper>>,
 }
 
-type Observer = dyn FnMut((&File, &Path)) + Send;
+/// Keeps the folder's stamp ahead of every copy of the log.
+pub trait Stamper: Send + Sync {
+    /// The segment's name is durable, and it has no frame yet.
+    fn segment_named(&self, readers: &mut Readers, segment: (&File, &Path));
+    /// Between each sync and the news of it.
+    fn segment_synced(&self, readers: &mut Readers, segment: (&File, &Path));
+}
 
 impl MarkFile {
     const CURRENT: &str = "storage";
@@ -68,10 +75,12 @@ impl MarkFile {
         Ok(Self { file: create().map_err(in_context(&path))?, mark, syncs: Arc::default() })
     }
 
-    fn advance(&mut self, segment: (&File, &Path), synced: Reach) -> io::Result<()> {
+    fn advance(&mut self, segment: &mut Open, synced: Reach) -> io::Result<()> {
         self.mark.synced = synced;
         self.syncs.count.store(synced.syncs, Ordering::Relaxed);
-        self.syncs.observer.lock().unwrap().iter_mut().for_each(|observer| observer(segment));
+        if let Some(stamper) = self.syncs.stamper.get() {
+            stamper.segment_synced(&mut segment.readers, (segment.writer.file(), &segment.id.path));
+        }
         self.file.write_all_at(&block::encode(&self.mark), 0)
     }
 }
@@ -85,16 +94,40 @@ fn read_block<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     }
 }
 
-struct Current {
+/// A segment that can take frames.
+struct Open {
     number: u64,
     id: FileId,
     writer: Writer,
     mirror: Mirror,
+    readers: Readers,
+}
+
+impl Open {
+    fn existing(volume: &Volume, number: u64, tail: Tail) -> io::Result<Self> {
+        let path = volume.path(Kind::Segment, number);
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        let id = FileId::of(&file, volume.absolute_path(Kind::Segment, number))?;
+        let writer = Writer::new(file, salt(volume.first_disk_id, number), tail)?;
+        Ok(Self { number, id, writer, mirror: Mirror::open(volume, number), readers: Readers::default() })
+    }
+
+    /// If the disk is full, the call can be repeated.
+    fn new(volume: &Volume, number: u64, spare: Option<u64>) -> io::Result<Self> {
+        if let Some(spare) = spare {
+            fs::rename(volume.path(Kind::Spare, spare), volume.path(Kind::Segment, number))?;
+        }
+        let segment = Self::existing(volume, number, Tail::default())?;
+        volume.sync_folder().map_err(io::Error::other)?;
+        Ok(segment)
+    }
 }
 
 pub struct Segments {
     pub volume: Arc<Volume>,
-    current: Option<Current>,
+    current: Option<Open>,
+    /// The one after it, which another thread is making, and from which spare. Nothing comes if the disk is full.
+    next: Option<(mpsc::Receiver<Open>, Option<u64>)>,
     /// The segment to go on in, while the disk is too full to make its last frame durable.
     unresumed: Option<(u64, SegmentEnd)>,
     /// What comes before the records in the frame that was last written.
@@ -113,6 +146,7 @@ impl Segments {
         Ok(Self {
             volume,
             current: None,
+            next: None,
             unresumed: None,
             last_head: Vec::new(),
             last_local,
@@ -126,7 +160,7 @@ impl Segments {
     /// Goes on after a segment's last frame, and makes that durable. Returns the bytes that it holds, or `None` if the disk
     /// is full. The next write then does this first.
     pub fn resume(&mut self, number: u64, end: SegmentEnd) -> io::Result<Option<u64>> {
-        let current = match self.open(number, end.tail.clone()) {
+        let current = match Open::existing(&self.volume, number, end.tail.clone()) {
             Err(error) if ebb_files::is_full(&error) => {
                 self.unresumed = Some((number, end));
                 return Ok(None);
@@ -135,14 +169,6 @@ impl Segments {
         };
         current.mirror.write([&end.unmirrored[..]]);
         Ok(Some(current.writer.used_bytes()))
-    }
-
-    fn open(&self, number: u64, tail: Tail) -> io::Result<Current> {
-        let path = self.volume.path(Kind::Segment, number);
-        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-        let id = FileId::of(&file, self.volume.absolute_path(Kind::Segment, number))?;
-        let writer = Writer::new(file, salt(self.volume.first_disk_id, number), tail)?;
-        Ok(Current { number, id, writer, mirror: Mirror::open(&self.volume, number) })
     }
 
     /// Adds a frame to segment `number`, which is the current one or a new one. Returns how many bytes it left unused
@@ -167,14 +193,14 @@ impl Segments {
 
     /// `records` are those of the frame that was just written.
     pub fn sync(&mut self, records: &[&[u8]]) -> io::Result<&FileId> {
-        let Current { id, writer, mirror, .. } = self.current.as_mut().expect("a frame was written");
-        writer.sync()?;
-        if !id.is_still_there() {
-            return Err(io::Error::other(format!("{} was removed or replaced", id.path.display())));
+        let current = self.current.as_mut().expect("a frame was written");
+        current.writer.sync()?;
+        if !current.id.is_still_there() {
+            return Err(io::Error::other(format!("{} was removed or replaced", current.id.path.display())));
         }
-        self.mark.advance((writer.file(), &id.path), self.reach)?;
-        mirror.write([&self.last_head[..]].into_iter().chain(records.iter().copied()));
-        Ok(id)
+        self.mark.advance(current, self.reach)?;
+        current.mirror.write([&self.last_head[..]].into_iter().chain(records.iter().copied()));
+        Ok(&current.id)
     }
 
     /// The frame that was just written, with only these local records of it.
@@ -188,14 +214,47 @@ impl Segments {
         if self.current.as_ref().is_some_and(|current| !current.id.is_still_there()) {
             return Err(io::Error::other("the log was removed or replaced"));
         }
-        if let Some(spare) = self.spares.pop_first() {
-            fs::rename(self.volume.path(Kind::Spare, spare), self.volume.path(Kind::Segment, number))?;
-        }
-        let current = self.open(number, Tail::default())?;
-        self.volume.sync_folder().map_err(io::Error::other)?;
+        let prepared = self.next.take().and_then(|(next, _)| next.recv().ok());
+        let current =
+            prepared.map_or_else(|| Open::new(&self.volume, number, self.spares.pop_first()), Ok)?;
+        assert_eq!(current.number, number, "a log skips no segment");
         self.live.insert(number);
         self.current = Some(current);
         Ok(())
+    }
+
+    /// A new segment takes two syncs of the folder, for which no write need wait.
+    pub fn prepare_next(&mut self) {
+        let (Some(current), None) = (&self.current, &self.next) else { return };
+        let (number, spare) = (current.number + 1, self.spares.pop_first());
+        let (volume, syncs, (sender, next)) = (self.volume.clone(), self.mark.syncs.clone(), mpsc::channel());
+        self.next = Some((next, spare));
+        spawn("ebb-segment", move || match Open::new(&volume, number, spare) {
+            Ok(mut segment) => {
+                if let Some(stamper) = syncs.stamper.get() {
+                    stamper.segment_named(&mut segment.readers, (segment.writer.file(), &segment.id.path));
+                }
+                let _ = sender.send(segment);
+            }
+            Err(error) if ebb_files::is_full(&error) => {}
+            Err(error) => stop("the log can't be written", error),
+        });
+    }
+
+    pub fn has_next(&self) -> bool {
+        self.next.is_some()
+    }
+
+    /// So that a log at rest ends in its newest segment. One that stays only costs the next start a checkpoint.
+    pub fn give_back_next(&mut self) {
+        let Some((next, spare)) = self.next.take() else { return };
+        let Ok(Open { number, .. }) = next.recv() else { return };
+        let _ = fs::remove_file(self.volume.path(Kind::Mirror, number));
+        let path = self.volume.path(Kind::Segment, number);
+        match spare.filter(|&spare| fs::rename(&path, self.volume.path(Kind::Spare, spare)).is_ok()) {
+            Some(spare) => _ = self.spares.insert(spare),
+            None => _ = fs::remove_file(path),
+        }
     }
 
     pub fn has_any_below(&self, number: u64) -> bool {
@@ -228,5 +287,11 @@ impl Segments {
         for spare in std::mem::take(&mut self.spares) {
             self.volume.remove(self.volume.path(Kind::Spare, spare));
         }
+    }
+}
+
+impl Drop for Segments {
+    fn drop(&mut self) {
+        self.give_back_next();
     }
 }
