@@ -169,6 +169,27 @@ fn a_write_follows_its_shard_to_another_member_under_the_same_number() {
 }
 
 #[test]
+fn a_write_waits_for_no_small_read_which_is_sent_anew_ahead_of_it() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Get(7), Op::Get(7)], &[]);
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    let numbered = gateway.outside.sent.split_off(2);
+    let order =
+        numbered.iter().map(|(_, it)| (it.operation.unwrap(), it.stamp.turn.unwrap().number, it.stamp.after));
+    assert_eq!(Vec::from_iter(order), [(Op::Get(7), 1, 0), (Op::Get(7), 2, 1), (Op::Set(7, 1), 3, 2)]);
+    gateway.answer(Verdict::Done("may have seen the write".into()));
+    assert!(gateway.replies().is_empty() && gateway.outside.sent.is_empty());
+    let large = Bytes::from(vec![0; 1 << 20]);
+    gateway.outside.sent = numbered;
+    gateway.answer(Verdict::Done(large.clone()));
+    assert!(gateway.replies() == vec![Reply::Done(large); 3]);
+
+    gateway.submit(1, [Op::Get(7)], &[]);
+    gateway.submit(1, [Op::Set(7, 2)], &[]);
+    assert_eq!(gateway.answer(Verdict::Done(OK)).len(), 1, "this client's replies are too large to log");
+}
+
+#[test]
 fn no_request_gets_a_refusal_on_which_clients_resend() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1)], &[]);

@@ -1,10 +1,10 @@
 //! Requests on their way from their lanes, through the members' windows, into their slots' streams.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use ebb_protocol::MemberId;
-use ebb_protocol::operation::Operation;
+use ebb_protocol::operation::{MANY_RECEIPTS, Operation};
 use serde::Serialize;
 
 use super::window::{WindowId, Windows};
@@ -91,6 +91,20 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let stream = stream_of(&mut self.streams, slot, self.session);
         // Requests for a shard that can't serve take no room from the others.
         let member = stream.hint.or_else(|| shell.primary(slot)).filter(|_| !stream.is_refused());
+        // A write that waited for reads would take two commits, and so would every later reply on its connection.
+        // But a numbered read logs its reply.
+        let is_cheap = |reads: &VecDeque<RequestId>| {
+            reads.len() <= MANY_RECEIPTS
+                && !stream.is_behind
+                && reads.iter().all(|id| self.requests[id].is_under_way)
+                && self.clients.get(&client).is_some_and(|it| !it.credit.has_had_large_reply)
+        };
+        for id in lane.requeue_reads(is_cheap) {
+            let read = self.requests.get_mut(&id).expect("a lane holds open requests");
+            (read.stage, read.is_under_way, read.void_copies) = (Stage::Queued, false, read.copies);
+            self.windows.leave(id, &mut read.claim);
+            stream.remove(id, None);
+        }
         let mut parked = self.clients.get_mut(&client).map(|it| &mut it.credit.parked);
         while let Some((id, needs_number)) = lane.next() {
             let request = self.requests.get_mut(&id).expect("a lane holds open requests");

@@ -24,6 +24,7 @@ pub(super) struct Credit {
     pub parked: BTreeSet<RequestId>,
     /// Of the answers that were dropped since it last had nothing parked.
     largest: usize,
+    pub has_had_large_reply: bool,
 }
 
 impl Credit {
@@ -33,6 +34,7 @@ impl Credit {
     }
 
     pub fn note_reply(&mut self, bytes: usize, is_first: bool) {
+        self.has_had_large_reply |= bytes > SMALL_REPLY_BYTES;
         self.unread.all += bytes;
         self.unread.sendable += if is_first { bytes } else { 0 };
     }

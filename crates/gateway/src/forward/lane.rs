@@ -2,8 +2,8 @@
 //!
 //! A write never passes an earlier one, because it is numbered and names its predecessor. A read names the write
 //! before it in the same way. What is left is a read that is sent again after a later write has run. So a read that
-//! is known to have a write behind it is numbered too, and its reply is kept like a write's. Any other write waits
-//! until the reads before it are answered.
+//! is known to have a write behind it is numbered too, and its reply is kept like a write's. If the write comes
+//! only once the read has left, the read is sent anew with a number, or else the write waits until it is answered.
 
 use std::collections::VecDeque;
 
@@ -45,7 +45,19 @@ impl Lane {
         Some((*id, *may_write || has_write))
     }
 
-    /// Takes that request out.
+    /// Puts the reads for which a write waits back ahead of it, if `is_cheap` holds for them. Returns those that it did.
+    pub fn requeue_reads(
+        &mut self,
+        is_cheap: impl FnOnce(&VecDeque<RequestId>) -> bool,
+    ) -> VecDeque<RequestId> {
+        if self.queued.is_empty() || self.next().is_some() || !is_cheap(&self.reads) {
+            return VecDeque::new();
+        }
+        self.reads.iter().rev().for_each(|id| self.queued.push_front((*id, false)));
+        std::mem::take(&mut self.reads)
+    }
+
+    /// Takes the next request out.
     pub fn admit(&mut self, needs_number: bool) {
         let (id, may_write) = self.queued.pop_front().expect("there is a next request");
         self.queued_writes -= usize::from(may_write);

@@ -188,6 +188,8 @@ struct Request<O> {
     copies: u32,
     is_under_way: bool,
     has_met_outage: bool,
+    /// Those that a read had sent before it got a number. Their answers don't count.
+    void_copies: u32,
     /// Copies that weren't refused, and so may have run.
     copies_in_doubt: u32,
     /// Of the session in which they were sent.
@@ -265,7 +267,7 @@ impl<O: Operation> Request<O> {
         match self.stage {
             Stage::Queued | Stage::Parked { .. } => false,
             Stage::Read { .. } => !self.is_under_way,
-            Stage::Numbered(_) => self.copies == 0,
+            Stage::Numbered(_) => self.copies == self.void_copies,
         }
     }
 
@@ -487,7 +489,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
     pub fn receive(&mut self, from: MemberId, answer: Answer) {
         let Answer { id: CopyId { request: id, copy }, mut verdict, clock, serials, queued } = answer;
         let arrival = self.links.entry(from).or_default().answered(self.now, clock, serials);
-        let Some(request) = self.requests.get_mut(&id) else { return };
+        let Some(request) = self.requests.get_mut(&id).filter(|it| copy > it.void_copies) else { return };
         let Some(stream) = self.streams.get_mut(&request.slot) else { return };
         request.arrival = Some((from, arrival));
         let (slot, is_numbered) = (request.slot, request.number().is_some());
@@ -926,6 +928,7 @@ impl<O> Request<O> {
             stage,
             claim: Claim::new(0, false),
             copies: 0,
+            void_copies: 0,
             is_under_way: false,
             has_met_outage: false,
             copies_in_doubt: 0,
