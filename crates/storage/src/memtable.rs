@@ -11,6 +11,9 @@ use ebb_protocol::store::{KeyPage, Place as RowPlace, RowPage};
 use ebb_protocol::value::Value;
 use hashbrown::HashTable;
 
+const ROWS_FETCHED_TOGETHER: usize = 16;
+const CACHE_LINE_BYTES: usize = 64;
+
 /// A key with its value, or with none if it was deleted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
@@ -32,6 +35,13 @@ impl Row {
     /// One that has expired becomes a deletion, since it may hide an older value.
     pub fn at(self, millis: u64) -> Self {
         Self { value: self.value.filter(|value| !value.has_expired(millis)), ..self }
+    }
+
+    /// Brings its start into the processor's cache.
+    fn touch(&self) -> u8 {
+        let value = self.value.as_ref().map_or(&[][..], |value| &value.bytes);
+        let first = self.key.first().copied().unwrap_or(0);
+        value.iter().step_by(CACHE_LINE_BYTES).take(5).fold(first, |seen, byte| seen ^ byte)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -160,6 +170,20 @@ impl Memtable {
     pub fn row_at(&self, rank: u64) -> Option<&Row> {
         let row = |place: &Place| &self.rows[place.row as usize];
         self.places.find(Place::hash(rank as u32), |place| row(place).rank == rank).map(row)
+    }
+
+    /// In order.
+    pub fn all_rows(&self) -> impl Iterator<Item = Row> {
+        let mut order = Vec::from_iter(self.rows.iter().map(|row| (row.rank, row)));
+        order.sort_unstable_by_key(|&(rank, row)| (rank, &row.key));
+        (0..order.len()).map(move |place| {
+            // They lie all over memory, and these reads overlap.
+            if place % ROWS_FETCHED_TOGETHER == 0 {
+                let next = order[place..].iter().take(ROWS_FETCHED_TOGETHER);
+                std::hint::black_box(next.fold(0, |seen, (_, row)| seen ^ row.touch()));
+            }
+            order[place].1.clone()
+        })
     }
 
     /// In order. Only the rows that are taken get sorted.

@@ -20,7 +20,7 @@ use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::suspects::Rechecked;
 use super::table::{BadTable, Fault, Table, TableCache, TableWriter};
-use super::tree::{Rows, Run, memtable_rows, newest_rows};
+use super::tree::{Rows, Run, newest_rows};
 use super::upgrade::Upgraded;
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
@@ -413,8 +413,8 @@ impl Writer {
     fn flush(&self, subject: &Subject, input: FlushInput) -> Result<Flushed, Fault> {
         let FlushInput { memtables, applied, older_runs, spilled } = input;
         let shadow = Shadow::cast_by(&memtables, &older_runs);
-        let tables =
-            self.write(subject.own(newest_rows(memtable_rows(&memtables, 0))), older_runs.is_empty())?;
+        let sources = memtables.iter().map(|memtable| Box::new(memtable.all_rows().map(Ok)) as Rows);
+        let tables = self.write(subject.own(newest_rows(sources.collect())), older_runs.is_empty())?;
         let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
         Ok(Flushed { run: Run::new(tables, shadow, Some(applied)), spills })
     }
