@@ -190,6 +190,18 @@ fn a_write_waits_for_no_small_read_which_is_sent_anew_ahead_of_it() {
 }
 
 #[test]
+fn a_member_that_the_map_shows_to_be_back_is_dialled_at_once() {
+    let mut gateway = Gateway::new();
+    gateway.core.link_closed(HERE);
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.wait(PATIENCE / 4, |_| {});
+    assert_eq!(gateway.outside.dials, []);
+    gateway.core.member_returned(HERE);
+    gateway.flush();
+    assert_eq!(gateway.outside.dials, [HERE]);
+}
+
+#[test]
 fn no_request_gets_a_refusal_on_which_clients_resend() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1)], &[]);

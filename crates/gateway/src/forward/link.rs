@@ -70,6 +70,13 @@ impl Link {
         (self.reading, self.serial, self.connection) = (None, 0, self.connection + 1);
     }
 
+    pub fn hurry(&mut self, now: Time) {
+        self.failures = 0;
+        if let State::DialDue(at) = &mut self.state {
+            *at = now;
+        }
+    }
+
     pub fn closed(&mut self) {
         self.state = State::Down;
     }

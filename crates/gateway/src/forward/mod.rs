@@ -461,6 +461,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.are_routes_stale = true;
     }
 
+    /// The map shows it up again, or at a new address, so earlier dials say nothing of the next.
+    pub fn member_returned(&mut self, member: MemberId) {
+        self.links.entry(member).and_modify(|link| link.hurry(self.now));
+    }
+
     /// Whether the member owes no answer, so that closing its link would put nothing in doubt.
     pub fn is_link_idle(&self, member: MemberId) -> bool {
         self.links.get(&member).is_none_or(|link| link.due().is_none())

@@ -126,8 +126,11 @@ impl Service {
         }
         self.is_cut_off = outlook.is_cut_off;
         self.users = outlook.users.clone();
+        let returned = outlook.view.members.iter().filter(|it| self.map.has_returned(it));
+        let returned = Vec::from_iter(returned.map(|it| it.id));
         let has_new_primary = self.map.update(&outlook);
         drop(outlook);
+        returned.into_iter().for_each(|member| self.feed(now).member_returned(member));
         if has_new_primary {
             self.feed(now).routes_changed();
         }

@@ -97,6 +97,11 @@ impl SlotMap {
         }
     }
 
+    pub fn has_returned(&self, member: &MemberView) -> bool {
+        let was_away = |old: &MemberView| !old.is_up || old.address != member.address;
+        member.is_up && self.members.get(&member.id).is_some_and(was_away)
+    }
+
     /// Returns whether a primary has changed.
     pub fn update(&mut self, outlook: &Outlook) -> bool {
         let Outlook { ref view, ref unfit, is_ready, is_leaving, .. } = *outlook;
