@@ -53,6 +53,8 @@ pub enum Action {
     Restore(crate::backup::RestoreOptions),
     /// Write a cluster's keys, as of one instant, as SET commands
     Export(crate::export::Options),
+    /// Load an export, or the strings of a Redis or Valkey server
+    Import(crate::import::Options),
     /// Put load on a cluster, check every answer, and read back every acknowledged write
     Bench(crate::bench::Options),
     /// Print the JSON Schema of a spec, for editors

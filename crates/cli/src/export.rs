@@ -1,25 +1,33 @@
 //! `ebb export`.
 
 use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use ebb_api::Client;
 use ebb_api::words::count;
+use ebb_protocol::backup::LoggedTime;
+use ebb_protocol::log::Effect;
 use ebb_protocol::value::Value;
 
 use crate::output::{Progress, ReaderLeft};
 
 #[derive(Args)]
 pub struct Options {
-    name: String,
+    #[arg(required_unless_present = "from")]
+    name: Option<String>,
+    /// Read a data folder that no member runs on, such as one that was set aside
+    #[arg(long, value_name = "FOLDER", conflicts_with = "name")]
+    pub from: Option<PathBuf>,
     /// Only the keys that match, as in SCAN
     #[arg(long = "match", value_name = "PATTERN")]
-    pattern: Option<String>,
+    pub pattern: Option<String>,
 }
 
-pub async fn run(client: &Client, Options { name, pattern }: Options) -> Result<()> {
+pub async fn run(client: &Client, Options { name, pattern, .. }: Options) -> Result<()> {
+    let name = name.unwrap_or_default();
     let id = client.begin_export(&name, pattern).await?;
     let (mut out, mut progress, mut keys) =
         (BufWriter::with_capacity(1 << 20, io::stdout()), Progress::new(), 0);
@@ -34,6 +42,20 @@ pub async fn run(client: &Client, Options { name, pattern }: Options) -> Result<
         progress.show(line, line);
     }
     out.flush().map_err(unwritten)
+}
+
+pub fn from_folder(folder: &Path, pattern: Option<String>) -> Result<()> {
+    let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
+    let is_wanted = |key: &[u8]| {
+        !ebb_resp::is_old_receipt(key)
+            && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it.as_bytes(), key))
+    };
+    let read = ebb_storage::read_folder(folder, |Effect { key, value }, clock| {
+        let value = value.filter(|_| is_wanted(&key)).and_then(|it| LoggedTime::of(clock).in_unix_time(it));
+        value.map_or(Ok(()), |value| write_key(&mut out, &key, &value))
+    });
+    out.flush().map_err(unwritten)?;
+    Ok(read?)
 }
 
 /// Its deadline is in Unix time.

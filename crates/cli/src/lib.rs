@@ -11,6 +11,7 @@ mod compare;
 pub mod demo;
 mod diagnose;
 mod export;
+mod import;
 mod install;
 pub mod lab;
 mod maintenance;
@@ -56,6 +57,12 @@ pub fn main() -> ExitCode {
         Action::Backup(action) => block_on(backup::run(home, action, format)),
         Action::Restore(options) => {
             home().and_then(|home| block_on(backup::restore(&Client::for_home(&home)?, options, format)))
+        }
+        Action::Import(options) => {
+            home().and_then(|home| block_on(import::run(&Client::for_home(&home)?, options, format)))
+        }
+        Action::Export(export::Options { from: Some(folder), pattern, .. }) => {
+            export::from_folder(&folder, pattern)
         }
         Action::Export(options) => {
             home().and_then(|home| block_on(export::run(&Client::for_home(&home)?, options)))

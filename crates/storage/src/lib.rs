@@ -20,7 +20,7 @@ mod rules;
 
 pub use disk::{
     Admission, CopySocket, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options,
-    Stamper, Unlimited, check_format, origin_of, unshare,
+    Stamper, Unlimited, check_format, origin_of, read_folder, unshare,
 };
 pub use disk_usage::{DISK_USAGE_FILE, Owner, SpaceMeter};
 pub use mark::Mark;

@@ -122,9 +122,13 @@ pub fn check_format(dir: &Path) -> io::Result<()> {
 /// Parts a folder's files from those that they were hard-linked to. Tables never change, so they stay shared.
 pub fn unshare(dir: &Path) -> io::Result<()> {
     fs::read_dir(dir)?.try_for_each(|file| match file?.path() {
-        table if table.extension() == Some(Kind::Table.extension().as_ref()) => Ok(()),
+        table if is_table(&table) => Ok(()),
         file => ebb_files::unshare(&file),
     })
+}
+
+pub fn is_table(file: &Path) -> bool {
+    file.extension() == Some(Kind::Table.extension().as_ref())
 }
 
 pub struct Volume {
@@ -188,6 +192,24 @@ impl Volume {
         }
         volume.first_disk_id = identity.disk;
         Ok(volume)
+    }
+
+    /// For copies, in `scratch`, of the files in `original`.
+    pub fn beside(original: &Path, scratch: &Path) -> io::Result<Self> {
+        check_format(original)?;
+        let read = |name, format| block::read_as::<Identity>(format, &mut File::open(original.join(name))?);
+        let identity =
+            IDENTITY_FILES.into_iter().find_map(|name| (1..=FORMAT).find_map(|it| read(name, it).ok()));
+        let no_store = || {
+            block::invalid("it has no sound `identity`; name a volume's `data` folder, or one in `set-aside`")
+        };
+        Ok(Self {
+            dir: scratch.into(),
+            place: scratch.into(),
+            folder: File::open(scratch)?,
+            first_disk_id: identity.ok_or_else(no_store)?.disk,
+            trash: Trash::default(),
+        })
     }
 
     fn new_identity(&self, options: &Options) -> io::Result<Identity> {

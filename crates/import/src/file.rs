@@ -1,0 +1,146 @@
+//! Reads an export: RESP commands of the form `SET key value [PXAT milliseconds]`.
+
+use std::io::{self, BufRead, Read};
+
+use anyhow::{Context, Result, bail, ensure};
+use ebb_protocol::slots::MAX_VALUE_BYTES;
+
+use crate::{Item, VALUE_TOO_LONG, Value};
+
+const CUT_SHORT: &str = "the file ends inside it";
+const LONGEST_LINE: u64 = 32;
+
+struct Reader<R> {
+    input: R,
+    offset: u64,
+}
+
+pub fn read_export(input: impl BufRead, mut take: impl FnMut(Item) -> Result<()>) -> Result<()> {
+    let mut reader = Reader { input, offset: 0 };
+    let start = reader.input.fill_buf().context("cannot read the file")?;
+    let magic: [&[u8]; 5] = [b"\x1f\x8b", b"\x28\xb5\x2f\xfd", b"\xfd7zXZ", b"BZh", b"PK"];
+    ensure!(!magic.iter().any(|it| start.starts_with(it)), "the file is compressed; unpack it into `-f -`");
+    ensure!(
+        !start.starts_with(b"REDIS") && !start.starts_with(b"VALKEY"),
+        "this is an RDB file; start a server on it, and import from that with --from"
+    );
+    for number in 1_u64.. {
+        let offset = reader.offset;
+        match reader.command().with_context(|| format!("cannot read command {number}, at byte {offset}"))? {
+            Some(item) => take(item)?,
+            None => break,
+        }
+    }
+    Ok(())
+}
+
+impl<R: BufRead> Reader<R> {
+    fn command(&mut self) -> Result<Option<Item>> {
+        // Editors and shells add a last empty line.
+        while let [b'\r' | b'\n', ..] = self.input.fill_buf()? {
+            self.input.consume(1);
+            self.offset += 1;
+        }
+        if self.input.fill_buf()?.is_empty() {
+            return Ok(None);
+        }
+        let (words, name) = (self.number(b'*')?, self.word()?.unwrap_or_default());
+        ensure!(name.eq_ignore_ascii_case(b"SET"), "it is {}, and only SET is taken", shown(&name));
+        ensure!(matches!(words, 3 | 5), "it is not SET key value [PXAT milliseconds]");
+        let (key, bytes) = (self.word()?.context("its key has over 8 MiB")?, self.word()?);
+        let deadline = (words == 5).then(|| self.deadline()).transpose()?;
+        Ok(Some((key, bytes.map(|bytes| Value { bytes, deadline }).ok_or_else(|| VALUE_TOO_LONG.into()))))
+    }
+
+    fn deadline(&mut self) -> Result<u64> {
+        let (option, time) = (self.word()?.unwrap_or_default(), self.word()?.unwrap_or_default());
+        ensure!(option.eq_ignore_ascii_case(b"PXAT"), "it has {}, and only PXAT is taken", shown(&option));
+        decimal(&time).with_context(|| format!("{} is no time in milliseconds", shown(&time)))
+    }
+
+    /// `None` for one that is too long to keep.
+    fn word(&mut self) -> Result<Option<Vec<u8>>> {
+        let length = self.number(b'$')?;
+        let mut word = (length <= MAX_VALUE_BYTES as u64).then(|| Vec::with_capacity(length as usize));
+        let mut rest = (&mut self.input).take(length);
+        self.offset += match &mut word {
+            Some(word) => rest.read_to_end(word)? as u64,
+            None => io::copy(&mut rest, &mut io::sink())?,
+        };
+        ensure!(self.line()?.is_empty(), "a word is longer than the {length} bytes that it announces");
+        Ok(word)
+    }
+
+    fn number(&mut self, sign: u8) -> Result<u64> {
+        let line = self.line()?;
+        let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line);
+        let number = line.strip_prefix(&[sign]).and_then(decimal);
+        number.with_context(|| format!("it has {} where RESP has {} and a number", shown(line), sign as char))
+    }
+
+    /// Or the start of one that is too long.
+    fn line(&mut self) -> Result<Vec<u8>> {
+        let mut line = Vec::new();
+        self.offset += (&mut self.input).take(LONGEST_LINE).read_until(b'\n', &mut line)? as u64;
+        match line[..] {
+            [.., b'\r', b'\n'] if !line.ends_with(b"\r\r\n") => line.truncate(line.len() - 2),
+            [.., b'\n'] => {
+                bail!("its line endings were converted, which also spoils values; copy the export as it is")
+            }
+            _ => ensure!(line.len() as u64 == LONGEST_LINE, CUT_SHORT),
+        }
+        Ok(line)
+    }
+}
+
+fn decimal(digits: &[u8]) -> Option<u64> {
+    str::from_utf8(digits).ok()?.parse().ok()
+}
+
+fn shown(word: &[u8]) -> String {
+    format!("\"{}\"", word[..word.len().min(LONGEST_LINE as usize)].escape_ascii())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: &str = "*3\r\n$3\r\nSET\r\n$1\r\na\r\n$2\r\n\r\n\r\n";
+    const SECOND: &str = "*5\r\n$3\r\nset\r\n$0\r\n\r\n$0\r\n\r\n$4\r\nPXAT\r\n$2\r\n17\r\n";
+
+    fn read(input: &str) -> (Vec<Item>, String) {
+        let mut items = Vec::new();
+        let outcome = read_export(input.as_bytes(), |item| {
+            items.push(item);
+            Ok(())
+        });
+        (items, outcome.err().map(|error| format!("{error:#}")).unwrap_or_default())
+    }
+
+    #[test]
+    fn a_byte_order_mark_and_a_last_empty_line_change_nothing() {
+        let item =
+            |key: &str, bytes: &str, deadline| (key.into(), Ok(Value { bytes: bytes.into(), deadline }));
+        let expected = (vec![item("a", "\r\n", None), item("", "", Some(17))], String::new());
+        assert_eq!(read(&format!("\u{feff}{FIRST}{SECOND}\n")), expected);
+    }
+
+    #[test]
+    fn a_cut_anywhere_in_a_command_is_reported_with_its_place() {
+        for cut in 1..SECOND.len() {
+            let (items, error) = read(&format!("{FIRST}{}", &SECOND[..cut]));
+            let expected = format!("cannot read command 2, at byte {}: {CUT_SHORT}", FIRST.len());
+            assert_eq!((items.len(), error), (1, expected));
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_no_export_gets_the_cause() {
+        let converted = FIRST.replace('\r', "");
+        let cases =
+            [(&converted[..], "line endings"), ("REDIS0011", "RDB"), ("*1\r\n$3\r\nDEL\r\n", "\"DEL\"")];
+        for (input, cause) in cases {
+            assert!(read(input).1.contains(cause), "{input}");
+        }
+    }
+}

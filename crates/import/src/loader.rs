@@ -1,0 +1,184 @@
+//! Writes keys in pipelines, on several connections. A key always takes the same one, so its last value wins.
+
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
+use redis::{Client, Connection, ConnectionLike, IntoConnectionInfo, TlsCertificates};
+use serde::Serialize;
+
+use crate::server::connect;
+use crate::{Item, KEY_TOO_LONG, Value};
+
+const LANES: usize = 8;
+const BATCH_KEYS: usize = 1024;
+const BATCH_BYTES: usize = 1 << 20;
+/// With no key taken. It outlasts a deletion of every pod.
+const PATIENCE: Duration = Duration::from_secs(60);
+const MOST_NAMED: usize = 1000;
+
+type Batch = Vec<(Vec<u8>, Value)>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Overwrite,
+    OnlyMissing,
+    DryRun,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Report {
+    pub loaded: u64,
+    /// With [`Mode::OnlyMissing`]. A key counts here too if its first reply was lost.
+    pub already_there: u64,
+    pub skipped: u64,
+    /// The first thousand.
+    pub skipped_keys: Vec<Skipped>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Skipped {
+    /// With all but printable ASCII escaped.
+    pub key: String,
+    pub reason: String,
+}
+
+pub struct Loader {
+    lanes: Vec<Lane>,
+    target: Arc<Target>,
+}
+
+struct Lane {
+    batch: Batch,
+    bytes: usize,
+    batches: SyncSender<Batch>,
+    thread: JoinHandle<Result<()>>,
+}
+
+struct Target {
+    client: Client,
+    mode: Mode,
+    report: Mutex<Report>,
+    on_skip: fn(&Skipped),
+}
+
+impl Loader {
+    /// `url` is the cluster's over TLS, and `authority` the certificate that signs it, in PEM.
+    pub fn new(url: &str, authority: &str, mode: Mode, on_skip: fn(&Skipped)) -> Result<Self> {
+        let info = url.into_connection_info()?;
+        let login = info.redis_settings().clone().set_username("proxy").set_skip_set_lib_name();
+        let certificates = TlsCertificates { client_tls: None, root_cert: Some(authority.into()) };
+        let client = Client::build_with_tls(info.set_redis_settings(login), certificates)?;
+        let target = Arc::new(Target { client, mode, report: Mutex::default(), on_skip });
+        let lane = |_| {
+            let ((batches, queue), target) = (sync_channel(1), target.clone());
+            Lane { batch: Vec::new(), bytes: 0, batches, thread: thread::spawn(move || target.load(queue)) }
+        };
+        Ok(Self { lanes: (0..LANES).map(lane).collect(), target })
+    }
+
+    /// If it fails, [`Self::finish`] says why.
+    pub fn take(&mut self, (key, value): Item) -> Result<()> {
+        match value {
+            Err(reason) => self.target.skip(&key, reason),
+            Ok(_) if key.len() > MAX_KEY_BYTES => self.target.skip(&key[..64], KEY_TOO_LONG.into()),
+            Ok(_) if self.target.mode == Mode::DryRun => self.target.report().loaded += 1,
+            Ok(value) => {
+                let lane = &mut self.lanes[rank_of(&key) as usize % LANES];
+                lane.bytes += key.len() + value.bytes.len();
+                lane.batch.push((key, value));
+                if lane.batch.len() >= BATCH_KEYS || lane.bytes >= BATCH_BYTES {
+                    lane.bytes = 0;
+                    lane.batches.send(std::mem::take(&mut lane.batch))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn keys_done(&self) -> u64 {
+        let report = self.target.report();
+        report.loaded + report.already_there + report.skipped
+    }
+
+    /// Loads the rest. The report holds even if that fails.
+    pub fn finish(self) -> (Report, Result<()>) {
+        let threads = Vec::from_iter(self.lanes.into_iter().map(|lane| {
+            // Its thread has the reason.
+            let _ = lane.batches.send(lane.batch);
+            lane.thread
+        }));
+        let outcomes = Vec::from_iter(threads.into_iter().map(|it| it.join().expect("no lane panics")));
+        (self.target.report().clone(), outcomes.into_iter().collect())
+    }
+}
+
+impl Target {
+    fn report(&self) -> MutexGuard<'_, Report> {
+        self.report.lock().expect("no lane panics")
+    }
+
+    fn skip(&self, key: &[u8], reason: String) {
+        let (skipped, mut report) = (Skipped { key: key.escape_ascii().to_string(), reason }, self.report());
+        (self.on_skip)(&skipped);
+        report.skipped += 1;
+        if report.skipped_keys.len() < MOST_NAMED {
+            report.skipped_keys.push(skipped);
+        }
+    }
+
+    fn load(&self, batches: Receiver<Batch>) -> Result<()> {
+        let mut connection = None;
+        for batch in batches {
+            let (mut rest, mut advanced_at) = (&batch[..], Instant::now());
+            while !rest.is_empty() {
+                let before = rest.len();
+                let Err(error) = self.send(&mut connection, &mut rest) else { continue };
+                connection = None;
+                if rest.len() < before {
+                    advanced_at = Instant::now();
+                } else if advanced_at.elapsed() > PATIENCE {
+                    return Err(error.context("the cluster has taken no key for a minute"));
+                }
+                thread::sleep(Duration::from_millis(200));
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves in `keys` the first that has to be sent again, and all after it.
+    fn send(&self, connection: &mut Option<Connection>, keys: &mut &[(Vec<u8>, Value)]) -> Result<()> {
+        let connection = match connection {
+            Some(connection) => connection,
+            None => {
+                let connection = connection.insert(connect(&self.client)?);
+                redis::cmd("CLIENT").arg("NO-TIMEOUT").arg("ON").exec(connection)?;
+                connection
+            }
+        };
+        let mut pipeline = redis::pipe();
+        for (key, Value { bytes, deadline }) in *keys {
+            let options = (
+                deadline.map(|deadline| ("PXAT", deadline)),
+                (self.mode == Mode::OnlyMissing).then_some("NX"),
+            );
+            pipeline.cmd("SET").arg(key).arg(bytes).arg(options);
+        }
+        for reply in connection.req_packed_commands(&pipeline.get_packed_pipeline(), 0, keys.len())? {
+            match reply {
+                redis::Value::Okay => self.report().loaded += 1,
+                redis::Value::Nil => self.report().already_there += 1,
+                redis::Value::ServerError(error) if error.code() == "ERR" => {
+                    self.skip(&keys[0].0, error.details().unwrap_or_default().into());
+                }
+                other => bail!(other.extract_error().err().context("the reply to SET is of no known kind")?),
+            }
+            *keys = &keys[1..];
+        }
+        Ok(())
+    }
+}
