@@ -32,7 +32,7 @@ def timed(name: str, folder: str, works: list[Callable[[], None]]) -> None:
             work()
             os._exit(0)
         children.add(child)
-    rates = []
+    rates: list[int] = []
     while children:
         time.sleep(0.01)
         children = {it for it in children if not os.waitpid(it, os.WNOHANG)[0]}
