@@ -102,6 +102,10 @@ impl Limiters {
 }
 
 impl Admission for Limiter {
+    fn streams(&self) -> usize {
+        self.limiters.state().open.len().max(1)
+    }
+
     /// The time that the last bytes took to arrive counts toward the cap.
     fn admit(&mut self, most: usize) -> io::Result<usize> {
         let mut state = self.limiters.state();

@@ -24,7 +24,7 @@ use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, invalid, read_array};
-use super::copy_socket::{CopySocket, FileSender, joins_two_machines};
+use super::copy_socket::{CopySocket, FileSender};
 use super::direct::open_for_small_reads;
 use super::import::Admission;
 use super::jobs::{Report, Reporter};
@@ -36,10 +36,11 @@ use crate::memtable::Memtable;
 use crate::rules::take_bytes;
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// Between machines. Clients' packets queue behind these in the network.
-pub(super) const BYTES_IN_FLIGHT: usize = 512 << 10;
+/// A member's streams to other machines share this, so the fewer they are, the quicker each is. Clients' packets queue
+/// behind these bytes in the network.
+pub(super) const BYTES_IN_FLIGHT: usize = 3 << 20;
+const LEAST_WINDOW_BYTES: usize = 512 << 10;
 const PIECE_BYTES: u64 = 512 << 10;
-const READ_AHEAD_BYTES: u64 = 512 << 10;
 /// Pages are dropped in steps of this, and this far behind, since sockets hold on to those that were sent last.
 const UNCACHE_BYTES: u64 = 8 << 20;
 /// The receiver's answer to each table.
@@ -100,10 +101,7 @@ impl Export {
 
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
     pub fn send(mut self, stream: &mut dyn CopySocket, admission: &mut dyn Admission) -> io::Result<()> {
-        if joins_two_machines(stream)? {
-            // The kernel doubles it.
-            rustix::net::sockopt::set_socket_send_buffer_size(&*stream, BYTES_IN_FLIGHT / 2)?;
-        }
+        FileSender::new(stream)?.set_window(LEAST_WINDOW_BYTES)?;
         let (mut runs, mut damaged) = (Vec::from_iter(self.runs.iter().map(Run::meta)), Vec::new());
         let mut parts = BTreeMap::new();
         for meta in runs.iter_mut().flat_map(|run| &mut run.tables) {
@@ -191,11 +189,13 @@ fn send_file(
 ) -> io::Result<()> {
     let mut residency = (range.end > PIECE_BYTES).then(|| Residency::of(file, range.end));
     let mut restore_up_to = |offset| residency.iter_mut().for_each(|it| it.restore_up_to(offset));
-    let (mut offset, mut asked_up_to, mut sender) = (range.start, range.start, FileSender::new(stream));
+    let (mut offset, mut asked_up_to, mut sender) = (range.start, range.start, FileSender::new(stream)?);
     while offset < range.end {
         let piece = admission.admit((range.end - offset).min(PIECE_BYTES) as usize)?;
+        let window = (BYTES_IN_FLIGHT / admission.streams()).max(LEAST_WINDOW_BYTES);
+        let ahead = if sender.set_window(window)? { window } else { LEAST_WINDOW_BYTES };
         // The disk reads the next part while this one is sent.
-        let ahead = NonZeroU64::new((offset + piece as u64 + READ_AHEAD_BYTES).saturating_sub(asked_up_to));
+        let ahead = NonZeroU64::new((offset + (piece + ahead) as u64).saturating_sub(asked_up_to));
         if let Some(bytes) = ahead {
             let _ = rustix::fs::fadvise(file, asked_up_to, ahead, rustix::fs::Advice::WillNeed);
             asked_up_to += bytes.get();

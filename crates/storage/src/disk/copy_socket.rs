@@ -32,11 +32,22 @@ pub(super) fn joins_two_machines(socket: &dyn CopySocket) -> io::Result<bool> {
 pub(super) struct FileSender<'a> {
     socket: &'a mut dyn CopySocket,
     buffer: Vec<u8>,
+    is_remote: bool,
 }
 
 impl<'a> FileSender<'a> {
-    pub fn new(socket: &'a mut dyn CopySocket) -> Self {
-        Self { buffer: vec![0; if socket.is_encrypted() { BUFFER_BYTES } else { 0 }], socket }
+    pub fn new(socket: &'a mut dyn CopySocket) -> io::Result<Self> {
+        let buffer = vec![0; if socket.is_encrypted() { BUFFER_BYTES } else { 0 }];
+        Ok(Self { buffer, is_remote: joins_two_machines(socket)?, socket })
+    }
+
+    /// Limits the bytes in the network. Returns whether there is one.
+    pub fn set_window(&self, bytes: usize) -> io::Result<bool> {
+        if self.is_remote {
+            // The kernel doubles it.
+            rustix::net::sockopt::set_socket_send_buffer_size(&*self.socket, bytes / 2)?;
+        }
+        Ok(self.is_remote)
     }
 
     /// As `sendfile` does.

@@ -82,6 +82,11 @@ pub trait Admission {
     fn admit(&mut self, most: usize) -> io::Result<usize> {
         Ok(most)
     }
+
+    /// How many copies the member is sending and receiving, with this one.
+    fn streams(&self) -> usize {
+        1
+    }
 }
 
 pub struct Unlimited;
@@ -92,8 +97,8 @@ impl Import {
     /// Blocks until the copy is durable.
     pub fn receive(self, stream: &mut dyn CopySocket, admission: &mut dyn Admission) -> Result<DiskCopy> {
         if joins_two_machines(stream).map_err(at_source)? {
-            // Or a stream that is made to wait would go on filling megabytes of buffer.
-            rustix::net::sockopt::set_socket_recv_buffer_size(&*stream, 2 * BYTES_IN_FLIGHT)
+            // Or a stream that is made to wait would go on filling an ever larger buffer.
+            rustix::net::sockopt::set_socket_recv_buffer_size(&*stream, BYTES_IN_FLIGHT)
                 .map_err(|error| here(error.into()))?;
         } else {
             // Both ends and every other member's log may share one disk, which no one member's pace can protect.
