@@ -24,7 +24,7 @@ Two fifths of the members leave, so 1 − 0.6³ = 78% of the shards have a repli
 | 333 GB a survivor, 250 MB/s for reads and writes together | 133 GB written and 261 read | 26 min |
 | The same at 1 GB/s | | 6.6 min |
 
-The machine's rates are from `experiments/drain/disk.sh`, on two machines. Its disk is virtual, and turns slow when its host throttles it: after 9 GB on one, and after 13 GB on the other. It
+The machine's rates are from eight `dd` at once, on two machines. Its disk is virtual, and turns slow when its host throttles it: after 9 GB on one, and after 13 GB on the other. It
 recovers over seconds, so a run meets both states. The first row leaves out what the logs' 35,000 small requests a second cost, which wasn't measured. Cores are no limit: the job used 16 to 21 of 32, and copies with their
 reading back about 1.5.
 
@@ -98,16 +98,64 @@ ebb demo -o json --members 90 --to 54 --rate 150000 --read-rate 30000 --data 8GB
 - **Latency rises at the end.** Apart from the deletion, each new run's worst p99 is in its last two windows.
 - The host was contended, and unevenly. The whole demo's median processor time lies inside the old range, so it shows no gain.
 
-Why this took 41 to 51 s and not 30 is untraced. The device wrote about the same bytes, but at 460 to 510 MB/s against 700, which would fit a throttled disk. This disk wasn't timed by itself, though,
-and the build differs too, so a slowdown in the code isn't ruled out.
+## What the device does
+
+The disk had never been timed beside the job. `experiments/drain/bare_disk.py` ran on one machine just before it, and on a second whose host was contended:
+
+| | First machine | Second |
+|---|---|---|
+| New files, at first | 1,850 to 2,650 MB/s, for 13 GB | 1,180 to 1,480, for 10 GB |
+| From then on | 480 to 550, flat for 23 s | 155 for 6 s, then 410 |
+| Reads, also in that state | 2,050 to 2,730 | 2,360 to 2,540 |
+| 90 logs that sync 16 KiB | 85,000 writes and 1,500 flushes a second | 75,000 and 1,050 |
+
+So the disk has an allowance for bursts, which refills at about 510 MB/s, and loading the data uses it up. A block trace shows that it serves one request at a time, so `watch.py` can say whose they are. At `1e8465f2`, in a shrink of 37.0 s:
+
+| | GB | Requests, thousands | In a second before the shrink |
+|---|---|---|---|
+| Copies' writes | 11.5 | 48 | |
+| Logs | 5.5 | 221 | 160 MB |
+| Inodes, one for each sync | 1.0 | 221 | 40 MB, to the same few blocks |
+| Flushes | 1.5 | 14 | 60 to 100 MB |
+| Merges | 0 | | 50 to 100 MB |
+| Reading back | 23.4 | 96 | |
+| The scrub's reads | 1.5 | 6 | 30 to 60 MB |
+| Sources' reads | 0.3 | 2 | |
+| Discards, which took 0.5 s | 1.2 | 4 | 70 to 100 MB |
+
+- **The limit is new bytes written.** They came to 18.6 GB, or 503 MB/s. The load takes 190 of the 510, so with no allowance left the copies need 36 s, and 22 s even with no load. Runs differ by the allowance that the warm-up has saved, and by the host.
+- **It isn't the pace.** With twice the least streams, no governor and direct writes, the shrink took 34.4 s. While the disk was throttled, that moved 170 MB/s against 150, at a p50 of 570 to 900 ms against 105 to 125.
+- **Nor is it flushes of the device's cache, or the kernel's writeback.** Neither showed in the trace's totals. Mirrors are deleted before they are written out.
+- **The slow first half is the throttle.** That run began throttled and had half the bytes after 18.5 s. The other began with an allowance, had them after 10.1 s, and was throttled from 14 s to 24.
+- **Little is needless.** We had expected leavers' flushes, rereads and dead rows. All flushes together are 8% of the writes, the reading back is 2.04 for each byte moved with the logs, and a moved row takes 304 B for a value of 256. Only the scrub could go, and now rests.
+- **The last 4% of the bytes and the proof took 5.5 s,** at a p50 of up to 545 ms, though little was written. That was [the readers](reading-back.md#seats).
+
+## Separate machines
+
+**The question.** One disk can't show whether the reading back hides behind a drain that links limit, what a survivor takes in now that copies are encrypted, or whether the last copies are held back by their windows or by their links.
+With capped disks on one machine, the data is read 1.16 times in a shrink. The smallest cluster with five zones, two leavers in each and several sources for each survivor has 25 members.
+
+25 members of 9 GB shrank to 15 under 41,700 writes a second, with every pod deleted, on machines of 4 cores that lost up to a quarter of their time to neighbours. After the first row, the cluster was grown back each time, and the load was `ebb bench`.
+Each row is one run, and every check held. The p99s are rough medians, over windows of 5 s in the first row and of about 2 s in the others.
+
+| Shards; bytes in flight | GB | Seconds to 99%; the last byte; the end | MB/s into each | Until 99% | Write p99 before; in the drain, ms |
+|---|---|---|---|---|---|
+| 256; 512 KiB a stream | 96 | 37.2; 42.0; 43.0 | 148 | 169 | 83; 240 |
+| The same | 73 | 34.1; 43.6; 43.9 | 111 | 141 | 85; 190 |
+| **256; 3 MiB shared by a source's streams** | 91 | 32.7; 41.7; 42.1 | 143 | 183 | 75; 180 |
+| 512; 512 KiB a stream | 82 | 29.5; 34.3; 34.9 | 157 | 184 | 210; 250 |
+| 512; 3 MiB shared | 88 | 31.0; 34.4; 35.2 | 167 | 187 | 110; 230 |
+| 512; 8 MiB shared | 76 | 23.7; 27.6; 30.2 | 168 | 211 | 115; 270, and up to 800 |
+
+- **The proof hides.** The reading back, 180 GB, ended with the copies, and survivors' disks gave it 250 to 570 MB/s each.
+- **A stream ran at about 40 MB/s,** so we took its window for the limit, and let a member's streams share one. That gained 2 to 30% until 99% of the bytes, which these runs can hardly tell from noise, and nothing in the tail, which it was meant for.
+- **The tail is a slow pair of machines.** Each run that we looked into ended on one or two copies at 15 to 19 MB/s, whatever their window. Under the same load, one plain TCP stream into each machine got 7 to 198 MB/s, with a median of 65, and six got 182 to 347, with a median of 250 (14 machines).
+- **No rate holds the p99 at 1.5 times here.** With no Ebb in their path, plain streams took it from 70 to 140 ms to 280 to 980 at 60 MB/s a machine, in bursts of 256 KiB, and to 640 to 1,760 at full speed. The pace stayed at 75 to 100%, since it tolerates 2.25 times once survivors are crowded.
+- **Smaller shards were quicker,** but the p99 before the shrink was higher in all three runs, and 90 machines had shown no gain. The grain stays.
 
 ## Not built
 
 - **Leavers that share their shards.** If all three replicas of a shard left together, only 40% of the shards would be read back, not 78%. That is a quarter of the quick disk's time, and a third at 250 MB/s. But a shrink frees whole hosts, so placement would have to
   align hosts across zones first. And only leavers could then be sources, which between machines would make their links the limit.
-- **A shorter tail between machines.** A copy is still one stream. On one machine the last 1% of the bytes took 0 to 2% of the time.
-
-## The question for separate machines
-
-One disk can't show whether the reading back hides behind a drain that links limit, what a survivor takes in now that copies are encrypted, or whether the last copies are held back by their windows or by their links.
-With capped disks on one machine, the data is read 1.16 times in a shrink. The smallest cluster with five zones, two leavers in each and several sources for each survivor has 25 members.
+- **A shorter tail between machines.** A late copy would have to race a second one from another source, since replicas' files differ.
+- **A pace from gateways' own timing.** A member counts a request's time at its gateway and its replicas' round trips, but not the way from the gateway and back. Where latency rose in these runs, a lower pace would have cost more time than the targets leave.
