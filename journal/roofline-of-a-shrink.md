@@ -125,7 +125,7 @@ So the disk has an allowance for bursts, which refills at about 510 MB/s, and lo
 
 - **The limit is new bytes written.** They came to 18.6 GB, or 503 MB/s. The load takes 190 of the 510, so with no allowance left the copies need 36 s, and 22 s even with no load. Runs differ by the allowance that the warm-up has saved, and by the host.
 - **It isn't the pace.** With twice the least streams, no governor and direct writes, the shrink took 34.4 s. While the disk was throttled, that moved 170 MB/s against 150, at a p50 of 570 to 900 ms against 105 to 125.
-- **Nor is it flushes of the device's cache, or the kernel's writeback.** Neither showed in the trace's totals. Mirrors are deleted before they are written out.
+- **Nor is it flushes of the device's cache, or the kernel's writeback.** The bare disk takes 1,500 flushes a second beside 680 MB/s. Writeback didn't show in the trace: mirrors are deleted before they are written out.
 - **The slow first half is the throttle.** That run began throttled and had half the bytes after 18.5 s. The other began with an allowance, had them after 10.1 s, and was throttled from 14 s to 24.
 - **Little is needless.** We had expected leavers' flushes, rereads and dead rows. All flushes together are 8% of the writes, the reading back is 2.04 for each byte moved with the logs, and a moved row takes 304 B for a value of 256. Only the scrub could go, and now rests.
 - **The last 4% of the bytes and the proof took 5.5 s,** at a p50 of up to 545 ms, though little was written. That was [the readers](reading-back.md#seats).

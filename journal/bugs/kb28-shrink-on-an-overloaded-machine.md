@@ -28,7 +28,7 @@ The roll call after the move decides, as before. The script passes on six cores 
 | Before | 71, 0 | 572, 80 |
 | After | 0 | 79 |
 
-A folder's first proof still mostly lapses there, since its member must be stopped within it too. The price is that a folder may lie aside for as long as a roll call lasts, when a zone has just dropped.
+A second run of the new build never got its cluster created, at a load average of 280. A folder's first proof still mostly lapses there, since its member must be stopped within it too. The price is that a folder may lie aside for as long as a roll call lasts, when a zone has just dropped.
 
 **Cost.** Where more than three members wait for a core, a slow proof's ticket lasts longer, within the same 28 s. A machine with over 60 staying members runs more copies at its least pace. For 5 s after a late answer, a
 scrape or a request may wait 5 s more for coordinators that have gone. `status` asks no longer than before unless the leader has answered it. Heartbeats have a new field.

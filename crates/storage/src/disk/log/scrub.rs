@@ -52,9 +52,10 @@ fn read_from_device(volume: &Volume, kind: Kind, number: u64, pacer: &mut impl P
         file => {
             let file = file?;
             let length = file.metadata()?.len() as usize;
-            pacer.wait_for_disk();
+            pacer.wait_for_disk(length as u64);
             bytes.reserve(length);
             direct::read_in_pieces(file, pacer.piece_bytes(), |piece| bytes.extend_from_slice(piece))?;
+            pacer.leave_disk();
         }
     }
     Ok(bytes)

@@ -19,8 +19,8 @@ const SEATS: usize = 8;
 /// After this a reader waits with the others.
 const TURN: Duration = Duration::from_millis(200);
 const LAPSES_AFTER: Duration = Duration::from_secs(1);
-/// On average. With many waiting, one of them finds a free seat much sooner.
-const LOOK_INTERVAL: Duration = Duration::from_millis(15);
+/// A long wait means that many wait, and one of them will find a free seat soon enough. So it grows between these.
+const LOOK_INTERVAL: (Duration, Duration) = (Duration::from_millis(15), Duration::from_millis(100));
 
 /// Those of one disk.
 #[derive(Clone)]
@@ -51,8 +51,10 @@ pub struct Reader {
 impl Reader {
     /// Due before each piece.
     pub fn wait_for_seat(&mut self) {
+        let began = now();
         while !self.has_seat(now()) {
-            std::thread::sleep(LOOK_INTERVAL.mul_f64(rand::random_range(0.5..1.5)));
+            let interval = ((now() - began) / 10).clamp(LOOK_INTERVAL.0, LOOK_INTERVAL.1);
+            std::thread::sleep(interval.mul_f64(rand::random_range(0.5..1.5)));
         }
     }
 

@@ -31,7 +31,7 @@ impl ReadSpeed {
     pub fn pass_over(&self, table: &Table, pacer: &mut impl Pacer) -> Result<Pass, BadTable> {
         let (mut pass, mut resumed) = (Pass { began: now(), took: Duration::ZERO }, now());
         let mut left = table.meta.bytes;
-        pacer.wait_for_disk();
+        pacer.wait_for_disk(left);
         table.verify_with_pauses(pacer.piece_bytes(), |bytes| {
             let took = now() - resumed;
             pass.took += took;
@@ -39,9 +39,7 @@ impl ReadSpeed {
             pacer.pause_after(bytes, took);
             resumed = now();
             left = left.saturating_sub(bytes as u64);
-            if left > 0 {
-                pacer.wait_for_disk();
-            }
+            pacer.wait_for_disk(left);
         })?;
         Ok(pass)
     }

@@ -21,8 +21,10 @@ pub trait Pacer {
         READ_BYTES
     }
 
-    /// Due before each piece.
-    fn wait_for_disk(&mut self) {}
+    /// Due before each piece, with what is left of its file.
+    fn wait_for_disk(&mut self, _bytes_left: u64) {}
+
+    fn leave_disk(&mut self) {}
 
     fn pause_after(&mut self, bytes: usize, took: Duration);
 }
@@ -54,14 +56,21 @@ impl Pacer for Throttled<'_, '_> {
         self.throttle.piece_bytes()
     }
 
-    fn wait_for_disk(&mut self) {
-        self.reader.wait_for_seat();
+    /// With less to read, a seat would mostly be held while its thread waits for a core.
+    fn wait_for_disk(&mut self, bytes_left: u64) {
+        if bytes_left > READ_BYTES as u64 {
+            self.reader.wait_for_seat();
+        }
+    }
+
+    fn leave_disk(&mut self) {
+        self.reader.leave_seat();
     }
 
     fn pause_after(&mut self, bytes: usize, took: Duration) {
         let pause = self.throttle.pause_after(bytes, took);
         if !pause.is_zero() && !self.closing.load(Ordering::Relaxed) {
-            self.reader.leave_seat();
+            self.leave_disk();
             std::thread::sleep(pause);
         }
     }
