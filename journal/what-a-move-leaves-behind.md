@@ -76,7 +76,7 @@ The stricter count also showed valkey-glide giving each key up to four times. It
 | valkey-glide | About 13 had timeouts | | About 114 |
 
 - node-redis's was `DisconnectsClientError` for a pipeline, at its notice. By its source, it gives that to the rest of a pipeline that it has sent in part. That wasn't reproduced.
-- ioredis closed its connection under a scan about 1.2 s after the request. A retirement adds a member, so its old standby may not be among those that are told to keep the old gateway in its map. That is a guess.
+- ioredis closed its connection under a scan about 1.2 s after the request. It does that if a map lacks the old gateway. In 21 more moves by retirement, with its maps logged, none did, so the cause is unknown.
 - The first run ended at its 51st hand-over, when two streams took over 20 s for their 1,000 writes, [as they have before](order-across-gateways.md#counts). Whether they would have gone on wasn't seen.
 
 `once_through_deaths` with `FAULTS=200` counted 151,480 writes 151,480 times, through 200 deaths and freezes of gateways, with resizes and deletions of every pod.
