@@ -67,7 +67,9 @@ async fn serve(
                 primaries: vec![Some(MEMBER)],
                 members: vec![member],
             };
-            writer.send(&News { lineage: 0, is_cut_off: false, view: Some(view) }).await?;
+            writer
+                .send(&News { lineage: 0, is_cut_off: false, view: Some(View::default().advance_to(view)) })
+                .await?;
         } else {
             let Forward::<Request> { id, .. } = reader.next().await?;
             let verdict = match *in_charge.borrow() == myself {
@@ -164,7 +166,13 @@ async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
         let (peer, stream) = endpoint.accept(listener.accept().await?.0).await?;
         let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
         while reader.next::<Question>().await.is_ok() {
-            writer.send(&News { lineage: 0, is_cut_off: false, view: Some(view.clone()) }).await?;
+            writer
+                .send(&News {
+                    lineage: 0,
+                    is_cut_off: false,
+                    view: Some(View::default().advance_to(view.clone())),
+                })
+                .await?;
             sleep(Duration::from_millis(100)).await;
         }
         Ok::<_, NetError>(())
