@@ -36,7 +36,11 @@ fn top_names_the_hot_key_with_its_shard_its_member_and_its_client() {
     let shards = ebb.list("shards db");
     let shard = support::shard_of(&shards, "hot\x1b[2J");
     assert_eq!(top("shard")[0]["name"], shard["id"].to_string());
-    assert_eq!(top("member")[0]["name"], shard["primary"]);
+    // A new cluster's primaries may still be moving.
+    eventually("the hot key's primary to be the top member", || {
+        let primary = support::shard_of(&ebb.list("shards db"), "hot\x1b[2J")["primary"].clone();
+        (top("member")[0]["name"] == primary).then_some(())
+    });
     let address = format!(" addr={} ", text(&top("client")[0]["name"]));
     assert!(lines(&mut connections[0], "CLIENT LIST").iter().any(|line| line.contains(&address)));
     ebb.fails(1, "top nope");
