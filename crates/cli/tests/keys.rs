@@ -72,6 +72,7 @@ impl Door {
             "{method} {path}{query} HTTP/1.1\r\nHost: ebb\r\nContent-Type: application/json\r\n{header}\r\n"
         );
         let stream = TcpStream::connect(&self.address).unwrap();
+        stream.set_nodelay(true).unwrap();
         let Some(tls) = self.tls.clone() else { return exchange(stream, &request) };
         let connection = ClientConnection::new(tls, SERVER_NAME.try_into().unwrap()).unwrap();
         exchange(StreamOwned::new(connection, stream), &request)
