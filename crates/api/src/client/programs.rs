@@ -36,24 +36,21 @@ impl Client {
     /// Has the leader check a program, and unless `dry_run` has every controller in reach keep it.
     pub async fn send_program(&self, program: Vec<u8>, dry_run: bool) -> Result<Release> {
         let (controllers, program) = (self.controllers().await?, bytes::Bytes::from(program));
-        let send = async |link: &Link| {
-            let request = link.request(if dry_run { Method::POST } else { Method::PUT }, PROGRAMS_PATH);
-            let limit = SILENCE + Duration::from_secs(program.len() as u64 / SLOWEST_BYTES_PER_SECOND);
-            let exchange = async {
-                let response = request.body(program.clone()).timeout(limit).send().await?;
-                Ok((response.status().is_success(), response.bytes().await?))
-            };
-            match exchange.await.map_err(|error| link.explain(&error))? {
-                (true, body) => decode::<Release>(&body),
-                (false, body) => Err(decode(&body)?),
-            }
-        };
+        let method = if dry_run { Method::POST } else { Method::PUT };
+        let send =
+            async |link: &Link| upload::<Release>(link, method.clone(), PROGRAMS_PATH, program.clone()).await;
         let release = send(&self.transport.finder.leader().await?.link).await?;
         for follower in controllers.iter().filter(|it| it.ready && !it.leader && !dry_run) {
             // One that misses it fetches it from the others.
             let _ = send(&self.transport.link_to(follower.address)?).await;
         }
         Ok(release)
+    }
+
+    /// For a leader that [wants](Self::wants_program) it. The other controllers fetch it there.
+    pub async fn return_program(&self, release: &Release, program: Vec<u8>) -> Result<()> {
+        let path = format!("{PROGRAMS_PATH}/{}", release.hash);
+        upload(&self.transport.finder.leader().await?.link, Method::PUT, &path, program.into()).await
     }
 
     /// From any controller that has it. The caller checks the hash.
@@ -71,6 +68,23 @@ impl Client {
         Err(Error::failed(format!(
             "no controller gives it {release}; `ebb upgrade --to` that file sends it again"
         )))
+    }
+}
+
+async fn upload<T: serde::de::DeserializeOwned>(
+    link: &Link,
+    method: Method,
+    path: &str,
+    program: bytes::Bytes,
+) -> Result<T> {
+    let limit = SILENCE + Duration::from_secs(program.len() as u64 / SLOWEST_BYTES_PER_SECOND);
+    let exchange = async {
+        let response = link.request(method, path).body(program).timeout(limit).send().await?;
+        Ok((response.status().is_success(), response.bytes().await?))
+    };
+    match exchange.await.map_err(|error| link.explain(&error))? {
+        (true, body) => decode(&body),
+        (false, body) => Err(decode(&body)?),
     }
 }
 

@@ -173,7 +173,7 @@ impl Follower {
             if let Ok(program) = self.unit.programs().executable(release)
                 && client.wants_program(release).await?
             {
-                client.send_program(tokio::fs::read(program).await?, false).await?;
+                client.return_program(release, tokio::fs::read(program).await?).await?;
             }
         }
         Ok(())

@@ -112,6 +112,7 @@ impl Port {
         let viewer = viewer::limited(relayed(viewer::routes())).guarded(&front, rpc::failure);
         let rpc = rpc::routes()
             .merge(identity::routes())
+            .merge(programs::leaders_routes())
             .map(|it| it.route_layer(from_fn_with_state(front.clone(), leader::lead_or_refuse)))
             .merge(controllers::routes(&front))
             .merge(programs::routes(ebb_release::Programs::of(&front.controller.home)))

@@ -1,6 +1,7 @@
 //! The paths at which any controller takes programs, and gives them out.
 
 use axum::{
+    Extension,
     body::{Body, Bytes},
     extract::{DefaultBodyLimit, Path, State},
     http::Method,
@@ -12,6 +13,7 @@ use ebb_api::{Error, LARGEST_PROGRAM, Need, PROGRAMS_PATH, Right};
 use ebb_release::Programs;
 use tokio::io::AsyncReadExt;
 
+use super::App;
 use super::gate::Routes;
 use super::rpc::{failure, json};
 
@@ -25,6 +27,28 @@ pub fn routes(programs: Programs) -> Routes {
     Routes::default()
         .route(PROGRAMS_PATH, |_| Need::new(Right::Entrust, "upgrade").of("a program").audited(), take)
         .route(&one, |_| Need::new(Right::AnyHost, "fetch a program"), give)
+}
+
+/// For a leader, to which a host gives back a program that it has lost.
+pub fn leaders_routes() -> Routes {
+    let take_back = put(take_back).layer(DefaultBodyLimit::max(LARGEST_PROGRAM));
+    let need = |_: &str| Need::new(Right::AnyHost, "return a program");
+    Routes::default().route(&format!("{PROGRAMS_PATH}/{{hash}}"), need, take_back)
+}
+
+/// Only the very bytes that the upgrade names.
+async fn take_back(Extension(app): Extension<App>, Path(hash): Path<String>, program: Bytes) -> Response {
+    let named = app
+        .service
+        .feed
+        .read()
+        .objects
+        .upgrade()
+        .and_then(|it| it.releases().find(|it| it.hash == hash).cloned());
+    let Some(release) = named else { return failure(Error::refused("the upgrade names no such program")) };
+    let add = move || Programs::of(&app.controller.home).add(&release, &program);
+    let added = async { tokio::task::spawn_blocking(add).await? }.await;
+    added.map_or_else(|error| failure(Error::failed(format!("{error:#}"))), json)
 }
 
 /// A `POST` only checks it.
