@@ -6,7 +6,6 @@ deleted in each move. Then the authority is rotated, the clients' host is sealed
 EBB_NEXT is as for upgrades.py. CLIENTS and WAYS may be set. With --control no pod is deleted.
 """
 
-import re
 import ssl
 
 from harness import *
@@ -55,11 +54,9 @@ def move(program, *flags):
 
 
 def what_opens(home):
-    """What a machine's files open: its certificate, or any word of them as a token or a password."""
-    files = [path for path in home.rglob("*") if path.is_file() and "releases" not in path.parts]
-    texts = [path.read_bytes() for path in files if path.stat().st_size < MIB and "data" not in path.parts]
-    words = {word.decode() for text in texts for word in re.findall(rb"[0-9A-Za-z]{24,64}", text)}
-    opened = {"a password or a token"} if words & set(secrets) else set()
+    """The API, if it takes the machine's certificate, and any of its files that has a token or a password."""
+    holders = subprocess.run(["grep", "-rlsF", "\n".join(secrets), home], capture_output=True, text=True).stdout
+    opened = set(holders.splitlines())
 
     identity = json.loads(next(home.glob("hosts/*/identity.json")).read_text())
     (pem := lab.root / "own.pem").write_text(identity["certificates"]["forPeers"] + identity["key"])
@@ -145,8 +142,9 @@ with Lab() as lab:
     lab.expect(not lasting and host not in lab.get("hosts"), f"its members and gateway keep no link {lasting or ''}")
 
     found = capture.ask()
-    lab.expect(found["packets"] and not found["seen"], f"the capture shows no key, value or password {found}")
+    lab.expect(found["bytes"] > MIB and not found["seen"], f"the capture shows no key, value or password {found}")
     lab.figure = (
         f"{kept} of {len(before)} connections kept through the upgrades; nothing readable in {found['packets']} packets "
+        "between hosts "
         f"({found['bytes'] / MIB:.0f} MiB, {found['missed']} missed)"
     )

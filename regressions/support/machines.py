@@ -61,7 +61,7 @@ class Capture:
         self.ask(json.dumps(words))
 
     def ask(self, line=""):
-        """Returns the packets and bytes since the last call, the packets that it missed, and the words that it saw."""
+        """Returns, since the last call, the packets and bytes between hosts, any that it missed, and the words seen."""
         print(line, file=self.child.stdin, flush=True)
         return json.loads(self.child.stdout.readline())
 
@@ -71,17 +71,22 @@ def capture(words):
     import struct
 
     tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
+    run("ip link set lan promisc on")
+    tap.bind(("lan", 0))
     tap.setsockopt(socket.SOL_SOCKET, 33, 256 * MIB)  # SO_RCVBUFFORCE
     packets, size, seen = 0, 0, set()
     while True:
         missed = struct.unpack("II", tap.getsockopt(263, 6, 8))[1]  # SOL_PACKET, PACKET_STATISTICS
         print(json.dumps({"packets": packets, "bytes": size, "missed": missed, "seen": sorted(seen)}), flush=True)
         packets, size, seen = 0, 0, set()
-        while tap in select.select([tap, sys.stdin], [], [])[0]:
-            packet, (interface, _, kind, *_) = tap.recvfrom(1 << 17)
-            if interface != "lo" and kind == socket.PACKET_OUTGOING or interface == "lan":
+        # Once it is asked, it goes on until it has caught up, or for 3 s.
+        end = float("inf")
+        while tap in (ready := select.select([tap, sys.stdin], [], [])[0]) and time.monotonic() < end:
+            end = min(end, time.monotonic() + 3) if sys.stdin in ready else end
+            packet = tap.recv(1 << 17)
+            if socket.inet_aton(CONTROL_IP) not in (packet[26:30], packet[30:34]):
                 packets, size = packets + 1, size + len(packet)
-                seen.update(word for word in words if word.encode() in packet)
+            seen.update(word for word in words if word.encode() in packet)
         if not sys.stdin.readline():
             return
 

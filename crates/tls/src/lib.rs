@@ -1,4 +1,5 @@
-//! An installation's authority, its machines' identities, and TLS sessions. `journal/tls.md` has the reasons.
+//! An installation's authority, its machines' identities, and TLS sessions. The journal has the reasons, in `tls.md`
+//! and `identities.md`.
 //!
 //! The [`Authority`] stays on control machines. It gives each host and controller an [`Identity`], which is one file
 //! that all of that machine's processes follow through a [`Keyring`]. `rustls` makes each handshake, and leaves a
