@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 
 use super::contacts::{Contacts, Line};
 use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, View, Welcome};
@@ -23,6 +23,9 @@ use super::{Role, probe};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
 const SOURCE_GRACE: Duration = Duration::from_millis(500);
+/// The grace of a punctual source falls to this, but not below that many times its recent lateness.
+const LEAST_GRACE: Duration = Duration::from_millis(60);
+const GRACE_PER_LATENESS: u32 = 20;
 const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// With no source for this long, clients who ask are told that the map may be stale.
 const STALE_AFTER: Duration = Duration::from_secs(2);
@@ -77,9 +80,14 @@ impl Follower<'_> {
 
     /// Returns when the source gains or loses the coordinators, or with `None` when it fails.
     async fn follow(&self, source: &mut Source) -> Option<()> {
+        let mut grace = SOURCE_GRACE;
         loop {
-            let poll = timeout(LONGEST_POLL + SOURCE_GRACE, source.line.ask(&Question::Map));
-            let news = source.view.follow(poll.await.ok()?.ok()?);
+            let due = Instant::now() + LONGEST_POLL;
+            let news = timeout_at(due + grace, source.line.ask(&Question::Map)).await.ok()?.ok()?;
+            if let Some(late) = Instant::now().checked_duration_since(due) {
+                grace = (grace * 7 / 8).max(late * GRACE_PER_LATENESS).clamp(LEAST_GRACE, SOURCE_GRACE);
+            }
+            let news = source.view.follow(news);
             let news = self.latest().take_in(news);
             let was_cut_off = std::mem::replace(&mut source.is_cut_off, news.is_cut_off);
             let gap = news.view.as_ref().map(|view| VIEW_GAP_PER_MEMBER * view.members.len() as u32);
