@@ -103,6 +103,7 @@ Notes in three zones now do as well as most of the weight, since a restart goes 
 It costs two commits and a sync in each zone, at most eight times a second. A newcomer takes copies meanwhile, and a shrink waits for none of it.
 
 The same reading found that a second restart forgot which versions the first had leapt over. They are now kept.
+The simulator then found that a map which is distrusted lifted the wait for notes, since its blank records have no caveats. The old primary ran a request, and failed an assertion (seed 22 of `OldMapIsNoticed`). A blank record now leaves the wait in place.
 
 One extra commit at creation shifted the model's random numbers, and two tests of the judge of health then failed: a sound member was sidelined amid stalls all over the network, and lossy ones took over 20 s to be found.
 The first noters now ride along with the first plan, and both pass. So those two hold for their seed, and not for every seed.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::log::{EntryId, Position};
-use ebb_protocol::map::{Caveat, Continued, PassedOver};
+use ebb_protocol::map::{Caveat, Continued, PassedOver, ShardRecord};
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 /// With more shards than this, a batch saves only the entries that have risen lately.
@@ -76,17 +76,16 @@ impl Commits {
         self.latest.get(&shard).copied().unwrap_or_default()
     }
 
-    pub(crate) fn replace_caveats(
-        &mut self,
-        shards: impl Iterator<Item = ShardId>,
-        caveats: Vec<(ShardId, Caveat)>,
-    ) {
-        for shard in shards {
+    pub(crate) fn replace_caveats(&mut self, records: &[ShardRecord], caveats: Vec<(ShardId, Caveat)>) {
+        for &ShardRecord { id: shard, ref active, .. } in records {
             self.may_lag.remove(&shard);
             self.passed_over.remove(&shard);
             self.must_reach.remove(&shard);
             self.continued.remove(&shard);
-            self.unnoted.remove(&shard);
+            // A record that has been blanked doesn't end the epoch, and is no word that it was noted.
+            if active.is_some() {
+                self.unnoted.remove(&shard);
+            }
         }
         for (shard, caveat) in caveats {
             match caveat {

@@ -405,7 +405,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
         update.commits.iter().for_each(|(shard, committed)| local.commits.note(*shard, committed.position));
         local.commits.recorded.extend(update.commits);
-        local.commits.replace_caveats(update.shards.iter().map(|record| record.id), update.caveats);
+        local.commits.replace_caveats(&update.shards, update.caveats);
         for record in update.shards {
             record.active.iter().for_each(|it| local.commits.forget_before(record.id, it.epoch.number));
             self.shards.touch(record.id).learn(local, record);
