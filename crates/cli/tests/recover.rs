@@ -202,6 +202,8 @@ fn recover_waits_for_a_member_that_is_away_and_keeps_the_copies_of_one_that_is_g
         assert!(said.contains("starts again empty") && said.contains("set-aside"), "{said}");
         assert_eq!(connect(&ebb).call(&["GET", &key]), Ok(Value::Null));
         if returns {
+            // Until it takes writes, the shard would go back to the better copy.
+            eventually("a write", || connect(&ebb).call(&["SET", &key, "later"]).ok());
             ebb.ok(&format!("chaos revive {away}"));
             eventually("its copy to be set aside", || volume.join("set-aside").exists().then_some(()));
         }
