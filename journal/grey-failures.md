@@ -27,8 +27,8 @@ on 32 cores that other work kept at a load of 40 to 200.
 
 "Calm" is a run at real-time priority on three cores, in which no process waited for one. None was made on an idle machine.
 
-**The aim of 0.5 s for a frozen member is missed.** In the model its shards have new epochs within 0.5 s. The likely cause, from reading only, is that its host's gateway takes the map from it, and turns
-to another member only when a poll is half a second overdue.
+A frozen member's shards had new epochs within 0.5 s in the model. But its host's gateway takes the map from it, and turned to another member only when a poll was half a second overdue. That grace now falls to
+60 ms while the source is punctual, and stays at 20 times its lateness, so a busy machine causes no more dials. **The stall was then 0.52 s,** in one run at a load of about 80. A hung disk's was 1.0 s there.
 
 No member was marked down, stalled or sidelined when 256 pipelines saturated 30 members on two shared cores for 45 s, with a median write of 178 ms.
 
@@ -63,13 +63,24 @@ relay would be better. A trial runs only if most late answers are one member's, 
   so its shards kept two full copies for 290 s of the model's 300. Those 20 s now run from the relapse. If the score hasn't borne the verdict out by then, later hiccups cost 2 s each.
 - **A wrong guess** was that late heartbeats would show the slow end at once. `ebb chaos slow --link` doesn't delay them, so no real process has tested that rule.
 
-## What is left
+## Round trips of seconds
 
-With two members behind links of 900 ms in three zones, the longest stall was 30 to 42 s. In six runs it is now 13.5, 14.2, 14.6, 19.8, 21.4 and 22.6 s, and every shard takes writes afterwards.
-The script allows 20. In the first 4 s no round trip has ended, and a sound primary with two slow followers looks just like a slow one with two sound followers. In both bad runs it was deposed.
-Pinging a third party at the first overdue wait would tell them apart, but would open connections all over a cluster that is merely overloaded.
+With two members behind links of 900 ms in three zones, the longest stall was at first 30 to 42 s, and the script allows 20. A round trip takes up to 3.6 s there, and a change of epoch two or three of them.
+So a shard can afford one change. A trace of the leader's steps showed where the others came from. Each row adds to those above, at a load of 70 to 330.
 
-With the only member of a third zone 2 s away, a writer's longest gap in a shrink was 8 to 24 s, for a read and a write together. In 3 of an independent test's 9 runs, a write alone passed the script's 20 s.
+| Change | Longest stall in each run, s |
+| --- | --- |
+| Those above | 13.5, 14.2, 14.6, 19.8, 21.4, 22.6 |
+| A stand-in is filled at once if that frees a sidelined replica. A member that has stalled elsewhere doesn't take the lead in a failover | 12.8, 13.1, 13.5, 14.7, 19.0, 22.1 |
+| A primary that has just had a quick answer from anyone isn't blamed for 5 s | 9.0, 10.0, 10.8, 10.8, 10.8, 11.2, 11.7, 18.1 |
+| Nor is such a follower, and a needed slow replica isn't swapped for the other while its wait is usual for it | 6.6, 7.0, 8.4, 9.2, 9.3, 12.7, 16.5, 27.1 |
+| A slow replica that a proposal left out isn't counted on again, a member that has just been quick is preferred as primary, and a proposal gets twice the round trips | 6.4 to 13.6 in 16 runs, with a median of 9.9 |
+
+The second row ended the slow spell 8 s sooner, and did nothing for the bad runs. In those the one sound replica was left out, since in the first 4 s a sound primary with two slow followers looks like a slow one with two sound followers.
+So a member now pings a third party as soon as all its late partners are overdue. We had feared the connections that this opens in an overload, but it is one for each member, and none if more than three partners are late.
+
+With the only member of a third zone 2 s away, a writer's longest gap in a shrink was 8 to 24 s, and 3 runs of 9 failed. Each shard changed epoch twice: to take the lead from its leaver, often giving it to the slow member, and
+then to take in the copy. Behind a slow link the first is now left out. The gaps were then 5.6 to 17.0 s in 14 runs.
 
 ## Costs
 

@@ -9,6 +9,6 @@ shard still had both as replicas, though each had sound mates. Nothing was lost.
 stay until a third copy is made, and that copy may itself cross a slow link. Also, trips are remembered by zone, so a sound mate whose last trip was to the other slow
 member passes for slow.
 
-**Partly fixed.** See [grey failures](../grey-failures.md). Leaving both out was rejected, since the shard would take writes with one full copy.
+**Fixed.** See [grey failures](../grey-failures.md#round-trips-of-seconds). Leaving both out was rejected, since the shard would take writes with one full copy.
 
-**Test.** The script of this name, which is expected to fail, though not in every run.
+**Test.** The script of this name.

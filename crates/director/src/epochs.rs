@@ -17,8 +17,8 @@ use crate::situation::Situation;
 
 /// A proposal that shows no progress for this long is superseded. It doubles each time in a row.
 const PATIENCE: Duration = Duration::from_secs(4);
-/// Of an epoch change: the order and its answer, a seal, and the first entry.
-const ROUND_TRIPS: u32 = 3;
+/// Of an epoch change: the order and its answer, a seal, and the first entry. Each may take twice the quickest.
+const ROUND_TRIPS: u32 = 2 * 3;
 /// How long a new shard waits for a home member before it starts elsewhere.
 const WAIT_AT_CREATION: Duration = Duration::from_secs(3);
 /// Catching up more than this inside an epoch change would stall clients.
@@ -126,7 +126,6 @@ impl Situation<'_> {
     /// While a replica behind a slow link has to stay, only a new copy makes writes quicker. Any other change of epoch just
     /// stops them for several round trips.
     fn only_adds_a_stall(&self, next: &Epoch) -> bool {
-        let stays = |it: &Presence| !it.is_leaving() && !it.resting;
         let is_slow =
             |it: &Replica| self.health.is_behind_a_slow_link(it.member) && self.replica(it.member).is_some();
         next.replicas.iter().any(is_slow)
@@ -134,7 +133,7 @@ impl Situation<'_> {
             && self
                 .replicas()
                 .iter()
-                .all(|it| !self.has_stalled(it.member) && self.roster.is(it.member, stays))
+                .all(|it| !self.has_stalled(it.member) && self.roster.is(it.member, |it| !it.resting))
             && next.replicas.iter().all(|it| !it.full || self.replica(it.member).is_some())
     }
 
@@ -304,6 +303,7 @@ impl Situation<'_> {
         // Its own proposal counts among the shards that it leads, so two equals would otherwise take turns.
         let proposed =
             self.record.proposed.as_ref().filter(|_| !self.is_overdue()).map(|it| it.epoch.primary);
+        let is_failover = self.replicas().iter().any(|it| self.has_stalled(it.member));
         self.involved().into_iter().filter(is_candidate).min_by_key(|&member| {
             let presence = &self.roster.members[&member];
             let current = self.is_current(member);
@@ -312,11 +312,14 @@ impl Situation<'_> {
             let leads_now = self.active().is_some_and(|epoch| epoch.primary == member);
             // A change of primary would waste its mend, and a fresh copy has less log for others to catch up from.
             let holes = self.has_holes(member).then_some(!leads_now);
+            // A slow link is untimed until a round trip has ended.
+            let doubts = [self.health.is_suspect(member), !self.health.has_just_been_quick(self.now, member)];
             (
                 (unfit, !current, self.has_stalled(member), holes, Reverse(log)),
                 (
                     presence.resting,
                     self.is_sidelined(member),
+                    doubts.map(|doubt| doubt && is_failover && !leads_now),
                     presence.is_leaving(),
                     !self.home.contains(&member),
                     self.replicas().iter().any(|it| self.health.is_bad_link(member, it.member)),

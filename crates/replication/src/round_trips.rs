@@ -40,6 +40,8 @@ struct Watched {
     pinged_at: Time,
     /// Of the last ping that was answered.
     round_trip: Duration,
+    /// A wait for it has been overdue since that answer.
+    is_overdue: bool,
 }
 
 impl RoundTrips {
@@ -53,6 +55,7 @@ impl RoundTrips {
     pub fn note_running_wait(&mut self, now: Time, member: MemberId, so_far: Duration) {
         self.note_wait(now, member, so_far);
         if so_far >= LONG_WAIT {
+            self.watched.entry(member).and_modify(|it| it.is_overdue |= so_far >= OVERDUE);
             self.overdue.entry(member).and_modify(|it| *it = so_far.max(*it)).or_insert(so_far);
         }
     }
@@ -68,14 +71,12 @@ impl RoundTrips {
     }
 
     /// A member whose few partners are all slow would otherwise look just as slow as they.
-    fn seek_a_quick_peer(&mut self, now: Time, me: MemberId, others: impl Iterator<Item = MemberId>) {
-        if (1..=COPIES).contains(&self.watched.len())
-            && self.watched.values().all(|it| it.round_trip >= OVERDUE)
-        {
-            let next =
-                others.filter(|it| !self.watched.contains_key(it)).min_by_key(|it| it.0.wrapping_sub(me.0));
-            next.into_iter().for_each(|peer| self.note_wait(now, peer, LONG_WAIT));
+    fn third_party(&self, me: MemberId, others: impl Iterator<Item = MemberId>) -> Option<MemberId> {
+        let is_slow = |it: &Watched| it.is_overdue || it.round_trip >= OVERDUE;
+        if !(1..=COPIES).contains(&self.watched.len()) || !self.watched.values().all(is_slow) {
+            return None;
         }
+        others.filter(|it| !self.watched.contains_key(it)).min_by_key(|it| it.0.wrapping_sub(me.0))
     }
 
     /// One for each heartbeat, so that pings add little to a cluster that is slow all over.
@@ -88,7 +89,7 @@ impl RoundTrips {
 
     fn note_echo(&mut self, now: Time, peer: MemberId, took: Duration) {
         self.note_wait(now, peer, took);
-        self.watched.entry(peer).and_modify(|it| it.round_trip = took);
+        self.watched.entry(peer).and_modify(|it| (it.round_trip, it.is_overdue) = (took, false));
     }
 
     /// How long the peer may answer nothing before it is reported.
@@ -101,8 +102,8 @@ impl<S: Store, R> Local<S, R> {
     pub fn send_ping(&mut self, now: Time) {
         let can_answer = |peer| peer != self.me && self.routing.peer(peer).is_some_and(|it| it.up);
         let others = self.routing.peers().map(|it| it.id).filter(|it| can_answer(*it));
-        self.round_trips.seek_a_quick_peer(now, self.me, others);
-        if let Some(peer) = self.round_trips.next_to_ping(now, can_answer) {
+        let watched = self.round_trips.next_to_ping(now, can_answer);
+        for peer in watched.into_iter().chain(self.round_trips.third_party(self.me, others)) {
             let ping = Body::Ping(Ping { boot: self.boot, at: now });
             self.outputs.push(Output::Send(peer, Message::about_no_shard(ping)));
         }
@@ -143,13 +144,13 @@ mod tests {
         trips.note_echo(millis(4000), peer, millis(900));
         assert_eq!(trips.next_to_ping(millis(8000), |_| true), Some(peer));
         assert_eq!(trips.tolerated_silence(peer), millis(2800));
-        for _ in 0..2 {
-            trips.seek_a_quick_peer(millis(8000), MemberId(1), (2..9).map(MemberId));
-        }
-        let next = [8250, 8500, 8750].map(|at| trips.next_to_ping(millis(at), |_| true).unwrap().0);
-        assert_eq!(next, [3, 2, 3]);
+        let third_party = |trips: &RoundTrips| trips.third_party(MemberId(1), (2..9).map(MemberId));
+        assert_eq!(third_party(&trips), Some(MemberId(3)));
         trips.note_echo(millis(8501), peer, millis(1));
+        assert_eq!(third_party(&trips), None);
         assert_eq!(trips.next_to_ping(millis(13_000), |_| true), None);
         assert_eq!(trips.tolerated_silence(peer), timing::SILENCE);
+        trips.note_running_wait(millis(14_000), peer, OVERDUE);
+        assert_eq!(third_party(&trips), Some(MemberId(3)), "before any round trip has ended");
     }
 }

@@ -83,11 +83,15 @@ impl Situation<'_> {
         targets.extend(unplanned.copied().filter(|member| self.can_repair(*member)).collect::<Vec<_>>());
         let home_can_help =
             targets.iter().any(|member| self.roster.is_up(*member) && !self.has_stalled(*member));
+        let is_slow = |member: MemberId| self.health.is_kept_out(member);
+        // Writes wait for a slow replica until two others are full.
+        let frees_a_slow_one = self.sources().any(is_slow) && targets.iter().copied().all(is_slow);
+        let is_needed = frees_a_slow_one || !home_can_help && self.is_urgent();
         for replica in self.replicas().iter().filter(|replica| !replica.full) {
             // Once its files are in, the log that made the copy urgent may be gone.
             let has_installed = self.known.holders.get(&replica.member).is_some_and(|it| it.has_installed);
             let keep_going = self.is_ordered(replica.member) && (self.live_copies() <= 1 || has_installed);
-            if !targets.contains(&replica.member) && (keep_going || (!home_can_help && self.is_urgent())) {
+            if !targets.contains(&replica.member) && (keep_going || is_needed) {
                 targets.push(replica.member);
             }
         }

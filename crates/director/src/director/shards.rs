@@ -234,7 +234,7 @@ impl Director {
             && [primary, accused].iter().any(|end| self.facts.health.is_usual_for(*end, silence));
         let culprit = if is_slow_link {
             let (health, roster) = (&self.facts.health, &self.facts.roster);
-            let [end, other] = health.slow_end_first(primary, accused);
+            let [end, other] = health.slow_end_first(now, primary, accused);
             let is_quick = |heir| roster.is(other, |other| !health.is_slow_to(heir, other.zone));
             if !situation.heirs_of(end).any(is_quick) {
                 return;
@@ -244,12 +244,22 @@ impl Director {
             let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
             let is_worse =
                 || (late_partners(primary).count(), blamed_another) > (late_partners(accused).count(), false);
-            if is_well(accused) && is_worse() { primary } else { accused }
+            // One that is cut off from only some members is quick to the rest, so that clears it only for a while.
+            let is_quick = |end| self.facts.health.has_just_been_quick(now, end);
+            let is_cleared = is_quick(primary)
+                && !is_quick(accused)
+                && (lasted < HUNG_DISK || self.facts.health.is_behind_a_slow_link(accused));
+            let is_slow =
+                !is_quick(primary) && (is_quick(accused) || self.facts.health.is_behind_a_slow_link(primary));
+            if is_well(accused) && (is_slow || is_worse() && !is_cleared) { primary } else { accused }
         };
 
         // A member that is only late must not cost the shard its second full copy.
         let is_cleared = |it| culprit == primary && situation.has(it, Fault::Stalled { of: primary });
+        // One that has just been left out for a slow link would be no better.
+        let is_out = |it| situation.record.proposed.iter().any(|next| next.epoch.replica(it).is_none());
         let others = situation.sources().chain(situation.known.filled.iter().copied());
+        let others = others.filter(|&it| !(is_out(it) && self.facts.health.is_behind_a_slow_link(it)));
         let others =
             others.filter(|&it| it != culprit && (!situation.has_stalled(it) || is_cleared(it))).count();
         let is_needed = situation.sources().any(|it| it == culprit) && others < COPIES - 1;
@@ -260,7 +270,11 @@ impl Director {
         if accused != primary && is_well(accused) && silence < 3 * delay {
             return;
         }
-        if is_needed && lasted < HUNG_DISK && self.facts.roster.is(culprit, |it| it.is_heard(now)) {
+        let is_only_slow = health.is_behind_a_slow_link(culprit) && health.is_usual_for(culprit, silence);
+        if is_needed
+            && (lasted < HUNG_DISK || is_only_slow)
+            && self.facts.roster.is(culprit, |it| it.is_heard(now))
+        {
             return;
         }
         let until = self.facts.health.blame(now, culprit);

@@ -132,9 +132,16 @@ impl Health {
     }
 
     /// The end that makes this link slow, and then the other. A slow end's heartbeats and other links are slow too.
-    pub fn slow_end_first(&self, primary: MemberId, late: MemberId) -> [MemberId; 2] {
-        let slowness = |end| (self.evidence.has_late_heartbeats(end), self.delay(end));
+    pub fn slow_end_first(&self, now: Time, primary: MemberId, late: MemberId) -> [MemberId; 2] {
+        let slowness = |end| {
+            (self.evidence.has_late_heartbeats(end), !self.has_just_been_quick(now, end), self.delay(end))
+        };
         if slowness(primary) > slowness(late) { [primary, late] } else { [late, primary] }
+    }
+
+    /// On any of its links.
+    pub fn has_just_been_quick(&self, now: Time, member: MemberId) -> bool {
+        self.evidence.has_just_been_quick(now, member)
     }
 
     /// As it was last timed.

@@ -190,7 +190,9 @@ impl Cases {
                 evidence.finding(member).map(|it| it.slowness).filter(|it| case.is_still_slow(*it));
             let is_stuck =
                 !roster.is(member, |it| it.is_heard(now)) || evidence.syncing_for(member) >= OVERDUE;
-            if slowness.is_some() || !roster.is_up(member) || (case.is_provisional && is_stuck) {
+            let lags = case.slowness.part == SlowPart::Disk && evidence.has_lagging_disk(now, member);
+            let is_unproven = if case.is_provisional { is_stuck } else { lags };
+            if slowness.is_some() || !roster.is_up(member) || is_unproven {
                 (case.slowness, case.unproven_at) = (slowness.unwrap_or(case.slowness), now);
             }
             case.was_steady |= evidence.finding(member).is_some_and(|it| it.is_steady);

@@ -672,3 +672,18 @@ fn it_serves_again_where_a_zone_is_otherwise_missing() {
     assert!(cluster.run_until(Cluster::is_writable) <= millis(100));
     cluster.settle();
 }
+
+#[test]
+fn a_slow_zone_stays_out_when_load_slows_the_other_disks_too() {
+    let mut cluster = loaded(&[3; 5], 10 * GIB);
+    let zone = cluster.in_zone('e');
+    let is_out = |cluster: &Cluster| zone.iter().all(|member| !serves(cluster, *member));
+    slow_disks(&mut cluster, zone.clone());
+    cluster.run_until(is_out);
+    for member in cluster.ids() {
+        *timing(&mut cluster).disks.entry(member).or_default() += millis(30);
+    }
+    watch(&mut cluster, seconds(30), is_out);
+    timing(&mut cluster).disks.extend(zone.iter().map(|member| (*member, millis(30))));
+    assert!(cluster.run_until(|cluster| zone.iter().all(|member| serves(cluster, *member))) <= seconds(5));
+}

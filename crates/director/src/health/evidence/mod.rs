@@ -25,6 +25,8 @@ pub(super) struct Evidence {
     /// The longest that each has lately been held up for lack of a core. It outlasts the session that this may cost.
     starved: BTreeMap<MemberId, Duration>,
     reviewed_at: Time,
+    /// The median member's.
+    usual_sync: Duration,
     /// Those whose waits stood out at the last review, and whose scores are well above the others'.
     slow: BTreeMap<MemberId, Finding>,
     /// Each with since when.
@@ -62,6 +64,8 @@ struct Record {
     /// What the network takes on the quickest of its links that have just been timed.
     quickest_link: Duration,
     timed_links: usize,
+    /// How long the latest quick answer on any of its links stands.
+    quick_until: Time,
     /// Since when it has reported its load.
     measured_since: Option<Time>,
     /// About the longest that it has waited for its disk, and for a core, within [`MEMORY`].
@@ -184,6 +188,11 @@ impl Evidence {
             }
         }
         for (follower, samples) in waits.followers {
+            if samples.mean().is_some_and(|mean| mean < LONG_WAIT) {
+                for end in [member, follower] {
+                    self.members.entry(end).and_modify(|it| it.quick_until = now + WAIT_STANDS_FOR);
+                }
+            }
             self.members.entry(follower).and_modify(|it| it.logged.add(samples.bytes.saturating_mul(2)));
         }
     }
@@ -217,6 +226,10 @@ impl Evidence {
         let as_primary = self.members.get(&member).into_iter().flat_map(|record| record.links.values());
         let as_follower = self.members.values().filter_map(|record| record.links.get(&member));
         as_primary.chain(as_follower).map(|link| link.mean).max().unwrap_or_default()
+    }
+
+    pub fn has_just_been_quick(&self, now: Time, member: MemberId) -> bool {
+        self.members.get(&member).is_some_and(|record| now < record.quick_until)
     }
 
     /// If most members' are, the fault is the leader's.
@@ -331,6 +344,8 @@ impl Evidence {
         self.measure_network(now, roster);
         let mut slow_links = self.slow_links(now, roster);
         let mut slow = self.slow_networks(elapsed, &slow_links, &is_sidelined);
+        let syncs = self.members.values().filter_map(|record| Some(record.disk?.mean));
+        self.usual_sync = median(syncs.collect()).unwrap_or_default();
         slow.extend(self.slow_disks(now));
         // In a cluster that is slow all over, whoever is worst off would be no sooner gone than another took its turn.
         let counts = |slowness: &Slowness| slowness.takes > patience.saturating_sub(STALL);
@@ -355,10 +370,18 @@ impl Evidence {
         self.members.entry(member).and_modify(|record| record.score = record.score.min(SCORE_MARGIN / 2));
     }
 
+    /// Half of what it takes to stand out. Load on the other disks must not pass for this one's cure.
+    pub fn has_lagging_disk(&self, now: Time, member: MemberId) -> bool {
+        let lags = |it: &Record| {
+            let recent = it.disk.filter(|disk| now < disk.waits[0].0 + WAIT_STANDS_FOR);
+            recent.is_some_and(|disk| stands_out(disk.mean, (self.usual_sync / 2).max(it.load), WAIT_MARGIN))
+        };
+        self.members.get(&member).is_some_and(lags) && !self.is_bulk_loaded(member)
+    }
+
     /// Copies excuse a disk only as far as their bytes explain, since they go on at full speed beside slow syncs.
     fn slow_disks(&self, now: Time) -> Vec<(MemberId, Slowness)> {
-        let latest = self.members.values().filter_map(|record| Some(record.disk?.mean));
-        let others_take = median(latest.collect()).unwrap_or_default();
+        let others_take = self.usual_sync;
         let slow = |(&member, record): (&MemberId, &Record)| {
             let takes = record.disk_wait(now, 1);
             (stands_out(takes, others_take.max(record.load), WAIT_MARGIN) && !self.is_bulk_loaded(member))
