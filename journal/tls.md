@@ -46,7 +46,12 @@ A gateway finds a pipeline's end by whether it stops at a full segment. Under TL
 ## What failed
 
 - **We assumed the libraries' defaults were the quick curves.** `rcgen` makes P-384 keys, which a test caught at once. `rustls` also begins its key exchange with P-384, which nothing caught: it was half of all
-  user time while 250 members started.
+  user time while 250 members started. Putting X25519 first did nothing for clients, since a server follows the client's order, and our OpenSSL's begins with P-384 too. So it isn't offered at all. Such a client
+  needs one more round trip, and its handshake costs the gateway 290 µs in place of 1,280.
 - Without tickets a server has nothing to send after the client's last message, so its acknowledgement was delayed, and a client under Nagle's rule held its first request. Two tests of the API's routes took 175 s. With `TCP_QUICKACK` they take 23.
 - A limit of 30 s on a client's handshake cut off the end of a crowd. The event loop already closes strangers after a minute, so it went.
 
+## A crowd of clients
+
+Handshakes run on threads of their own, while the connection keeps its place among the event loop's strangers. `regressions/outage/handshakes_stall_clients.py` sends 27,000 hellos at once to three gateways, since one
+could open only 20,000 files. On a busy machine, with a debug build, all had logged in after 20 s, of which each gateway's handshakes took 2.6 s of processor time. A connected client's `PING` had a p99 of 5 ms meanwhile, and took 67 ms at worst.

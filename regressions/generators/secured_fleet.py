@@ -23,7 +23,7 @@ def listen(name, child):
     for line in child.stdout:
         report = json.loads(line)
         if "calls" in report:
-            mishaps.append(f"{name} {report['worker']}")
+            mishaps.append(f"{name} {report['worker'].split('.')[0]} {'failed' if report.get('error') else 'is wrong'}")
             lab.say(f"{name} {json.dumps(report | {'calls': None})[:400]}")
         else:
             heard[name, report["worker"]] = time.monotonic()
@@ -63,8 +63,8 @@ def what_opens(home):
     context = ssl.create_default_context(cafile=authority)
     context.load_cert_chain(pem)
     with context.wrap_socket(socket.create_connection((CONTROL_IP, 7400), 10), server_hostname="api.ebb") as api:
-        api.sendall(b"GET /api/v1/pods HTTP/1.0\r\n\r\n")
-        opened |= {"the API"} if b" 200 " in api.recv(100) else set()
+        api.sendall(b"GET /rpc/v1/programs/0 HTTP/1.0\r\n\r\n")
+        opened |= {"the API"} if b" 401 " not in api.recv(100) else set()
     return opened
 
 
@@ -125,8 +125,8 @@ with Lab() as lab:
     lab.ebb("forget", host)
     lab.ebb("wait", "--all", "--timeout", "120s")
     all_go_on()
-    # As without TLS: see hand_over_fails_node_redis_scans.py.
-    others = [mishap for mishap in mishaps if "node-redis scan" not in mishap]
+    # A scan stays at its gateway, so it fails if that is switched off. node-redis fails its own when it moves.
+    others = [mishap for mishap in mishaps if not mishap.endswith("scan failed")]
     lab.expect(not others, f"nor the rotation or the hand-over {others or ''}")
 
     lab.expect(not what_opens(lab.root / host), "once it is forgotten, they open nothing")

@@ -71,7 +71,7 @@ fn opens(control: &Ebb, keyring: &Keyring) -> [bool; 3] {
         stream.write_all(format!("AUTH gateway {}\r\n", password.as_str()).as_bytes()).await.ok()?;
         stream.read_u8().await.ok()
     };
-    [dials(Channel::Map), dials(Channel::Gateway), block_on(log_in) == Some(b'+')]
+    [dials(Channel::Lineage), dials(Channel::Gateway), block_on(log_in) == Some(b'+')]
 }
 
 /// The reply to a write, from a client that checks the certificate against its address.

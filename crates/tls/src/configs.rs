@@ -25,8 +25,8 @@ const BEFORE_ANY_EXPIRY: Seconds = 10 * 365 * DAY;
 #[allow(deprecated, reason = "the other provider needs cmake to build")]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    // The library would begin with P-384, which costs more than all the rest of a handshake.
-    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1, ring::kx_group::SECP384R1];
+    // Many libraries prefer P-384, which costs more than all the rest of a handshake.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 });
 
