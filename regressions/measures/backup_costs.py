@@ -8,6 +8,7 @@ from restores import *
 from s3 import KEY, S3, SECRET
 
 PART, SCALE = os.environ.get("PART", "restore"), float(os.environ.get("SCALE", 1))
+RATE = os.environ.get("RATE", int(150_000 * SCALE))
 
 
 def catch_up(lab):
@@ -78,7 +79,7 @@ with Lab() as lab, tempfile.TemporaryDirectory(dir="/dev/shm") as store:
     if PART == "throughput":
         alternate(lab, store, 15, "--clients", 64, "--pipeline", 64, "--mix", "set=1")
     elif PART == "latency":
-        alternate(lab, store, 5 * math.ceil(18 * SCALE), "--rate", int(150_000 * SCALE), "--mix", "set=1")
+        alternate(lab, store, 5 * math.ceil(18 * SCALE), "--rate", RATE, "--mix", "set=1")
     else:
         server = S3(lab, pathlib.Path(store))
         lab.ebb("up")
