@@ -18,7 +18,9 @@ use super::{POLL, archive, failed, in_background};
 use crate::member::Member;
 
 const SHARDS_AT_ONCE: usize = 2;
-const CHUNKS_AT_ONCE: usize = 8;
+/// Fetched ahead. Those of the log are far smaller.
+const TABLE_CHUNKS: usize = 8;
+const LOG_CHUNKS: usize = 32;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const ENTRY_BYTES: usize = 256 << 10;
 
@@ -86,7 +88,10 @@ async fn restore(
         let (recipe, slots) = (recipe.clone(), slots.clone());
         in_background(async move { Ok((entries(recipe.rows(&chunk, &slots).await?), chunk)) })
     };
-    let mut fetched = stream::iter(chunks).map(fetch).buffered(CHUNKS_AT_ONCE);
+    let of_log =
+        chunks.split_off(chunks.partition_point(|(place, _)| matches!(place, Restored::Tables { .. })));
+    let ahead = |chunks, count| stream::iter(chunks).map(fetch).buffered(count);
+    let mut fetched = ahead(chunks, TABLE_CHUNKS).chain(ahead(of_log, LOG_CHUNKS));
     while let Some((entries, (place, chunk))) = fetched.try_next().await? {
         for (number, rows) in entries.iter().enumerate() {
             log(member, term, rows, if number + 1 == entries.len() { place } else { reached }).await?;

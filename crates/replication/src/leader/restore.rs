@@ -17,7 +17,9 @@ use crate::local::Local;
 const VERSION: u8 = 1;
 /// Follows the slot in the row's key. No key of a receipt has this byte there.
 const RESTORED: u8 = 0xfc;
-const MOST_UNCOMMITTED_ENTRIES: u64 = 6;
+/// About how much may be uncommitted, going by the size of the next entry.
+const WINDOW_BYTES: usize = 2 << 20;
+const WINDOW_ENTRIES: usize = 128;
 
 fn key(slot: u16) -> Bytes {
     [&slot.to_be_bytes()[..], &[RESTORED]].concat().into()
@@ -39,9 +41,9 @@ impl Leader {
     /// Deadlines are in Unix time. Returns false if the rows have to wait.
     pub fn restore<S: Store, R>(&mut self, local: &mut Local<S, R>, rows: &[Row], reached: Restored) -> bool {
         let shard = self.term.shard;
-        if !self.can_cut(local)
-            || local.log(shard).last().index >= local.committed(shard) + MOST_UNCOMMITTED_ENTRIES
-        {
+        let bytes: usize = rows.iter().map(Row::bytes).sum();
+        let window = (WINDOW_BYTES / bytes.max(1)).clamp(1, WINDOW_ENTRIES) as u64;
+        if !self.can_cut(local) || local.log(shard).last().index >= local.committed(shard) + window {
             return false;
         }
         let blocked = local.store.set_blocking(true);
