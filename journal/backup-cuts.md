@@ -1,0 +1,45 @@
+# One instant of all shards, without a clock
+
+## The problem
+
+A client writes an order on one shard and then its payment on another. A restore that has the payment must have the order. Shards share
+no log and no clock, and clients talk behind Ebb's back, so Ebb can't see which write depends on which.
+
+## Options
+
+- **Timestamps.** They are as exact as the clocks, on which no answer of Ebb's may rest.
+- **Asking every shard twice, with nobody held.** Whichever shard is asked first can acknowledge a write that another's, asked later, depends on.
+  Without a clock, somebody has to wait.
+- **A logged marker, and a second entry that says that the hold lasted.** That was the plan. It costs every shard two synced entries
+  for each cut, idle or not: about 24,000 replica entries a second at 8,192 shards. It also needs a new kind of entry.
+- **A cap on the commit, confirmed like a read.** Chosen. Only this one was built.
+
+The primary names its log's end, and commits nothing past it until released. Everything that depends on a later entry already waits
+for its commit, so reads needed no code, and those that see nothing new aren't held. Writes in flight commit as usual, and new ones
+sync meanwhile, so a hold costs only what it lasts beyond one commit. The write path gains a look at an empty list for each commit.
+
+I first meant to hold answers, and not commits. A read of committed data carries no index, so it would have slipped through.
+
+The second entry was to prove that no other primary had answered meanwhile. The round that confirms a read proves the same, if it starts after the release.
+
+An export holds at the last commit instead, and takes the tree as it is at that moment. So it needs no log, and no store.
+
+## The simulator
+
+It takes a cut about every 150 ms, over links that lose messages and delay them by up to 2 s, and compares each with the true logs. 64 seeds passed.
+
+| Without | First seed that fails | How |
+|---|---|---|
+| `CutsHoldCommits` | 1 | A shard had committed two entries past the cut |
+| `CutsAreConfirmed` | 0 | A deposed primary ended a shard nine entries early |
+| `LateHoldsAreVoid` | 28 | A new primary's hold came after the release, with a later write |
+
+## What a hold may cost
+
+All shards wait for the slowest primary. So all are asked for their logs first, and nobody is held unless every slot's primary has answered.
+A hold ends by itself after four times as long as that took, within 50 to 500 ms.
+
+That was not enough. By the code, a primary 600 ms away would have made each cut void, and the retries would have held the cluster for almost half of the time. There is now no
+attempt beyond 500 ms, and each hold is followed by a rest of nine times its length.
+
+Any change of primary within a hold voids the cut. The logs are uploaded all the same, so a run of void cuts is lag, and no gap.
