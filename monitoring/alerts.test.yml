@@ -139,7 +139,7 @@ tests:
     input_series:
       - {series: 'ebb_backup_lag_seconds{cluster="db"}', values: 2+60x9}
       - {series: 'ebb_backup_lag_seconds{cluster="well"}', values: 2 2 90 2x6}
-      - {series: 'ebb_backup_gap{cluster="well"}', values: 0 0 1 0x6}
+      - {series: 'ebb_backup_gaps_total{cluster="well"}', values: 0 0 1x7}
     alert_rule_test:
       - alertname: EbbBackupLagging
         eval_time: 8m

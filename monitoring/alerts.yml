@@ -153,7 +153,7 @@ groups:
           summary: "The backup of {{ $labels.cluster }} is behind. Run: ebb status {{ $labels.cluster }}"
 
       - alert: EbbBackupGap
-        expr: max_over_time(ebb_backup_gap[1h]) == 1
+        expr: increase(ebb_backup_gaps_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The backup of {{ $labels.cluster }} missed some of the log. `ebb backup list` shows what can be restored."

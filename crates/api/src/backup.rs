@@ -84,6 +84,8 @@ pub struct BackupStatus {
     pub lag_seconds: f64,
     /// Some of the log was missed, so it can go on only from new tables.
     pub gap: bool,
+    /// Since the operator started.
+    pub gaps: u64,
     /// While tables are being uploaded.
     pub uploaded_percent: Option<u8>,
     pub trouble: Option<String>,

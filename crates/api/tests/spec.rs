@@ -41,6 +41,17 @@ fn units_and_words_may_be_written_loosely() {
 }
 
 #[test]
+fn a_backup_needs_a_url_without_secrets_and_some_time() {
+    let backup = spec("  members: 9\n  backup: {to: s3://b/db}").backup;
+    assert_eq!(backup, spec("  members: 9\n  backup: {to: s3://b/db, every: 6h, keep: 35d}").backup);
+    for (keys, word) in
+        [("to: /folder", "file:///"), ("to: 's3://key:secret@b'", "AWS_"), ("to: s3://b, keep: 0s", "keep")]
+    {
+        assert_rejected(document("db", &format!("  members: 9\n  backup: {{{keys}}}")), &[word]);
+    }
+}
+
+#[test]
 fn a_small_size_needs_its_unit() {
     for (line, key) in [
         ("volumeSize: 500", "volumeSize: 500 has no unit"),
@@ -179,6 +190,7 @@ fn the_schema_lists_every_key_and_forbids_others() {
         shards: Some(1),
         min_members: Some(3),
         once_window: "1h".parse().ok(),
+        backup: spec("  members: 9\n  backup: {to: s3://b/db}").backup,
         deletion_protection: true,
         tls: ebb_api::Tls { clients: ebb_api::ClientTls::Required },
         ..ClusterSpec::new(9)

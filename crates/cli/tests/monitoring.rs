@@ -267,6 +267,9 @@ fn metrics_pass_promtool_and_cover_every_alert() {
         let words = text.split(|c: char| !c.is_ascii_lowercase() && c != '_');
         words.filter(|word| word.starts_with("ebb_")).map(Into::into).collect()
     };
+    let backup = format!("backup: {{to: 'file://{}/backups'}}", ebb.home().display());
+    ebb.create("saved", &format!("members: 3, coordinators: 3, {backup}"));
+    let metrics = metrics + &get(&ebb, "/metrics");
     let used = names(&fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap());
     assert_eq!(Vec::from_iter(used.difference(&names(&metrics))), [""; 0]);
 }

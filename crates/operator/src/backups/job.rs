@@ -125,7 +125,8 @@ impl Job {
             // A store that merely fails still has what it had.
             if self.writer.is_some() || !matches!(failure, Some(Error::Store(_) | Error::Taken(_))) {
                 status.latest = self.writer.as_ref().and_then(Writer::latest);
-                status.gap = self.writer.as_ref().is_some_and(Writer::is_broken);
+                let is_broken = self.writer.as_ref().is_some_and(Writer::is_broken);
+                status.gaps += u64::from(!std::mem::replace(&mut status.gap, is_broken) && is_broken);
             }
             status.uploaded_percent = self.writer.as_ref().and_then(Writer::uploaded_percent);
             let is_news = |error: &&Error| status.latest.is_some() || !matches!(error, Error::Cluster(_));

@@ -143,11 +143,7 @@ fn cluster(sheet: &mut Sheet, status: &Status) {
             "The age of the last instant that can be restored",
             backup.lag_seconds,
         );
-        sheet.gauge(
-            "backup_gap",
-            "Whether log was missed, so that the tables are being uploaded again",
-            backup.gap,
-        );
+        sheet.counter("backup_gaps", "How often the backup missed some of the log", backup.gaps);
     }
     sheet.gauge(
         "cluster_replicas_differ",
