@@ -84,7 +84,7 @@ This is `experiments/gateway/maps.py` with 90 members on a disk and `--rate 1500
 | 270, used in turn (`--connections 270`) | 17.9, 15.9, 15.9 | 40, 38, 35 | 20, 20, 20 |
 | 273, and up to 12 loops | 14.7, 14.9, 14.3 | 29, 30, 28 | 16, 16, 15 |
 
-So the guess above was wrong for the median, which connections don't change, and right for the tail. No server can mend that part, since a connection's replies leave in order.
+So the guess above was wrong for the median, which connections don't change, and right for the tail. A connection's replies leave in order, so the server must [shorten its own tail](slowest-reply.md).
 The generator was left as it is: more connections would improve its figures and not the product, and both versions now run the same one.
 
 With 15 members and `--clients 256 --pipeline 16`, 735e710f wrote 621, 628 and 623 thousand a second. One gateway wrote 565, 613 and 612 with four loops, and 568, 573 and 600 with up to twelve. So the loops stay at four.

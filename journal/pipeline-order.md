@@ -16,7 +16,7 @@ A timer of 100 ms and the size of a read had been all that stood in the way.
 
 Reads were the surprise. `GET k; SET k v`, with both answers lost, sends the read again after the write has run. Holding each write until the reads before it are answered
 is right, but a pipeline of such pairs under one hash tag would take a round trip for each. So a read that is known to have a write behind it gets a number and a receipt. That logs its
-value, and makes it fail with the write while a shard takes no writes. Only a write that arrives after such a read has left has to wait.
+value, and makes it fail with the write while a shard takes no writes. A write that arrived after such a read had left had to wait, until [that proved dear](slowest-reply.md).
 
 ## Between the client and the gateway
 

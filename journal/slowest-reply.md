@@ -1,0 +1,46 @@
+# A connection waits for its slowest reply
+
+## The problem
+
+Before the main job's shrink, write p50 was 31 to 47 ms, where `735e710f` had 19 to 22. The generator had also gone from 270 connections to 6 at one address, so nobody knew whose share was whose.
+
+Figures are from quiet virtual machines with 32 AMD EPYC cores and one ext4 disk without a journal. [`trial.patch`](../experiments/write-cost/README.md) switches each change off in a running cluster, and keeps histograms
+whose steps are 19% apart. The load is the main job's, on 90 members.
+
+## The same load against both
+
+With a million keys. The old generator was patched to send every slot to one gateway. Each row has two runs of 4 s.
+
+| Servers | Connections | p50, ms | p99, ms | µs a write: all; gateways; loops; logs |
+| --- | --- | --- | --- | --- |
+| `735e710f` | To all 90 gateways | 14.3, 14.3 | 27, 28 | 84 to 87; 14; 52 to 53; 18 |
+| `735e710f` | 6, to one | 23.9, 23.2 | 54, 43 | 73; 5; 49; 18 |
+| `1e8465f2` | 6, to one | 22.5, 23.3 | 52, 74 | 89 to 90; 13; 55 to 56; 19 |
+
+So the servers had become no slower. A single request's median was 11 ms, but a connection's replies leave in order. With hundreds under way, its median is the cluster's tail. We had [concluded](load-from-one-address.md#the-cause-of-the-doubled-latency)
+that no server can mend that, from a load that had no reads. But a server can shorten its tail, and two things made most of it.
+
+## A write waited for a read, which waited for a write
+
+With 8 GB, one request in a hundred spent 13 to 38 ms in the gateway before it was sent. A write that arrived after its connection's read of that slot had left [waited for the answer](pipeline-order.md), lest the read be sent again and see it.
+On a hot key that read waits for the commit of the write before. So the write took two commits, and every later reply waited with it.
+
+| Option | Verdict |
+| --- | --- |
+| Send the write, and fail the read if it must be sent again | Every failover would then fail reads. Not built. |
+| Number each read that follows an open write | It logs reads that no write follows, and misses those that follow another connection's write. Not built. |
+| **Send the read anew with a number when the write comes, and ignore the first answer** | Chosen. It is what happens when the two arrive together. |
+
+A numbered read logs its reply, and fails with the write on a shard that takes none. So the write still waits behind more than 16 reads, on a slot that is being retried, or if its client has had a reply of over 4 KiB.
+
+## Some log was always changing its segment
+
+A new segment took two syncs of the folder before its first frame counted, one for its name and one for the [stamp](backups-of-the-last-seconds.md). Retiring old ones waited for the manifest file. That is one sync in 500, but among 90 members
+it is 20 a second, and on a crowded disk each lasts 20 ms more.
+
+A busy log now has another thread name the next segment six syncs ahead, watch it for readers and then change the stamp. A copy that listed the folder earlier has the old stamp, and a later one must open the segment. Retirement goes on
+once the manifest file has caught up. A log with nothing waiting does both as before.
+
+- Syncing the name and the first frame at once would be simpler, and unsafe. A power cut could leave the frame in a spare, where it would pass for the log's end when that spare next took the name.
+- At first a burst's end could leave the empty segment for good, which a test of damage met. A log that rests for 20 ms now gives it back.
+
