@@ -44,3 +44,24 @@ once the manifest file has caught up. A log with nothing waiting does both as be
 - Syncing the name and the first frame at once would be simpler, and unsafe. A power cut could leave the frame in a spare, where it would pass for the log's end when that spare next took the name.
 - At first a burst's end could leave the empty segment for good, which a test of damage met. A log that rests for 20 ms now gives it back.
 
+
+## What the load asks of the disk
+
+The disk serves one request at a time, a small one in 9 µs, and takes 510 MB/s of new bytes once its first 13 GB are spent. With 8 GB of data, for one write of 256 B:
+
+| | Floor | Measured |
+| --- | --- | --- |
+| Bytes to the device | 825 of log, and about 270 of tables, by estimate | 1,790 to 1,940: about 1,070 of log, 300 of inodes, and the rest flushes and merges |
+| Syncs of a log | | About 0.08 |
+| Requests to the device | 2 for each sync | 0.19 to 0.24, or 3 for each sync |
+| Flushes of its cache | | 0.003 to 0.009, since the kernel merges them |
+| Processor time | 24 µs, as in a pipeline | 99 to 114 µs: loops 65 to 74, logs 14 to 18, the gateway 14 to 16 |
+
+A sync's median was 1 ms on the idle disk, 8 ms while the merges of the first writes ran, and 11 ms in the drain. A request's was then 11, 19 and 32 ms. So the 47 ms before a shrink was probably that of a disk which was still busy, and in the drain
+a request takes about three syncs' time. No redesign of the log would free more than a third of its bytes. These were weighed and not built:
+
+| Idea | Gain, by estimate | Why not |
+| --- | --- | --- |
+| One entry for all of a shard's writes in a turn, without the values that it overwrites | 14% of the log's bytes at Zipf 1 | Receipts, checksums and splits all assume that a write is logged as it runs. It is the best that is left. |
+| Write frames through a mapping whose pages were dirtied ahead, and sync only their range | The inode's request, a third of a sync | Large pages in the cache would have acknowledged blocks written again. |
+| A second thread writes the inode while the first writes the data | A third of a sync's wait | Three more wake-ups, and only ext4 without a journal writes that inode. |
