@@ -79,4 +79,7 @@ The stricter count also showed valkey-glide giving each key up to four times. It
 - ioredis closed its connection under a scan about 1.2 s after the request. It does that if a map lacks the old gateway. In 21 more moves by retirement, with its maps logged, none did, so the cause is unknown.
 - The first run ended at its 51st hand-over, when two streams took over 20 s for their 1,000 writes, [as they have before](order-across-gateways.md#counts). Whether they would have gone on wasn't seen.
 
+With the two masters mended, 405 more moves (seed 3) doubled, reordered and repeated nothing, and failed no write. Of each client's 81, scans failed in 51 of node-redis's, in 4 of ioredis's by the new rule, and in 2 of
+asyncio redis-py's at one switch-off.
+
 `once_through_deaths` with `FAULTS=200` counted 151,480 writes 151,480 times, through 200 deaths and freezes of gateways, with resizes and deletions of every pod.
