@@ -8,7 +8,7 @@ The four scripts of a shrink through a fault had only run with 15 members and a 
 | A power cut at half the bytes, fatal to the leader of three coordinators | 50 s | 82 s, with `replaceAfter` at 30 s | None for 27.7 s, of which 10 are the wait for the third log and 15 for the third replicas. 62,820 were of unknown fate, since their gateways died |
 | 767,000 requests a second, twice the peak, and every pod deleted | 57 s | 57 s | 230,000 to 340,000 a second meanwhile, against a peak of 320,000 |
 | One zone's syncs take 100 ms more, and every pod is deleted | 36 s | 78 s | **100,000 to 130,000 a second for a minute,** so the median was up to 14 s behind its schedule |
-| A hung disk | Not run at this size | | With 10 members, the leavers went after 22 s, and the longest stall was 2.2 s |
+| A hung disk | Not run at this size | | With 90 members, 300 MB and 10,000 requests a second on a busy machine, the leavers went after 22 s, and the longest stall was 2.5 s |
 
 The overload came over a few deep pipelines, which are slowed down and not refused. So that run says nothing about refusals.
 

@@ -67,6 +67,7 @@ A shrink on two processors at half the peak had requests refused in two runs of 
 But a shrink raises a survivor's demand by two thirds, and a held request is counted again when its route changes. So the first answer after the restart gave a rate of one request in two seconds.
 
 The gateway needn't guess there. A request whose link has closed, or whose shard has said that it can't serve, has met an outage. When it is served, all that it waited is allowed for in every window that wasn't overloaded beforehand.
+The cause was found by reading. In three runs since, nothing was refused.
 
 ## What is missed
 
@@ -84,3 +85,5 @@ and its packets still leave at the round's end. The pacer's pause is off meanwhi
 
 In `noisy_cluster_slows_a_quiet_one.py`, at a load average of 95, the quiet median went from 1.1 ms to 4.0 before, to 2.9 now, and to 1.2 with the noise at another gateway. At 120 it went from 1.0 to 2.6, 1.3 to 2.2 and 1.2 to 2.1. At 190 it went from 2.0 to 10.1, and twice from 7.4 to under 11.
 **So "at most double" held in four runs of seven.** A thread that never sleeps is preempted on such a machine, which no slice mends. It needs a quiet one.
+
+That was not all. At a load of 40 to 80 it later went from 1.0 to 1.9, 0.8 to 2.0 and 1.0 to 2.2, and didn't rise with the noise at another gateway. So a shared gateway adds about a millisecond, and we haven't found where.
