@@ -96,6 +96,31 @@ With 90 members on one disk, 1.6 to 2.0 s passed from the last `drained` to the 
 The operator also waits for each proof, so a leaver that drained half a second early held up the others' records, and had the logs' ends read twice. In a small shrink three such waves took 1.2 of its 2.0 s. No proof now begins
 while the rest of the drain will take under 3 s. Neither [showed a gain](roofline-of-a-shrink.md#where-it-stands) with 90 members.
 
+## Seats
+
+Clients' latency was worst in a shrink's last seconds. Each of 54 survivors kept a read of 256 KiB at the one disk, for the pace's share of the time, and two without a pause once the drain had ended. The device then completed 5,000 to 10,000 writes a second, against 25,000 before.
+Its scheduler, `mq-deadline`, serves two batches of reads for each of writes, which would explain that.
+
+| Option | Why not |
+|---|---|
+| Divide the share of time by the members on the disk | The last reader would crawl on an idle disk |
+| Divide it by those that are reading, as the leader or the disk's usage file counts them | The count is two heartbeats late, and all begin at once |
+| A few locks | A frozen member would hold one |
+| **Eight seats that lapse, in a file in memory. The pace sets the size of a piece** | |
+
+The main job, one run each, on different machines, and with a day's changes to writes in between. Latencies are medians over quarter seconds.
+
+| Write p50; p99, ms | Before | With seats |
+|---|---|---|
+| Before the shrink | 46; 70 | 22; 34 |
+| While the disk is quick | 62 to 110; 107 to 259 | 36 to 42; 55 to 78 |
+| While it is throttled | 103 to 124; 147 to 191 | 64 to 124; 86 to 198 |
+| In the last 2 s | 545; 680 | 26; 65 |
+| From the last `drained` to the last `destroyed`, s | 1.8 | 1.7 |
+| The same from 15 members to 9, with no load | 0.8 to 1.0, to the end | 0.12 to 0.24 |
+
+The proof still reads about 2 GB of logs, at 1,070 MB/s. Larger pieces there might meet the aim of 1 s, at some cost in latency. That wasn't tried.
+
 ## Past the cache
 
 Dropping every file's pages first would be simplest, but would empty a survivor's cache just as it takes on the leavers' clients. So pages stay where the kernel

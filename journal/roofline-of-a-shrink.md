@@ -130,6 +130,11 @@ So the disk has an allowance for bursts, which refills at about 510 MB/s, and lo
 - **Little is needless.** We had expected leavers' flushes, rereads and dead rows. All flushes together are 8% of the writes, the reading back is 2.04 for each byte moved with the logs, and a moved row takes 304 B for a value of 256. Only the scrub could go, and now rests.
 - **The last 4% of the bytes and the proof took 5.5 s,** at a p50 of up to 545 ms, though little was written. That was [the readers](reading-back.md#seats).
 
+With seats for the readers and a resting scrub, one run on another machine took 37.2 s, so they gain latency and no time. It wrote 19.0 GB of new bytes, or 511 MB/s. The loading's merges still wrote 180 MB/s just before it, so little
+allowance had been saved. Lazier merges would shorten this demo, but only by leaving their work until after it, and no member knows that a shrink is coming.
+
+A third of the fourth release's time is 18 s, which is less than the copies alone need on this disk. From 15 members to 9 took 2.2, 2.0 and 2.3 s, of which the bytes need 1.5 at the bare disk's best, and the first byte 0.2. JSON records took 1.64 s against 2.24, or 0.73, for 0.54 of the bytes, so no pace reaches a half.
+
 ## Separate machines
 
 **The question.** One disk can't show whether the reading back hides behind a drain that links limit, what a survivor takes in now that copies are encrypted, or whether the last copies are held back by their windows or by their links.
