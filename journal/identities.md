@@ -50,6 +50,6 @@ makes an identity only for a host that the store knows, and that has never joine
 
 - A rotation doesn't shut out someone who uses the old key while it runs.
 - Someone with the old token can take a host's identity between the upgrade and that host's return.
-- A host in service can bring forged records to a store, an upgrade's among them.
+- A host in service can bring forged records to a store, though no token and no program of its own.
 - A host whose home's disk stays full can't save a renewal or a revocation. After 6 days its members get no new links.
 - A host's identity is in one file. If that is damaged, the host needs a new token.

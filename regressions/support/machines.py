@@ -23,7 +23,7 @@ class Machines:
     def add(self, name):
         holder, number = subprocess.Popen(["unshare", "--net", "sleep", "900"]), len(self.entries) + 2
         self.lab.children.append(holder)
-        self.lab.until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5)
+        self.lab.until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5, 0.002)
         self.entries[name] = entry = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
         run(f"ip link add to{number} master lan up type veth peer name own address {card(number)} netns {holder.pid}")
         setup = f"ip address add 10.9.0.{number}/24 dev own && ip link set own up && ip link set lo up"

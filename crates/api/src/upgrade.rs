@@ -61,6 +61,9 @@ pub struct Upgrade {
     pub rollout: Option<String>,
     /// Why it went back by itself.
     pub failure: Option<String>,
+    /// Of its programs. A host could forge the rest, and then give back a program of its own.
+    #[serde(default)]
+    pub signatures: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +139,19 @@ impl Upgrade {
     pub fn new(attempt: Uid, from: Release, to: Release, format: Format) -> Upgrade {
         let (stage, rollout, failure) = (UpgradeStage::Sending, None, None);
         let (controllers, zones, clusters) = (Scope::NONE, Scope::NONE, Scope::NONE);
-        Upgrade { attempt, from, to, format, stage, controllers, zones, clusters, rollout, failure }
+        Upgrade {
+            attempt,
+            from,
+            to,
+            format,
+            stage,
+            controllers,
+            zones,
+            clusters,
+            rollout,
+            failure,
+            signatures: Vec::new(),
+        }
     }
 
     pub fn release(&self, is_moved: bool) -> &Release {

@@ -30,6 +30,11 @@ impl RootKey {
         self.word(&format!("page key {}", token.as_str()))
     }
 
+    /// Shows that an admin chose this program.
+    pub fn sign_program(&self, hash: &str) -> String {
+        self.word(&format!("program {hash}"))
+    }
+
     pub fn encrypt(&self, password: &str) -> String {
         let ((key, nonce), mut bytes) = (self.cipher(&Verifier::of(password)), Vec::from(password));
         key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes).expect("a password is short");

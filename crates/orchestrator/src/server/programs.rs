@@ -38,13 +38,10 @@ pub fn leaders_routes() -> Routes {
 
 /// Only the very bytes that the upgrade names.
 async fn take_back(Extension(app): Extension<App>, Path(hash): Path<String>, program: Bytes) -> Response {
-    let named = app
-        .service
-        .feed
-        .read()
-        .objects
-        .upgrade()
-        .and_then(|it| it.releases().find(|it| it.hash == hash).cloned());
+    let signature = app.controller.settings.root_key.sign_program(&hash);
+    let upgrade =
+        app.service.feed.read().objects.upgrade().filter(|it| it.signatures.contains(&signature)).cloned();
+    let named = upgrade.and_then(|it| it.releases().find(|it| it.hash == hash).cloned());
     let Some(release) = named else { return failure(Error::refused("the upgrade names no such program")) };
     let add = move || Programs::of(&app.controller.home).add(&release, &program);
     let added = async { tokio::task::spawn_blocking(add).await? }.await;

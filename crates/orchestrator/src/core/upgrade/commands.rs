@@ -81,7 +81,8 @@ impl Transaction<'_> {
         let own = self.core.settings.release.clone();
         let upgrade = Upgrade::new(self.new_uid(), own.clone(), own.clone(), *own.formats.start());
         let (controllers, zones, clusters) = (Scope::All, Scope::All, Scope::All);
-        Upgrade { stage: UpgradeStage::Upgraded, controllers, zones, clusters, ..upgrade }
+        let signatures = vec![self.core.settings.root_key.sign_program(&own.hash)];
+        Upgrade { stage: UpgradeStage::Upgraded, controllers, zones, clusters, signatures, ..upgrade }
     }
 
     fn upgrade_to(
@@ -113,7 +114,10 @@ impl Transaction<'_> {
             }
             stage if stage.is_at_rest() => {
                 check_successor(&running, &to, last.format)?;
-                Upgrade::new(self.new_uid(), running, to, last.format)
+                let [old, new] = [&running, &to].map(|it| self.core.settings.root_key.sign_program(&it.hash));
+                let signatures =
+                    last.signatures.contains(&old).then_some(old).into_iter().chain([new]).collect();
+                Upgrade { signatures, ..Upgrade::new(self.new_uid(), running, to, last.format) }
             }
             stage => {
                 let is_listed = |name: &String| {
