@@ -41,7 +41,7 @@ pub enum Channel {
 impl Channel {
     /// Within a machine these take a Unix socket, since they carry nearly all bytes and make nearly all dials.
     pub(crate) fn may_be_local(self) -> bool {
-        matches!(self, Self::Shard | Self::Gateway | Self::Copy | Self::Metrics)
+        matches!(self, Self::Shard | Self::Gateway | Self::Copy | Self::Metrics | Self::Map | Self::Session)
     }
 }
 
