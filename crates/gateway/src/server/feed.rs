@@ -33,6 +33,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// A member is also sidelined for a moment after a hiccup, which is no reason to move clients.
 const SLOW_FOR: Duration = Duration::from_secs(5);
+/// After a mass restart every gateway searches, and each dial of another host costs both a handshake.
+const LONGEST_GAP_BETWEEN_OTHERS: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
 /// A gateway goes through every member at each change, so a large cluster's are asked for less often.
 const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(50);
@@ -115,13 +117,20 @@ impl Follower<'_> {
     async fn find(&self, needs_coordinators: bool) -> Source {
         let (mut members, mut attempts) = (self.contacts.members.clone(), FuturesUnordered::new());
         let (mut untried, mut pause) = (Vec::new(), FIRST_PAUSE);
+        let (mut next_other, mut gap) = (Instant::now(), FIRST_PAUSE);
         loop {
             if untried.is_empty() {
                 members.mark_unchanged();
                 untried = self.candidates();
             }
-            if attempts.len() < ASKED_AT_ONCE {
+            // A source that is only cut off, or a member of this host, is likely to do as soon as any other.
+            let local = members.borrow().local.iter().next().copied().filter(|_| !needs_coordinators);
+            if (needs_coordinators || local.is_some()) && Instant::now() < next_other {
+                let local = local.filter(|_| attempts.is_empty());
+                attempts.extend(local.map(|member| self.greet((member, None))));
+            } else if attempts.len() < ASKED_AT_ONCE {
                 attempts.extend(untried.pop().map(|candidate| self.greet(candidate)));
+                (next_other, gap) = (Instant::now() + jittered(gap), LONGEST_GAP_BETWEEN_OTHERS.min(gap * 3));
             }
             let mut next = std::pin::pin!(sleep(jittered(pause)));
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
