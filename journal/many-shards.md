@@ -38,3 +38,11 @@ some receivers finish long before the others. `auto` gives a member about a hund
 
 Each flush looked up 64 keys, in tables that it opened again so as to leave the block cache alone. It now uses the open tables and their cached filters, and takes from 4 to 64 samples, by its size against the tree's: about 1,000 while
 as much is written as the tree holds. With 660 MB a member under 256 B writes, a flush made 460 reads before and 22 after.
+
+## A second attempt
+
+With 16,384 shards, each batch saved every shard's commit among the marks, and each heartbeat measured every replica three times: about a fifth of a profile. A batch now saves only the commits that rose since the last whole note,
+a member with over 1,000 replicas measures them less often (each 2 s with 8,000), and `ebb wait` asks less often. A debug build at a load of 80 still missed the minute, at 99% of the bytes. No release build was timed.
+
+A count of allocations by size found, in an empty member, 17 MiB of shards, 10 of replicas, 9 of followers' progress, half of it unused, and 15 in large buffers. Giving back spare room took three members' peaks
+from 352, 339 and 319 MiB to 342, 312 and 305. The first is the coordinators' leader, which is still over 320.

@@ -12,7 +12,7 @@ writes a tenth at most, let 90 restarted members take writes within a second, fi
 |---|---|
 | TLS everywhere | On one machine a deletion of every pod would redo some thousands of links' handshakes, and copies would lose `sendfile`, to hide bytes that only root could see. |
 | Nothing within a machine | No default test would run TLS between members, and scripts that filter loopback would stop reaching the coordinators' traffic. |
-| **A Unix socket for requests, replication, copies and metrics within a machine, and TLS for all else** | Chosen. Each end checks that the other is the same user. |
+| **A Unix socket for requests, replication, copies and metrics within a machine, and TLS for all else** | Chosen. Each end checks that the other is the same user. Sessions and maps [followed later](control-plane-at-scale.md#tls-made-every-dial-dear). |
 
 So figures from one machine say little about TLS, and `regressions/measures/between_machines.py` gives each member a network namespace.
 
