@@ -34,6 +34,19 @@ But it carries each answer forward on its own uptime for up to 5 s, so a shorter
 | Keep a key until the next round of readings confirms its end | A key of 100 ms would live for a second |
 | **The request waits while the primary asks at once** | The shard stands for one round trip, when a request meets a key that ended since the last answer. After 200 ms the key counts as still there |
 
+An independent test, by a model, found that one scan could hold its shard up for all of the 200 ms, again and again. After each answer it met a key that had ended meanwhile, and each request that arrived behind it ran it anew.
+These are the median times of a read beside such scans, on a busy machine (`scan_of_expiring_keys_stalls_a_shard`):
+
+| Packets are held for | 1 ms | 10 ms |
+| --- | --- | --- |
+| No key expires | 8 ms | 34 ms |
+| At first | 83 ms | 210 ms |
+| A request waits only for keys that ended before it arrived | 63 ms | 92 ms |
+| **It also runs again only at a flush** | 11 ms | 36 ms |
+
+Twice, about 1,100 keys of 20 to 1,500 ms went through 14 pauses, 24 kills, slow links and a shrink, before that change and after. None went early or came back, and the latest was 33 ms late.
+The shards' times fell behind by 191 ms at most, mostly in failovers on the slow links.
+
 So a record has two times: the one carried forward, which dates new keys and is safe to overstate, and the one that two machines have themselves shown, by which keys go.
 
 That alone was not enough, since each record paired every machine's uptime with the shard's time anew, and so could credit a follower with the primary's jump. We saw two ways. The time never goes back, so after fresh readings it was paired

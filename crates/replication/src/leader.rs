@@ -283,7 +283,7 @@ impl Leader {
         self.overlay.tokens.window = local.once_window;
         let waited = local.since(request.arrived);
         let mut view = View::new(self.term.shard, &self.epoch, local, &mut self.overlay);
-        view.may_await_clocks = waited < timing::RESEND;
+        view.age_if_patient = (waited < timing::RESEND).then_some(waited);
         let mut reply = match request.operation.run_once(&mut view) {
             Err(ReadError::Pending) if view.awaits_clocks => {
                 view.postpone();

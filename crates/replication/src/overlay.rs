@@ -108,8 +108,8 @@ pub(crate) struct View<'a, S, R> {
     has_met_fence: bool,
     /// Why the operation failed, if that was for want of the time, and not for damage.
     pub lacks_the_time: Option<&'static str>,
-    /// Otherwise a key stays until another machine has confirmed its end.
-    pub may_await_clocks: bool,
+    /// The request's age, if it may wait for another machine to confirm a key's end. Otherwise the key stays.
+    pub age_if_patient: Option<Time>,
     pub awaits_clocks: bool,
 }
 
@@ -136,7 +136,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             needs_record: false,
             has_met_fence: false,
             lacks_the_time: None,
-            may_await_clocks: false,
+            age_if_patient: None,
             awaits_clocks: false,
         }
     }
@@ -187,14 +187,16 @@ impl<'a, S: Store, R> View<'a, S, R> {
             self.observed = self.observed.max(self.overlay.clock.index);
             return Ok(true);
         }
-        if deadline.get() >= self.now()?.millis {
+        let overdue = Time::from_millis(self.now()?.millis.saturating_sub(deadline.get()));
+        if overdue.is_zero() {
             return Ok(false);
         }
         if !self.epoch.takes_writes() {
             return Err(self.fail(TOO_FEW_ZONES));
         }
         let has_passed = self.instant.is_some_and(|instant| deadline.get() < instant.confirmed_millis());
-        if !has_passed && self.may_await_clocks {
+        // Not for a key that outlived the request's arrival, or a scan would meet a new one after each answer.
+        if !has_passed && self.age_if_patient.is_some_and(|age| overdue > age) {
             expiry::ask_to_confirm(self.local, &self.epoch.replicas);
             self.awaits_clocks = true;
             return Err(ReadError::Pending);

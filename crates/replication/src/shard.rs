@@ -60,6 +60,8 @@ pub(crate) struct Shard<O: Operation> {
     awaits_backup_since: Option<Time>,
     /// Requests that haven't run, in arrival order.
     held: VecDeque<Request<O>>,
+    /// True of the first held request. It may be a long scan, so it runs again at a flush, and not at each arrival.
+    awaits_clocks: bool,
     waiters: Waiters<O>,
     /// For the node to hand back.
     pub deferred: Vec<Deferred<O>>,
@@ -88,6 +90,7 @@ impl<O: Operation> Shard<O> {
             was_damaged: false,
             awaits_backup_since: None,
             held: VecDeque::new(),
+            awaits_clocks: false,
             waiters: Waiters::new(),
             deferred: Vec::new(),
             unanswered: Vec::new(),
@@ -539,11 +542,14 @@ impl<O: Operation> Shard<O> {
 
     pub fn request<S: Store>(&mut self, local: &mut Local<S, O::Reply>, request: Request<O>) {
         self.held.push_back(request);
-        self.dispatch(local);
+        if !self.awaits_clocks {
+            self.dispatch(local);
+        }
     }
 
     /// Runs, redirects or refuses the held requests, in order, as far as that is possible.
     fn dispatch<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        self.awaits_clocks = false;
         if let Role::Leader(leader) = &mut self.role
             && let Some(since) = leader.serving_since
         {
@@ -566,6 +572,7 @@ impl<O: Operation> Shard<O> {
                     request,
                     self.mending.have_holes_lasted(local),
                 ) {
+                    self.awaits_clocks = true;
                     return self.held.push_front(waiting);
                 }
             }
