@@ -45,6 +45,9 @@ At first a lagging record called for three witnesses, and a snapshot from before
 But a third replica with the same disk and too short a log is itself old. Going on then loses a write only if all three are snapshots, which three witnesses let through as well. The wait stays where the third is dead, empty or given up,
 since two snapshots are then enough.
 
+A second reading, by a model, looked for another way to the same disk with too short a log, and found none. Damage and copied files change the disk's id, and a replica drops a shard only once a later epoch is active.
+What the rule does give up is three snapshots of which just one is from before the epoch. Those used to wait for a person, and now lose what the coordinators never recorded.
+
 Commits are now recorded each second, where it was every 5 s. Under load that is 0.8 more syncs a second on each coordinator.
 
 **No system can tell** the last second, short of a fourth sync in each write. C loses its disk in both histories.
