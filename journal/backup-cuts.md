@@ -26,7 +26,7 @@ An export holds at the last commit instead, and takes the tree as it is at that 
 
 ## The simulator
 
-It takes a cut about every 150 ms, over links that lose messages and delay them by up to 2 s, and compares each with the true logs. 64 seeds passed.
+It takes a cut about every 150 ms, over links that lose messages and delay them by up to 2 s, and compares each with the true logs. 400 seeds passed.
 
 | Without | First seed that fails | How |
 |---|---|---|
@@ -43,3 +43,18 @@ That was not enough. By the code, a primary 600 ms away would have made each cut
 attempt beyond 500 ms, and each hold is followed by a rest of nine times its length.
 
 Any change of primary within a hold voids the cut. The logs are uploaded all the same, so a run of void cuts is lag, and no gap.
+
+## Measured
+
+With a release build of about `479bc4bf8`, on a 32-core machine whose other work kept its load above 100. `backup_costs.py` switches one cluster's backup off and on, for 8 s each, in the order off, on, on, off, twice.
+
+| | Without | With |
+|---|---|---|
+| 15 members, pipelines: thousands of writes a second | 177, 93, 112, 133 | 135, 76, 121, 93 |
+| Processor time for each, µs | 39, 55, 48, 43 | 51, 62, 50, 54 |
+| 15 members, 24,000 writes a second: p99, ms | 5,669, 193, 75, 131 | 69, 72, 48, 51 |
+| 90 members, 30,000 writes a second: p99, ms | 313, 151, 110, 217 | 208, 369, 399, 208 |
+| Processor time in all, s | 61, 68, 68, 68 | 69, 69, 66, 71 |
+
+The noise is larger than the aims, which were 5% of the throughput and 1.25 times the p99. The medians miss both: 13%, and 1.6 times with 90 members. On a crowded machine
+a hold lasts until the unluckiest of 90 processes is scheduled, which may be the cause of the second. Holds were not timed.

@@ -1,0 +1,45 @@
+# A restore goes through the log
+
+## Options
+
+**Each replica builds tables, and installs them.** That writes each byte once for each replica, and is the only way to come near a plain download. It was the plan, and wasn't built.
+An empty tree and an empty log are a full replica to the protocol. So a member that was away during the restore, or an old disk, would catch up from the log, count as a copy, and have no data.
+
+**The first primary installs them at a position that no other log has**, as a salvage does, and copies fill the others. That is sound, but the coordinators would have to wait hours for a first epoch, and a lost
+disk meanwhile would need `ebb recover`. It wasn't built either. It is the way to a quicker restore.
+
+**Primaries log the rows, in large entries.** Chosen. A restore then outlasts whatever a write does, and replication has no new state. Deadlines and tokens are dated by the code that
+dates clients'. Each byte goes through the log, its mirror, a flush and the merges.
+
+Progress is a hidden row of the same entries. It counts the backup's chunks, whatever the shard's slots, so it holds through a split. When a shard is whole, every slot gets that row. Otherwise a shard that was split off later
+would look unrestored, and an old operator's order would load the backup over clients' writes.
+
+No gateway serves the cluster, and no password is given out, until every slot is whole. A gate in the shard would have cost every cluster a lookup for each epoch.
+
+## Measured
+
+One run each of `backup_costs.py`, with a release build of about `479bc4bf8`, on a 32-core machine with a load of 200 to 300. The store is SeaweedFS in memory, and all members share one disk.
+The times include making the cluster. The download writes one copy, and a restore three.
+
+| | MB | Members | Restore, s | Download, s | Most memory of a member, MiB |
+|---|---|---|---|---|---|
+| Tables | 62 | 3 | 1.8 | 0.3 | 149 |
+| Tables | 625 | 3 | 8.0 | 1.7 | 195 |
+| Tables | 625 | 15 | 3.8 | 2.0 | 184 |
+| Log | 62 | 3 | 2.7 | 0.3 | 146 |
+| Log | 621 | 3 | 17.5 | 2.2 | 208 |
+
+That is a fifth to a half of a download's speed, where the aim was four fifths, and 35 MB of log a second into each member, where it was 100.
+
+The window was then six entries, and a log's chunks can be tiny. It is now 2 MiB, and 32 chunks are fetched ahead. That change wasn't timed.
+
+## Through the main job
+
+`backup_through_a_shrink.py` shrank 90 members to 54, with every pod deleted, and restored five times in an empty installation, with 6 to 30 members. Each run had one span, and every key was as the recording clients' history allows.
+
+| Store | Data | Writes a second | Longest lag before the shrink, s | Until the deletion | After it |
+|---|---|---|---|---|---|
+| A folder | 200 MB | 50,000 | 2.5 | 2.0 | 7.8 |
+| SeaweedFS | 300 MB | 96,000, of 150,000 offered | 2.8 | 5.1 | 12.4 |
+
+The machine was overloaded in both. The shrinks took only 10 and 13 s, and got hardly a cut while their primaries moved, so the five times gave four and three different cuts. The aim of 5 s holds outside such a shrink.
