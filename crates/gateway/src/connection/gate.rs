@@ -28,6 +28,7 @@ const OLD_MAP: &[u8] =
     b"-CLUSTERDOWN this client has been moved to another gateway; load a new map before a scan\r\n";
 /// The network seldom cuts a pipeline between two requests, and hardly ever after so few.
 pub const SHORT_PILOT: usize = 64;
+/// For one letter. A longer send is several pilots in a row.
 const LONGEST_PILOT: usize = 1 << 16;
 /// A lone pilot that hasn't been sent again by then is part of a pipeline.
 const TO_RESEND: Duration = Duration::from_millis(300);
@@ -190,7 +191,7 @@ impl<S> Connection<S> {
         let Departure { pilot, order, state, is_a_stream, .. } = departure;
         let is_whole = *is_a_stream || pilot.digests.len() <= SHORT_PILOT || pilot.is_before_a_short_send;
         let may_have_a_rest = !is_whole || pilot.digests.len() >= LONGEST_PILOT;
-        let may_grow = self.is_its_clients_only() && pilot.digests.len() < LONGEST_PILOT;
+        let may_grow = self.is_its_clients_only();
         if let Some((number, sent_at)) = pilot.sent.filter(|_| !pilot.is_open) {
             match backend.moves(|moves, _| moves.pilots.state(number)) {
                 PilotIs::Awaited if pilot.is_cut_short && now >= sent_at + TO_RESEND => {}
@@ -210,8 +211,11 @@ impl<S> Connection<S> {
                 }
             }
         }
+        if pilot.digests.len() >= LONGEST_PILOT {
+            (pilot.digests, pilot.sent) = (Vec::new(), None);
+        }
         pilot.digests.push(digest(request));
-        let is_alone = self.library.resends_in_any_order && pilot.digests.len() == 1;
+        let is_alone = self.library.resends_in_any_order && pilot.digests.len() == 1 && !pilot.is_growing;
         let parsed = Some(self.parsed_bytes());
         if parsed > pilot.end {
             (pilot.end, pilot.is_before_a_short_send) = (Some(self.bytes_read), false);
@@ -246,11 +250,7 @@ impl<S> Connection<S> {
         let Pilot { digests, sent, is_open, .. } = pilot;
         let (caller, shorter) = (self.caller(backend.source()), sent.map(|(number, _)| number));
         let to = self.pilots_goal(*order).unwrap_or(order.from);
-        let patience = if self.is_its_clients_only() && digests.len() < LONGEST_PILOT {
-            TO_FOLLOW_SURELY
-        } else {
-            TO_FOLLOW
-        };
+        let patience = if self.is_its_clients_only() { TO_FOLLOW_SURELY } else { TO_FOLLOW };
         let number = backend
             .moves(|moves, now| moves.pilots.send(shorter, caller, digests.clone(), to, patience, now));
         (*sent, *is_open) = (Some((number, now)), false);

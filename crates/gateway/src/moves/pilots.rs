@@ -6,7 +6,7 @@
 //!
 //! A pilot that comes after the old gateway has stopped waiting may have been overtaken, so it is refused.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,11 +83,18 @@ impl Expected {
 /// The part of a pilot that hadn't come when its gateway gave it up, or fell silent.
 struct Overdue {
     caller: Caller,
-    digests: VecDeque<u64>,
+    /// How many requests have each.
+    digests: BTreeMap<u64, usize>,
     started: usize,
     until: Time,
     /// Its gateway has said so.
     is_lost: bool,
+}
+
+fn counted(digests: impl IntoIterator<Item = u64>) -> BTreeMap<u64, usize> {
+    let mut counts = BTreeMap::new();
+    digests.into_iter().for_each(|digest| *counts.entry(digest).or_default() += 1);
+    counts
 }
 
 pub struct Pilots {
@@ -187,7 +194,7 @@ impl Pilots {
             return;
         }
         let started = self.expected.remove(&(from, number)).map_or(0, |pilot| pilot.started);
-        let digests = VecDeque::from_iter(digests.into_iter().skip(started));
+        let digests = counted(digests.into_iter().skip(started));
         self.overdue.insert(
             (from, number),
             Overdue { caller, digests, started, until: now + REFUSED_FOR, is_lost: true },
@@ -210,7 +217,9 @@ impl Pilots {
     /// Returns whether the request is of a pilot that was given up.
     pub fn take_overdue(&mut self, caller: Caller, digest: u64) -> bool {
         self.overdue.values_mut().filter(|pilot| pilot.caller == caller).any(|Overdue { digests, .. }| {
-            digests.iter().position(|it| *it == digest).and_then(|place| digests.remove(place)).is_some()
+            let count = digests.remove(&digest).unwrap_or(0);
+            digests.extend((count > 1).then(|| (digest, count - 1)));
+            count > 0
         })
     }
 
@@ -256,7 +265,7 @@ impl Pilots {
         for (name, Expected { caller, mut digests, started, .. }) in
             lapsed.filter(|(_, pilot)| pilot.is_awaited())
         {
-            let digests = digests.split_off(started).into();
+            let digests = counted(digests.split_off(started));
             self.overdue
                 .insert(name, Overdue { caller, digests, started, until: now + REFUSED_FOR, is_lost: false });
         }
