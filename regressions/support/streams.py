@@ -7,10 +7,8 @@ from stock_clients import PROGRAMS
 
 
 class Streams:
-    def __init__(self, lab: Lab) -> None:
-        lab.ebb(
-            "up", "--hosts", "a=1,b=1,c=1,d=1,e=1", *(["--ports", os.environ["PORTS"]] if "PORTS" in os.environ else [])
-        )
+    def __init__(self, lab: Lab, zones: str = "a=1,b=1,c=1,d=1,e=1") -> None:
+        lab.ebb("up", "--hosts", zones, *(["--ports", os.environ["PORTS"]] if "PORTS" in os.environ else []))
         lab.create(members=5, shards=10)
         self.lab, self.url, self.output = lab, lab.json("endpoint", "db")["url"], lab.root / "streams"
         self.await_gateways()

@@ -39,12 +39,17 @@ const nodeRedis = async () => {
 
 // A call each few milliseconds, none of which waits for another.
 async function stream(client, keys) {
-  const calls = [];
+  const calls = [], waits = [];
+  const trace = setInterval(() => console.error(
+    `${name}: a slow stream has sent ${calls.length} and had ${waits.length} replies, which took up to ${Math.max(...waits)} ms`), 10000);
   for (const key of keys) {
-    calls.push(client.incr(key).catch(error => error));
+    const sent = Date.now();
+    calls.push(client.incr(key).catch(error => error).finally(() => waits.push(Date.now() - sent)));
     await sleep(4);
   }
-  return (await Promise.all(calls)).map(reply => { if (reply instanceof Error) throw reply; return reply; });
+  const replies = await Promise.all(calls);
+  clearInterval(trace);
+  return replies.map(reply => { if (reply instanceof Error) throw reply; return reply; });
 }
 
 // Each INCR must give the next number. After one that doesn't, it goes on with new keys.

@@ -201,6 +201,7 @@ impl<S> Connection<S> {
     pub fn note_hang_up(&mut self, is_reset: bool, now: Time) {
         let has_waited = !self.replies.awaits_none() && now > self.last_heard() + HALF_CLOSE_WITHIN;
         self.has_left |= is_reset || has_waited && !self.has_hung_up;
+        self.watching.is_let_go |= !(is_reset || self.has_hung_up);
         self.has_hung_up = true;
     }
 

@@ -57,6 +57,7 @@ impl<S: Socket> Connection<S> {
                     self.replies.push(reply);
                 }
                 Some(Step::Close(reply)) => {
+                    self.watching.is_let_go |= !reply.starts_with(b"-");
                     self.replies.push(reply);
                     self.end();
                 }

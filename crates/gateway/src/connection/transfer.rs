@@ -19,7 +19,10 @@ impl<S: Socket> Connection<S> {
         let matters = self.library.times_out || !self.is_in_a_pipeline;
         let age = if may_be_old && matters { self.socket.silence()? } else { Duration::ZERO };
         match self.socket.read(scratch) {
-            Ok(0) => self.is_ending = true,
+            Ok(0) => {
+                self.watching.is_let_go |= !self.has_hung_up;
+                self.is_ending = true;
+            }
             Ok(count) => {
                 self.note_pause(now);
                 self.note_read_in_departure(count, now);

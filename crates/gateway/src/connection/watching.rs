@@ -25,6 +25,8 @@ pub(super) struct Watching {
     /// By their slots.
     open: BTreeMap<u16, OpenWatch>,
     cleared: Cleared,
+    /// The client has ended the connection in good order, as one does that has no more use for its watches.
+    pub is_let_go: bool,
 }
 
 impl<S> Connection<S> {
@@ -46,6 +48,12 @@ impl<S> Connection<S> {
     pub fn restore_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
         let slots = Vec::from_iter(self.session.watched_slots().filter(|_| self.may_hide_a_lost_watch()));
         slots.into_iter().for_each(|slot| self.begin_watch(slot, source, moves, now));
+    }
+
+    /// Due before its socket is closed. Those that it returns are for the gateway's [`Moves`].
+    pub fn take_cut_watches(&mut self) -> Vec<OpenWatch> {
+        let Watching { open, is_let_go, .. } = std::mem::take(&mut self.watching);
+        open.into_values().filter(|_| !is_let_go).collect()
     }
 
     /// Due after each command.

@@ -30,6 +30,8 @@ use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
 const STEP: Duration = Duration::from_millis(1);
+/// Today's gateways for clients, and as many of before.
+const MOST_ONCE_RANKED: usize = 30;
 
 /// A connection keeps it while it is in use, which has its address introduced if that belongs elsewhere.
 #[derive(Clone, Default)]
@@ -41,6 +43,8 @@ pub struct Moves {
     /// Maps can name this gateway.
     is_a_hosts: bool,
     ranking: Ranking,
+    /// The gateways that a map of any age may name, the latest first.
+    once_ranked: Vec<SocketAddr>,
     pub(crate) predecessors: Predecessors,
     pub(crate) barriers: Barriers,
     pub(crate) pilots: Pilots,
@@ -67,6 +71,7 @@ impl Moves {
             myself,
             is_a_hosts,
             ranking: Ranking::default(),
+            once_ranked: Vec::new(),
             predecessors: Predecessors::default(),
             barriers: Barriers::new(first_number.into()),
             pilots: Pilots::new(first_number.into()),
@@ -79,6 +84,10 @@ impl Moves {
     }
 
     pub fn set_ranking(&mut self, ranking: Ranking, alive: BTreeSet<SocketAddr>, now: Time) {
+        let ranked = BTreeSet::from_iter(ranking.candidates.iter().map(|it| it.gateway));
+        self.once_ranked.retain(|it| !ranked.contains(it));
+        self.once_ranked.splice(..0, ranked);
+        self.once_ranked.truncate(MOST_ONCE_RANKED);
         let old = std::mem::replace(&mut self.ranking, ranking);
         // One that has just started takes it that it was away.
         let old = if old.candidates.is_empty() { self.ranking.clone().without(self.myself) } else { old };
@@ -162,13 +171,25 @@ impl Moves {
         all
     }
 
+    /// A hand-over's letters, for the other gateways that its clients may know. ioredis asks any of those for its next map,
+    /// and closes its connection to this one if that lacks it.
+    pub fn copies(&self, letters: &[Letter]) -> Vec<Letter> {
+        let mut copies = Vec::new();
+        for alike in letters.chunk_by(|one, other| one.message == other.message) {
+            let others = self.once_ranked.iter().filter(|to| alike.iter().all(|letter| letter.to != **to));
+            copies.extend(others.map(|&to| Letter { to, ..alike[0].clone() }));
+        }
+        copies
+    }
+
     fn report_watches(&mut self, now: Time) -> impl Iterator<Item = Letter> + use<> {
         let Self { myself: from, ref ranking, is_a_hosts, is_handing_over, .. } = *self;
         let belongs_elsewhere = |client| ranking.choose(client).gateway.is_some_and(|it| it != from);
         let [own, passed_on] = self.watches.step(
-            |id| {
-                is_a_hosts
-                    && if id.is_proxied { is_handing_over } else { belongs_elsewhere(id.caller.source) }
+            |id, is_cut| {
+                let may_move =
+                    if id.is_proxied { is_handing_over } else { belongs_elsewhere(id.caller.source) };
+                is_a_hosts && (is_cut || may_move)
             },
             now,
         );

@@ -3,6 +3,7 @@
 //! A watch belongs to its connection. A library that has one connection to each node changes it without telling its caller,
 //! and the next gateway would run the transaction with no watch. So a gateway reports the watches of the clients that belong
 //! elsewhere, and the others refuse the first transaction on such a slot of each connection that may be that client's.
+//! The same goes for a connection that the gateway or the network has cut, since such a library replaces that unnoticed too.
 //!
 //! A report holds until it is withdrawn, so a lost withdrawal costs only a needless refusal.
 
@@ -60,6 +61,7 @@ pub struct Cleared {
 struct Own {
     connection: Weak<()>,
     is_reported: bool,
+    is_cut: bool,
     rounds_left: u8,
 }
 
@@ -89,8 +91,15 @@ impl Watches {
         self.last_number += 1;
         let id = WatchId { caller, slot, gateway: self.myself, number: self.last_number, is_proxied };
         let count = Arc::new(());
-        self.own
-            .insert(id, Own { connection: Arc::downgrade(&count), is_reported: false, rounds_left: ROUNDS });
+        self.own.insert(
+            id,
+            Own {
+                connection: Arc::downgrade(&count),
+                is_reported: false,
+                is_cut: false,
+                rounds_left: ROUNDS,
+            },
+        );
         self.due.get_or_insert(now + INTRODUCE_EVERY);
         OpenWatch { id, _count: count }
     }
@@ -106,6 +115,13 @@ impl Watches {
             self.hear(WatchReport { id, age: Duration::ZERO, has_ended: true }, now).rounds_left = ROUNDS;
             self.due = Some(now);
         }
+    }
+
+    /// Its connection has ended, and not by its client's choice.
+    pub fn cut(&mut self, OpenWatch { id, .. }: OpenWatch, now: Time) {
+        self.own.entry(id).and_modify(|own| own.is_cut = true);
+        self.hear(WatchReport { id, age: Duration::ZERO, has_ended: false }, now);
+        self.due = Some(now);
     }
 
     pub fn receive(&mut self, reports: Vec<WatchReport>, now: Time) {
@@ -164,14 +180,18 @@ impl Watches {
         self.own.iter_mut().filter(|(id, _)| concerned(id)).map(|(id, own)| own.report(*id)).collect()
     }
 
-    /// The reports that are due: its own that `may_move`, and those that it passes on.
-    pub(super) fn step(&mut self, may_move: impl Fn(&WatchId) -> bool, now: Time) -> [Vec<WatchReport>; 2] {
+    /// The reports that are due: its own that `may_move`, given whether each is cut, and those that it passes on.
+    pub(super) fn step(
+        &mut self,
+        may_move: impl Fn(&WatchId, bool) -> bool,
+        now: Time,
+    ) -> [Vec<WatchReport>; 2] {
         let [mut own_reports, mut passed_on] = [Vec::new(), Vec::new()];
         if self.due.take_if(|due| *due <= now).is_none() {
             return [own_reports, passed_on];
         }
         self.own.retain(|id, own| {
-            own_reports.extend(may_move(id).then(|| own.report(*id)));
+            own_reports.extend(may_move(id, own.is_cut).then(|| own.report(*id)));
             own.rounds_left -= u8::from(own.connection.strong_count() == 0);
             own.rounds_left > 0
         });
@@ -273,6 +293,16 @@ mod tests {
         all.0[0].watches.end(open, all.1);
         all.send_clients_to(1);
         assert!([7, 8].into_iter().all(|slot| !all.refuses(1, slot, &mut Cleared::default())));
+    }
+
+    #[test]
+    fn a_watch_that_is_cut_is_left_behind_at_its_own_gateway_too() {
+        let mut all = Gateways::new();
+        let open = all.0[0].watches.begin(CALLER, 7, false, all.1);
+        all.0[0].watches.cut(open, all.1);
+        assert!(all.refuses(0, 7, &mut Cleared::default()) && !all.refuses(0, 8, &mut Cleared::default()));
+        all.send_clients_to(1);
+        assert!(all.refuses(1, 7, &mut Cleared::default()));
     }
 
     #[test]

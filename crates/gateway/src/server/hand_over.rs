@@ -78,7 +78,9 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             contacts.asked.send_if_modified(|it| it.sealed.replace(asked.seals) != Some(asked.seals));
         }
         let is_awaited = letters.iter().any(|introduction| introduction.is_first);
-        let letters = letters.into_iter().map(|introduction| introduction.letter);
+        let letters = Vec::from_iter(letters.into_iter().map(|introduction| introduction.letter));
+        // Some of those gateways may be long gone, so nothing waits for them.
+        post(&contacts, contacts.post.moves(|moves, _| moves.copies(&letters)));
         let deliveries = post(&contacts, contacts.post.moves(|moves, now| moves.prepare(letters, now)));
         if is_awaited {
             let _ = timeout(INTRODUCE_WITHIN, join_all(deliveries)).await;

@@ -233,6 +233,11 @@ impl EventLoop {
 
     pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
         let mut client = self.remove_client(key);
+        if let Some(service) = self.services.get(&client.service) {
+            for watch in client.connection.take_cut_watches() {
+                service.contacts.post.moves(|moves, now| moves.watches.cut(watch, now));
+            }
+        }
         if let Some(error) = farewell {
             client.connection.say_farewell(error);
             self.log(error, format_args!("closed a connection from {}", client.source));
