@@ -83,3 +83,24 @@ With the two masters mended, 405 more moves (seed 3) doubled, reordered and repe
 asyncio redis-py's at one switch-off.
 
 `once_through_deaths` with `FAULTS=200` counted 151,480 writes 151,480 times, through 200 deaths and freezes of gateways, with resizes and deletions of every pod.
+
+## A second look
+
+Each claim above that no server could do better was tried again, and each untraced failure was traced. These are single runs of debug builds, at a load of 60 to 130 on 32 cores. Nothing was timed.
+
+| Claim | Finding | Now |
+| --- | --- | --- |
+| A broken connection drops a watch | Wrong while the gateway lives, since it knows whether the client closed in good order. After `CLIENT KILL` or a reset, 4 of 4 transactions ran unwatched | Such a watch counts as left behind: 0 of 4 (`cut_connection_drops_a_watch`) |
+| Over 65,536 calls can be overtaken | That number is only the size of one letter. With 66,000, a later write ran first | A long send is several pilots in a row. In that run the late ones were refused (`huge_burst_is_overtaken`) |
+| Two equal calls swap replies | The replies were 3, 5, 4. The calls look alike only because the pilot goes to a port that a map names too | Open (`equal_calls_swap_replies`) |
+| valkey-glide and node-redis repeat keys | It stands: each sends a new `SCAN 0`, and gets a right answer to that | Unchanged |
+
+An orderly close still drops a watch, since a library that times out sends the same as a program that exits. So does a gateway's death. Recording each watch at a second gateway before its reply would narrow that, at a round trip for each `WATCH`. It wasn't built.
+
+For the swap, the pilot could go to the unlisted port. But ioredis then sends everything there until it has a map, and no barrier orders two connections of one gateway. That would trade swapped replies for reordered writes, so it needs such a barrier first.
+
+| Failure | Trace |
+| --- | --- |
+| ioredis closes a connection under a scan | It asks any node that it knows for its next map, and only the nodes of that next map had been introduced. A standby from before a growth gave a map without the old gateway, and the connection closed 9 ms later. That failed 4 scans of 8 clients, and none once the last 30 ranked gateways got copies (`former_standby_drops_a_gateway`). The four earlier cases kept no trace, so they are matched only by their error and timing |
+| node-redis fails a pipeline | Once in 57 moves, with its stack: at a notice it stops writing, and rejects the rest of a pipeline that didn't fit its socket's buffer. With pipelines of 2 MB, 2 of 4 clients did (`hand_over_fails_node_redis_pipelines`). A pipeline can begin while the notice is on its way, so no timing of that is safe |
+| A stream takes over 20 s | The client sends one write for each turn of its event loop. The stream that ended a run had sent 510 after 10 s and 838 after 20 s, with one reply outstanding, and none had taken over 156 ms. The clients in Node.js now print those figures |
