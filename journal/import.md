@@ -25,3 +25,5 @@ log and links to the tables, and no store is opened.
 ## Results
 
 From Valkey, 60,000 small keys and one of 8 MiB took 2.2 s, through a deletion of every pod. That was a debug build on a busy machine.
+
+The first version stopped at any page of a scan that had no string, such as an empty server's, because the library refuses an empty pipeline. The test's servers had strings on every page.

@@ -119,6 +119,9 @@ fn read_strings(
 }
 
 fn ask(connection: &mut Connection, commands: &[&str], keys: &[Vec<u8>]) -> Result<Vec<redis::Value>> {
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
     let mut pipeline = redis::pipe();
     for key in keys {
         commands.iter().for_each(|command| _ = pipeline.cmd(command).arg(key));
