@@ -3,22 +3,24 @@
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use ebb_api::Client;
-use ebb_api::words::count;
+use ebb_api::words::{count, list};
 use ebb_protocol::backup::LoggedTime;
+use ebb_protocol::launch::DATA;
 use ebb_protocol::log::Effect;
+use ebb_protocol::recovery::SET_ASIDE;
 use ebb_protocol::value::Value;
 
-use crate::output::{Progress, ReaderLeft};
+use crate::output::{self, Progress, ReaderLeft};
 
 #[derive(Args)]
 pub struct Options {
     #[arg(required_unless_present = "from")]
     name: Option<String>,
-    /// Read a data folder that no member runs on, such as one that was set aside
+    /// Read a volume or data folder that no member runs on, such as one that was set aside
     #[arg(long, value_name = "FOLDER", conflicts_with = "name")]
     pub from: Option<PathBuf>,
     /// Only the keys that match, as in SCAN
@@ -50,12 +52,25 @@ pub fn from_folder(folder: &Path, pattern: Option<String>) -> Result<()> {
         !ebb_resp::is_old_receipt(key)
             && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it.as_bytes(), key))
     };
-    let read = ebb_storage::read_folder(folder, |Effect { key, value }, clock| {
+    let read = ebb_storage::read_folder(&data_folder(folder)?, |Effect { key, value }, clock| {
         let value = value.filter(|_| is_wanted(&key)).and_then(|it| LoggedTime::of(clock).in_unix_time(it));
         value.map_or(Ok(()), |value| write_key(&mut out, &key, &value))
     });
     out.flush().map_err(unwritten)?;
     Ok(read?)
+}
+
+/// A whole volume stands for its data. Copies that were set aside differ in age, so they are named, and never merged.
+fn data_folder(folder: &Path) -> Result<PathBuf> {
+    let inside = |folder: &Path| -> io::Result<Vec<String>> {
+        folder.read_dir()?.map(|entry| Ok(entry?.path().display().to_string())).collect()
+    };
+    let all = inside(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    ensure!(!folder.ends_with(SET_ASIDE) || all.is_empty(), "name one copy at a time, of {}", list(&all));
+    if let Some(copies) = inside(&folder.join(SET_ASIDE)).ok().filter(|it| !it.is_empty()) {
+        output::note(&format!("warning: this leaves out what was set aside in {}", list(&copies)));
+    }
+    Ok(Some(folder.join(DATA)).filter(|it| it.is_dir()).unwrap_or_else(|| folder.into()))
 }
 
 /// Its deadline is in Unix time.
