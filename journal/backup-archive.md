@@ -45,3 +45,20 @@ A series goes once the next is older than `keep` both by the time of day and by 
 
 A copied home has its original's cluster id, and a higher lineage. I let the higher lineage take the place, since a recovery needs that. So a drill would have ended production's backups.
 The later lineage now waits until `head` has been still for 15 s. A copy that starts while its original is down still wins, and the original says so when it returns.
+
+## What testing found
+
+**A store that goes back in time.** The writer reopened the archive only if `head` was ahead of it. With a folder put back to six seconds earlier, it wrote on after the
+missing steps. `status` said that the backup was current, and nothing later could be restored until the next tables (`backup_store_goes_back_in_time`). Now any `head` but its own makes it
+reopen, and it looks again just before it writes, since a store that hangs and comes back older does so in the middle of a step. Each `head` carries its step's time, so two histories of one length differ.
+That costs one small read every 2 s. A store that loses only a step's uploads, or goes back between that look and the two writes after it, still shows only in `verify`. A conditional write of `head` would
+close the latter, but folders have none.
+
+**A recovery stopped the backup for 33 s, and once for over 50 s** (`backup_stops_after_a_recovery`). The writer waited 30 s for the member that had been given up. It no longer waits across a recovery. By the code,
+a shard with four holders also used up the four rounds before it could count as stranded, which would explain the longer stop. Rounds that rule a member out are now extra.
+
+**A damaged `head` ended the backup for good,** and hid all of its history. `ebb backup create` now writes it again from the last step. The writer doesn't do that unasked: a place that is being emptied
+may lose its `head` first, and the backup would go on over tables that are about to go.
+
+These held: a full and a read-only folder, a store killed during a restore that was also shrunk and lost every pod, a restore that lost the orchestrator's store halfway, values of 8 MiB, deadlines and `ONCE` through a restore of a restore, and 61 exports
+through resizes and deletions of every pod, none of which lacked an acknowledged key or had one twice.

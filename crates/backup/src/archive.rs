@@ -146,6 +146,13 @@ impl Archive {
         }
     }
 
+    /// Without the head.
+    pub(crate) async fn find_last_step(&self) -> Result<Option<Step>> {
+        let Some(folder) = self.list(STEPS).await?.into_iter().max() else { return Ok(None) };
+        let Some(object) = self.list(folder.as_ref()).await?.into_iter().max() else { return Ok(None) };
+        self.get_sealed(object.as_ref()).await.map(Some)
+    }
+
     async fn chunk(&self, chunk: &Chunk) -> Result<Bytes> {
         let (object, range) = (chunk.object.to_string(), chunk.offset..chunk.offset + chunk.bytes);
         let stored = self.call(&object, self.store.get_range(&object.as_str().into(), range)).await;

@@ -12,7 +12,7 @@ use crate::members::{Cut, Logs};
 use crate::wire::{Answer, Ask, Shipment, Shipped};
 use crate::{Archive, Error, Members, Result};
 
-/// One for each replica that a shard may have moved through, and one for its primary.
+/// One for each replica that a shard may have moved through, and one for its primary. Those that rule a member out are extra.
 const ROUNDS: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -42,7 +42,9 @@ pub async fn ship(
     let mut holders: BTreeMap<ShardId, Vec<(MemberId, &KeptLog)>> = BTreeMap::new();
     logs.all().for_each(|(member, log)| holders.entry(log.shard).or_default().push((member, log)));
     let (mut shortfall, mut lacking, mut failed) = (Shortfall::default(), BTreeSet::new(), BTreeSet::new());
-    for _ in 0..ROUNDS {
+    let mut rounds = 0;
+    while rounds < ROUNDS {
+        let ruled_out = lacking.len();
         let mut orders: BTreeMap<MemberId, Vec<Shipment>> = BTreeMap::new();
         for Goal { primary, shard, slots, through } in &goals {
             let Some(after) = step.ends.of(slots).filter(|end| end.position.index < *through) else {
@@ -84,6 +86,7 @@ pub async fn ship(
                 step.log.extend(chunks);
             }
         }
+        rounds += usize::from(lacking.len() == ruled_out);
     }
     shortfall
 }

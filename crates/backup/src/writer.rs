@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use ebb_protocol::backup::ShardCut;
 use ebb_protocol::log::EntryId;
+use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{ClusterId, Lineage, MemberId, ShardId};
 use jiff::Timestamp;
@@ -73,12 +74,20 @@ impl Writer {
         members: Members,
         (cluster, lineage): (ClusterId, Lineage),
         name: &str,
+        wish: &Wish,
     ) -> Result<Self> {
         let archive = Archive::create(url).await?;
         let head = match archive.head().await {
             Err(Error::Missing(_)) if archive.is_unused().await? => {
                 let head = Head { cluster, name: name.into(), step: 0, unchanged_at: None };
                 archive.put_sealed(HEAD, &head, PutMode::Create).await?;
+                head
+            }
+            // Only when a person asks, since the place may be in the midst of being emptied.
+            Err(error @ (Error::Missing(_) | Error::Damaged(_))) if wish.request.is_some() => {
+                let last = archive.find_last_step().await?.filter(|it| it.cluster == cluster).ok_or(error)?;
+                let head = Head { cluster, name: name.into(), step: last.moment.step, unchanged_at: None };
+                archive.put_sealed(HEAD, &head, PutMode::Overwrite).await?;
                 head
             }
             head => head?,
@@ -173,10 +182,7 @@ impl Writer {
     /// After any error but [`Error::Store`], the archive is not as this writer left it, and must be opened again.
     pub async fn step(&mut self, wish: &Wish) -> Result<Stepped> {
         let last = self.last.borrow().clone();
-        let head = self.archive.head().await?;
-        if head.cluster != last.cluster || head.step > last.moment.step {
-            return Err(Error::Taken(self.archive.url().into()));
-        }
+        self.check_head().await?;
         let (logs, cut) = self.members.look_and_cut(|member| Some(self.keep(&last, member)), false).await;
         let at = cut.as_ref().map_or_else(Timestamp::now, |cut| cut.at);
         let moment = Moment { step: last.moment.step + 1, at, age: self.began.0 + self.began.1.elapsed() };
@@ -206,6 +212,7 @@ impl Writer {
             == (&last.ends, last.first_series, last.lineage)
             && step.unfinished.is_none()
             && finished.is_none();
+        self.check_head().await?;
         if !is_same || (cut.is_some() && last.clocks.is_empty()) {
             self.commit(step, finished).await?;
         } else if cut.is_some() {
@@ -217,6 +224,12 @@ impl Writer {
             uploads.order(&self.archive, &self.members, &self.logs, &self.pieces, &self.last);
         }
         Ok(Stepped { is_level, failure: failure.or(expired.and(self.sweep()).err()) })
+    }
+
+    /// Another writer changes it, and so does a store that goes back to an older state.
+    async fn check_head(&self) -> Result<()> {
+        let is_own = self.archive.head().await? == self.head;
+        if is_own { Ok(()) } else { Err(Error::Taken(self.archive.url().into())) }
     }
 
     fn keep(&self, last: &Step, member: MemberId) -> Keep {
@@ -244,7 +257,10 @@ impl Writer {
                     let since =
                         earlier.get(&shard.shard).filter(|(then, _)| *then == end).map(|(_, since)| *since);
                     self.stranded.insert(shard.shard, (end, since.unwrap_or_else(Instant::now)));
-                    since.is_some_and(|since| self.logs.have_all_answered || since.elapsed() > STRANDED_FOR)
+                    // A recovery has heard every member, or given it up.
+                    let awaits_nobody = self.logs.have_all_answered
+                        || predates_recovery(end.position, shard.entry.position.epoch);
+                    since.is_some_and(|since| awaits_nobody || since.elapsed() > STRANDED_FOR)
                 }
                 Some(end) => end.position.index >= shard.entry.position.index && !has_reached(step, shard),
                 None => true,
@@ -297,8 +313,10 @@ impl Writer {
         self.uploads = self.uploads.take().or_else(|| step.unfinished.clone().map(Uploads::new));
         self.series.retain(|series| series.first.step >= step.first_series);
         self.is_swept &= step.first_series == self.last.borrow().first_series;
+        let at = step.moment.at;
         self.last.send_replace(step);
-        self.write_head(None).await
+        // The time tells this head from that of another history with as many steps.
+        self.write_head(Some(at)).await
     }
 
     async fn write_head(&mut self, unchanged_at: Option<Timestamp>) -> Result<()> {

@@ -340,7 +340,7 @@ fn verdict(name: &str, last: Option<Status>, patience: &Patience) -> Result<Stat
         bail!("{name} is deleted, so it cannot converge; apply its spec again to bring it back");
     }
     if let Some(why) = status.restore.as_ref().filter(|it| it.failed).and_then(|it| it.trouble.as_ref()) {
-        bail!("{name} can't be restored: {why}; put that right, or delete {name} and try another --at");
+        bail!("{name} can't be restored: {why}; put that right, or destroy {name} and try another --at");
     }
     if let Some(rollback) = &status.rollback {
         let (generation, reason) = (rollback.from_generation, &rollback.reason);

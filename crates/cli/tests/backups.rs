@@ -135,6 +135,11 @@ fn every_missing_or_damaged_object_is_named_and_no_client_meets_a_part_of_a_rest
     assert_eq!(export(&ebb, "copy"), export(&ebb, "db"));
     assert!(ebb.fails(1, &format!("backup create copy --to {url}")).contains("another cluster"));
     ebb.ok(&verify);
+
+    std::fs::write(folder.path().join("head"), "").unwrap();
+    ebb.ok(&format!("backup create db --to {url}"));
+    ebb.ok(&verify);
+    assert_eq!(ebb.list(&format!("backup list {url}")).len(), 2, "the earlier backup is kept");
 }
 
 #[test]

@@ -80,14 +80,14 @@ impl Job {
                 Some(())
             };
             tokio::select! {
-                            () = sleep_until(began + if hurries { HURRIED_STEP_EVERY } else { STEP_EVERY }) => {}
-                            waiter = first_waiter(&mut arrivals, store_fails) => {
-             waiters.push(waiter);
-             sleep_until(began + HURRIED_STEP_EVERY).await;
+                () = sleep_until(began + if hurries { HURRIED_STEP_EVERY } else { STEP_EVERY }) => {}
+                waiter = first_waiter(&mut arrivals, store_fails) => {
+                    waiters.push(waiter);
+                    sleep_until(began + HURRIED_STEP_EVERY).await;
+                }
+                Some(()) = uploaded => {}
+                Ok(()) = async { asked.await.map(drop) } => {}
             }
-                            Some(()) = uploaded => {}
-                            Ok(()) = async { asked.await.map(drop) } => {}
-                        }
         }
     }
 
@@ -113,6 +113,7 @@ impl Job {
                     self.members.clone(),
                     (snapshot.cluster.id, lineage),
                     snapshot.cluster.name(),
+                    wish,
                 )
                 .await?,
             ),
