@@ -104,3 +104,8 @@ For the swap, the pilot could go to the unlisted port. But ioredis then sends ev
 | ioredis closes a connection under a scan | It asks any node that it knows for its next map, and only the nodes of that next map had been introduced. A standby from before a growth gave a map without the old gateway, and the connection closed 9 ms later. That failed 4 scans of 8 clients, and none once the last 30 ranked gateways got copies (`former_standby_drops_a_gateway`). The four earlier cases kept no trace, so they are matched only by their error and timing |
 | node-redis fails a pipeline | Once in 57 moves, with its stack: at a notice it stops writing, and rejects the rest of a pipeline that didn't fit its socket's buffer. With pipelines of 2 MB, 2 of 4 clients did (`hand_over_fails_node_redis_pipelines`). A pipeline can begin while the notice is on its way, so no timing of that is safe |
 | A stream takes over 20 s | The client sends one write for each turn of its event loop. The stream that ended a run had sent 510 after 10 s and 838 after 20 s, with one reply outstanding, and none had taken over 156 ms. The clients in Node.js now print those figures |
+
+With those fixes, 450 moves of the first five clients (seed 4) doubled, reordered and repeated nothing, and failed no write. Of each client's 90, scans failed in 65 of node-redis's, and in 2 of ioredis's by the rule for two masters.
+The run with seed 3 was the one that a slow stream ended, after 6 hand-overs. An ioredis pipeline of 70,000 writes still came through a hand-over whole.
+
+With 48 connections that read none of their 8 MB replies, a gateway grew to 681 MiB with four event loops, and to 770 MiB with eight, where it was still growing. An earlier build with four reached 512 and 651 MiB in two runs.
