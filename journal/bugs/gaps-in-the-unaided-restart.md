@@ -22,3 +22,11 @@ It still takes `ebb recover` if the other two never rebooted, and so elect a lea
 | One zone of three is away through two power cuts | Converged when it returned |
 | A home of each release is upgraded, split, cut with a dead voter, and split again before that returns | No alarm, and nothing set aside |
 | Eight power cuts on ext4, in splits, while the logs are being read | No original passed for a copy |
+
+## Two more, from 20,000 seeds
+
+**Claims that outbid each other.** In seed 7009627, two voters reached the third but not each other. Each had the best log of a majority, and raised its claim whenever it heard of the other's. They restarted 0.2 s apart, the second on
+answers from before the first, and every shard waited for `ebb recover`. A candidate that is outbid now begins its 10 s again.
+
+**A lead that went back and forth.** In seed 7001918, a sidelined leader gave the lead to a resting voter, which gave it back. Each new leader began the sidelined member's probation again, so it never ended. A leader that is only
+sidelined now keeps the lead unless a voter that doesn't rest can take it. One whose disk really lags still gives it up.

@@ -237,7 +237,13 @@ impl<M: Machine> Leadership<M> {
             self.uncommitted.get_or_insert((log.last, now));
         }
         let usual = SLOW_DISK + self.commit_time * SLOW_COMMITS;
-        let limit = self.load.1.map_or(Duration::ZERO, |patience| usual.max(patience).min(SLOWEST_DISK));
+        // One that rests would give the lead straight back.
+        let would_keep_it = |id: &NodeId| {
+            *id != node.id() && node.membership().votes(*id) && !node.machine().rests(member_of(*id))
+        };
+        let has_no_successor = || !self.keeping_up(now, node).iter().any(would_keep_it);
+        let patience = self.load.1.or_else(|| has_no_successor().then_some(usual));
+        let limit = patience.map_or(Duration::ZERO, |patience| usual.max(patience).min(SLOWEST_DISK));
         log.committed > log.durable && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
     }
 }

@@ -90,7 +90,9 @@ impl<M: Machine> Quorum<M> {
             return;
         }
         let voters = BTreeSet::from_iter(logs.values().map(|it| it.node).filter(|it| membership.votes(*it)));
-        let earlier = earlier.filter(|it| it.voters.is_superset(&voters));
+        // Two that reach a third voter, but not each other, would otherwise outbid each other until both restart.
+        let is_outbid = |it: &Candidacy<M>| it.claim.is_some_and(|own| own < self.survey.claimed);
+        let earlier = earlier.filter(|it| it.voters.is_superset(&voters) && !is_outbid(it));
         let mut candidacy = earlier.unwrap_or(Candidacy { since: now, voters, machine: None, claim: None });
         if now >= candidacy.since + ASK_EVERYONE_AFTER {
             let machine = candidacy.machine.get_or_insert_with(|| self.last_machine());

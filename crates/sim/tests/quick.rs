@@ -39,6 +39,16 @@ fn a_host_is_spared_only_if_three_zones_are_left() {
 }
 
 #[test]
+fn a_sidelined_leader_and_a_resting_one_do_not_pass_the_lead_back_and_forth() {
+    assert_eq!(ebb_sim::run(7001918).err(), None);
+}
+
+#[test]
+fn of_two_voters_that_reach_only_the_third_one_restarts_the_quorum() {
+    assert_eq!(ebb_sim::run(7009627).err(), None);
+}
+
+#[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
     for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
         (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
