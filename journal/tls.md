@@ -55,3 +55,24 @@ A gateway finds a pipeline's end by whether it stops at a full segment. Under TL
 
 Handshakes run on threads of their own, while the connection keeps its place among the event loop's strangers. `regressions/outage/handshakes_stall_clients.py` sends 27,000 hellos at once to three gateways, since one
 could open only 20,000 files. On a busy machine, with a debug build, all had logged in after 20 s, of which each gateway's handshakes took 2.6 s of processor time. A connected client's `PING` had a p99 of 5 ms meanwhile, and took 67 ms at worst.
+
+## What it costs
+
+`cargo run --release -p ebb-tls --example tls_cost` times both ends together. 300 B through a socket take 2.6 µs in place of 1.7. 64 KiB take 37 µs in place of 10, so a copy costs 0.4 s of processor time more for each GB.
+A session has 1.4 KB, and a handshake between peers takes 0.42 ms (that one with a debug build, on a busy machine).
+
+`regressions/measures/between_machines.py` ran alternately on the commit before TLS and on the first with it, on an idle machine with 32 cores: 90 namespaces, 2 GB, 180,000 requests a second, plain clients.
+
+| | Plain | TLS |
+|---|---|---|
+| Peak writes a second, 54 members | 207,000, 207,000, 200,000 | 202,000, 199,000, 199,000 |
+| Processor time for a request before the shrink, µs | 118, 113, 122 | 113, 119, 122 |
+| A member's own memory, MiB | 72, 67, 66 | 61, 65, 64 |
+| Shrink, s | 7.2, 13.7, 7.6 | 9.8, 13.9, 13.4 |
+| Longest wait of a write, with every pod deleted, s | 3.8, 10.3, 4.3 | 6.4, 10.5, 9.6 |
+
+Peak writes lose 4%, and steady load nothing that shows. The shrink is the deletion's stall and 3.3 to 3.8 s more, either way. That stall is long and uneven in both builds, and its median is twice as long with TLS. So **this run misses the
+target for the main job**.
+
+That build had X25519 first and still offered P-384, which we believed cost peers nothing. The example showed otherwise: their handshake took 1.7 ms, and takes 0.42 without it. So a restart's handshakes now cost a quarter of what they did in
+the table. The comparison hasn't been repeated since.

@@ -37,7 +37,7 @@ async fn main() {
         handshake(&configs, &configs.for_peers).await;
     }
     println!(
-        "a handshake between peers: {:.0?}; a session: {} B",
+        "a handshake between peers: {:.2?}; a session: {} B",
         began.elapsed() / 1000,
         size_of::<Session>()
     );
