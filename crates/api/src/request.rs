@@ -346,6 +346,9 @@ pub struct Join {
     pub removed: BTreeSet<Uid>,
     /// The pods it is running. Those on adopted volumes are adopted too, so that they keep running.
     pub pods: Vec<Pod>,
+    /// Of the certificate that it showed. The server fills this in.
+    #[serde(skip)]
+    pub generation: Option<u64>,
 }
 
 impl Join {
@@ -361,6 +364,7 @@ impl Join {
             fingerprint: String::new(),
             vacated: BTreeSet::new(),
             takes_over: false,
+            generation: None,
             records: Vec::new(),
             records_may_be_old: false,
             volumes: Vec::new(),

@@ -212,6 +212,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>, ever_joined: bool) -> eb
         version,
         // The hosts in the orchestrator's own home go wherever it does.
         takes_over: (was_told || agent.settings.url.is_none()) && origins.in_use.is_empty(),
+        generation: None,
         vacated: origins.vacated,
         volumes,
         destroyed,

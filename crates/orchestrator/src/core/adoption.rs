@@ -29,6 +29,7 @@ impl Transaction<'_> {
         let (mut news, stale): (Vec<_>, Vec<_>) = newest.into_values().partition(is_news);
         news.iter().for_each(|record| self.note_foreign_serial(record.serial));
         self.follow_destructions(join);
+        self.drop_joins_revoked_by(&news);
         // A grave may free a name.
         news.sort_by_key(|record| !matches!(record.subject, Subject::Grave(_)));
         for record in news {

@@ -21,6 +21,7 @@ impl Transaction<'_> {
     pub(super) fn join(&mut self, join: Join) -> Result<Option<Reply>> {
         validate_name("host", &join.host)?;
         validate_name("zone", &join.zone)?;
+        self.check_identity(&join)?;
         self.adopt_records(&join);
         let known = self.known_host(&join);
         let contest = known.as_ref().and_then(|known| self.contest(known, &join));
@@ -73,6 +74,7 @@ impl Transaction<'_> {
         self.core.removed.insert(name.clone(), removed);
         self.restore_listed_volumes(Some(&name));
         self.core.saved.remove(&name);
+        self.core.generations.extend(join.generation.map(|it| (name.clone(), it)));
         self.core.heard.insert(name, self.now.monotonic);
         Ok(None)
     }

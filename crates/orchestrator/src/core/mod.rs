@@ -143,6 +143,8 @@ pub struct Core {
     contested: BTreeMap<String, Time>,
     /// When each agent that has joined since the start was last heard.
     heard: BTreeMap<String, Time>,
+    /// Of the certificates with which they joined.
+    generations: BTreeMap<String, u64>,
     /// When the operator last failed on each host.
     operator_failures: BTreeMap<String, Time>,
     /// Where its last pod was.
@@ -178,6 +180,7 @@ impl Core {
             settings,
             random: StdRng::seed_from_u64(seed),
             heard: BTreeMap::new(),
+            generations: BTreeMap::new(),
             operator_failures: BTreeMap::new(),
             last_operator_host: None,
             listening_since: now.monotonic,

@@ -108,7 +108,7 @@ impl Transaction<'_> {
         if self.has_met_only_new_hosts() {
             return Err(Error::conflict(
                 "the store was lost, and no host that knows what it held has rejoined; bring one back, or if all are \
-                 gone for good, start a new installation: run `ebb down`, remove the home's token file, and run `ebb up`",
+                 gone for good, start a new installation: run `ebb down`, remove the home's `token` and `recovery`, and run `ebb up`",
             ));
         }
         Err(Error::conflict(format!(

@@ -8,6 +8,7 @@ mod founding;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ebb_api::{ControllerList, Credentials, Error, Home, Issued, Objects, Result, SharedIdentity};
@@ -112,7 +113,9 @@ fn save(
     ip: IpAddr,
     SharedIdentity { authority, trust, .. }: &SharedIdentity,
 ) -> std::io::Result<()> {
-    if Authority::read(&home.recovery_file()).ok().as_ref() != Some(authority) {
+    // A person may have copied it here.
+    let is_exposed = home.recovery_file().metadata().is_ok_and(|it| it.mode() & 0o077 != 0);
+    if is_exposed || Authority::read(&home.recovery_file()).ok().as_ref() != Some(authority) {
         authority.write(&home.recovery_file())?;
     }
     let is_current = |it: &Identity| {

@@ -29,6 +29,10 @@ pub struct Shown {
 #[derive(Clone, Copy)]
 pub struct Expired;
 
+/// Of a host's certificate.
+#[derive(Clone, Copy)]
+pub struct Generation(pub u64);
+
 impl Shown {
     pub fn new(source: IpAddr, chain: &[CertificateDer<'static>]) -> Self {
         Self { source, chain: chain.into(), verdict: Mutex::new((Weak::new(), Err(Refusal::Unknown))) }
@@ -79,7 +83,10 @@ pub async fn identify(
             Some(service) if generation < service.feed.read().objects.generation_of(&name) => {
                 return refuse(Refusal::Forgotten(name));
             }
-            _ => Caller::Host(name),
+            _ => {
+                request.extensions_mut().insert(Generation(generation));
+                Caller::Host(name)
+            }
         },
     };
     request.extensions_mut().insert(caller);

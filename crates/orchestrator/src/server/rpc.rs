@@ -14,6 +14,7 @@ use ebb_api::{
 };
 use serde::Serialize;
 
+use super::certified::Generation;
 use super::gate::{Routes, by_body};
 use super::{App, http_status};
 use crate::lookup::in_member_order;
@@ -43,13 +44,20 @@ pub fn json(value: impl Serialize) -> Response {
     Json(value).into_response()
 }
 
-async fn request(Extension(app): Extension<App>, body: Result<Json<Request>, JsonRejection>) -> Response {
+async fn request(
+    Extension(app): Extension<App>,
+    generation: Option<Extension<Generation>>,
+    body: Result<Json<Request>, JsonRejection>,
+) -> Response {
     let reply = async {
         match body.map_err(unreadable)?.0 {
             Request::User { dry_run, command, .. } => {
                 app.access().command(command, dry_run).await.map(Reply::Outcome)
             }
-            request => {
+            mut request => {
+                if let Request::Join(join) = &mut request {
+                    join.generation = generation.map(|Extension(Generation(it))| it);
+                }
                 let need = request.need(&app.service.feed.read().objects);
                 app.access().perform(need, app.service.request(request)).await
             }

@@ -451,6 +451,23 @@ fn a_new_host_does_not_inherit_the_retirement_of_a_forgotten_namesake() {
 }
 
 #[test]
+fn a_forgotten_host_stays_so_though_it_is_the_first_to_join_a_lost_store() {
+    let mut before = Story::with_cluster();
+    let with = |generation| Request::Join(Join { generation: Some(generation), ..Join::new("a-2", "a") });
+    before.send(with(0)).unwrap();
+    before.pass(7, &["a-2"]);
+    before.command(Command::Forget { hosts: vec!["a-2".into()] }).unwrap();
+    // The later generation is a machine that has been given a new token since.
+    for (generation, stays) in [(0, false), (1, true)] {
+        let mut story = Story::empty();
+        story.send(with(generation)).unwrap();
+        rejoin(&mut story, before.objects());
+        assert_eq!(story.objects().hosts.get("a-2").map(|it| it.ready), stays.then_some(true));
+        assert_eq!(story.send(with(generation)).is_ok(), stays);
+    }
+}
+
+#[test]
 fn a_retirement_from_before_every_cluster_outlives_a_lost_store() {
     let mut before = Story::with_hosts();
     before.send(Request::Join(Join::new("a-2", "a"))).unwrap();
