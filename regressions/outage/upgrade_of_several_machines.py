@@ -28,6 +28,9 @@ with Lab() as lab:
     lab.until(lambda: len(lab.get("hosts")) == len(HOSTS), 20)
     lab.create(members=3, coordinators=3)
     lab.load(1)
+    lab.create("stopped", members=3, coordinators=3)
+    passwords = [Client(lab.json("endpoint", name)["url"]).password for name in ("db", "stopped")]
+    lab.ebb("delete", "cluster", "stopped")
     for home in lab.homes:
         lab.ebb("down", home=home)
 
@@ -45,6 +48,9 @@ with Lab() as lab:
     secret = token.read_text().split()[1]
     holders = subprocess.run(["grep", "-rlF", secret, *(lab.root / name for name in HOSTS)], capture_output=True)
     lab.expect(not holders.stdout, f"no host has the old token {holders.stdout.decode()}")
+    search = ["grep", "-rlsF", "\n".join(passwords), *(lab.root / name for name in HOSTS)]
+    holders = lambda: subprocess.run(search, capture_output=True, text=True).stdout
+    lab.expect(lab.until(lambda: not holders(), 5), f"nor a password {holders()}")
 
     lab.expect("token revoke" in lab.ebb("status", "db", home=laptop).stdout, "it works, and status urges its end")
     for name in "d-1", "again":
@@ -56,4 +62,8 @@ with Lab() as lab:
     lab.expect(machines.start("control-4", *join).wait() == 3, "it adds no controller")
     lab.ebb("token", "revoke", "shared")
     lab.expect(lab.ebb("status", "db", home=laptop, check=False).returncode != 0, "it can be revoked")
+    token.unlink()
+    for name in OTHERS:
+        lab.ebb("down", home=lab.root / name)
+        lab.expect(machines.start(name, *join).wait() == 0, f"{name} starts with the same flags once the file is gone")
     lab.figure = f"{len(OTHERS) + 1} controllers and {len(HOSTS)} hosts"

@@ -33,6 +33,11 @@ impl Installation {
     /// Returns a client of the installation that `--join` names, unless this home already belongs to it.
     pub(super) fn check_join(&self, options: &UpOptions) -> Result<Option<Client>> {
         let (Some(url), Some(token_file)) = (&options.join, &options.token_file) else { return Ok(None) };
+        let belongs = is_prepared(&self.home) && !self.home.remote_file().exists();
+        // A service gives the same flags at each start, and an admin's token should not be left lying about for that.
+        if belongs && !token_file.exists() {
+            return Ok(None);
+        }
         let (client, own) = (Client::for_url(url, token_file)?, Credentials::read(&self.home.token_file()));
         let root = self.home.root().display();
         if own.is_ok_and(|own| {
@@ -47,8 +52,7 @@ impl Installation {
                 "{root} has an orchestrator of its own; run `ebb up` here without --join, or join from an empty home"
             )));
         }
-        let is_connected = self.home.remote_file().exists();
-        Ok((is_connected || !is_prepared(&self.home)).then_some(client))
+        Ok((!belongs).then_some(client))
     }
 
     /// Returns once there is a leader, with the processes of this machine's controllers.

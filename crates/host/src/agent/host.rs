@@ -81,6 +81,7 @@ impl Host {
         let mut running: BTreeMap<_, _> = running.into_iter().map(|one| (one.path, one.process)).collect();
         let (mut found, mut described) = (BTreeMap::new(), Vec::new());
         for dir in agent.dir.pods() {
+            super::pod::erase_password(&dir);
             if let Some((mut plan, place)) = Plan::left_in(&dir) {
                 let process = running.remove(&dir.launch());
                 plan.pod.status.pid = process.as_ref().map(Process::pid);

@@ -295,6 +295,16 @@ fn write_launch(dir: &PodDir, launch: &impl Serialize) -> Result<()> {
     write(&dir.launch(), launch)
 }
 
+/// Releases before 0.4.0 wrote it into the launch file, which a stopped cluster's member never replaces.
+pub(super) fn erase_password(dir: &PodDir) {
+    if let Ok(serde_json::Value::Object(mut launch)) = files::read_json(&dir.launch())
+        && launch.remove("password").is_some()
+        && let Err(error) = files::update_json(&dir.launch(), &launch)
+    {
+        warn!("cannot erase an earlier release's password: {error:#}");
+    }
+}
+
 fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod, program: &Path) -> Result<Command> {
     let launch = OperatorLaunch {
         format: LAUNCH_FORMAT,
