@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use ebb_api::{Client, Credentials, Home};
+use ebb_api::{Client, Credentials, Error, FIRST_TOKEN, Home};
 use ebb_host::files;
 use ebb_host::process::{Process, Role};
 use ebb_net::{Place, Unauthenticated};
@@ -32,7 +32,19 @@ impl Installation {
         let client = Client::for_home(&self.home)?;
         let credentials = Credentials::read(&self.home.token_file())?;
         let (server_name, Credentials { token, ca_pem }) = (credentials.server_name(), credentials);
-        let rows = ebb_host::block_on(async { Ok(client.controllers().await.unwrap_or_default()) })?;
+        let rows = ebb_host::block_on(async {
+            let Ok(rows) = client.controllers().await else { return Ok(Vec::new()) };
+            // A control machine's commands need no token, so nothing else would show that its own has ended.
+            if !self.home.remote_file().exists()
+                && client.tokens().await.is_ok_and(|all| all.iter().all(|it| it.grant.name != FIRST_TOKEN))
+            {
+                bail!(Error::refused(format!(
+                    "the token {FIRST_TOKEN} was revoked; run `ebb kubeconfig` in a home that `ebb connect` has given \
+                     a token"
+                )));
+            }
+            Ok(rows)
+        })?;
         let mut users = format!("- name: ebb\n  user:\n    token: \"{token}\"\n");
         let mut servers = vec![("ebb".to_owned(), client.url()?, "ebb")];
         if client.known_controllers().len() > 1 {

@@ -194,6 +194,36 @@ fn a_selector_confines_a_token_to_its_clusters() {
 }
 
 #[test]
+fn kubectl_apply_creates_a_cluster_within_a_selector() {
+    let ebb = Ebb::with_three_members(4);
+    let junior = laptop(&ebb, "jun --role operator -l tier=silver");
+    fs::write(junior.home().join("kubeconfig"), junior.ok("kubeconfig")).unwrap();
+    for (name, tier, is_allowed) in
+        [("cache", "silver", true), ("new", "gold", false), ("db", "silver", false)]
+    {
+        let metadata = format!("{{name: {name}, labels: {{tier: {tier}}}}}");
+        let spec = format!("apiVersion: ebb/v1\nkind: Cluster\nmetadata: {metadata}\nspec: {{{SMALL}}}");
+        fs::write(junior.home().join("spec"), spec).unwrap();
+        for verb in ["apply", "get"] {
+            let mut kubectl = Command::new("kubectl");
+            kubectl.args(["--kubeconfig", "kubeconfig", "--cache-dir", ".", verb, "-f", "spec"]);
+            let output = kubectl.current_dir(junior.home()).output().unwrap();
+            assert_eq!(output.status.success(), is_allowed, "{verb} {name}: {output:?}");
+        }
+    }
+    assert!(audit_of(&ebb, "jun").contains(&"get db denied".into()));
+}
+
+#[test]
+fn a_control_machine_prints_no_kubeconfig_with_a_revoked_token() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.ok("kubeconfig");
+    ebb.ok("token revoke admin");
+    assert!(ebb.fails(3, "kubeconfig").contains("ebb connect"));
+    laptop(&ebb, "vic --role viewer").ok("kubeconfig");
+}
+
+#[test]
 fn a_token_ends_with_its_lifetime_and_its_name_can_be_used_again() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     let first = laptop(&ebb, "ana --role viewer");

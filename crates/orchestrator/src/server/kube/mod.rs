@@ -56,7 +56,7 @@ pub fn routes() -> Routes {
         .route(&format!("{PODS}/{{name}}/log"), view_member, get(read::log))
         .route(CLUSTERS, view, list(Kind::Cluster))
         .route(CLUSTERS, apply, post(write::create_cluster))
-        .route(&cluster, view_cluster, item(Kind::Cluster))
+        .route(&cluster, view, item(Kind::Cluster))
         .route(&cluster, apply, put(write::update_cluster).patch(write::update_cluster))
         .route(
             &cluster,

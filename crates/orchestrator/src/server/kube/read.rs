@@ -9,7 +9,7 @@ use axum::{
     http::{HeaderMap, header},
     response::{IntoResponse, Response},
 };
-use ebb_api::{Error, LogPosition, OPERATOR_POD};
+use ebb_api::{Error, LogPosition, Need, OPERATOR_POD, Right};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -106,6 +106,10 @@ pub async fn get(
 ) -> Answer {
     let version = app.service.feed.read().objects.version;
     let item = complete(&app, kind, &name).await?;
+    // Not at the gate, since `kubectl apply` creates a cluster only once it has been told that there is none.
+    if kind == Kind::Cluster {
+        app.access().permit(&Need::new(Right::View, "get").on(&name)).await?;
+    }
     Ok(Json(if wants_table(&headers) { kind.as_table(vec![item], version) } else { item.object }))
 }
 
