@@ -4,11 +4,11 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use ebb_net::cuts::{Cut, Cuts};
-use ebb_net::{Channel, Endpoint, Handshake, NetError, Stream};
+use ebb_net::{Channel, Endpoint, Handshake, MAGIC, NetError, Stream};
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use ebb_tls::{Authority, Keyring};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 static AUTHORITY: LazyLock<Authority> = LazyLock::new(|| Authority::new(1, ebb_tls::now()));
@@ -47,6 +47,21 @@ async fn a_wrong_key_cluster_or_member_gets_no_answer_to_its_hello() {
     {
         let outcomes = connect(&endpoint(cluster, DIALLER, key), wanted).await;
         assert!(matches!(outcomes, (Err(NetError::Declined), Err(NetError::Refused(_)))));
+    }
+}
+
+#[tokio::test]
+async fn stray_bytes_get_no_more_than_an_alert() {
+    const ALERT_BYTES: usize = 7;
+    for bytes in [&[MAGIC; 4096][..], &[MAGIC]] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        stream.write_all(bytes).await.unwrap();
+        stream.shutdown().await.unwrap();
+        assert!(endpoint(7, ACCEPTOR, "key").accept(listener.accept().await.unwrap().0).await.is_err());
+        let mut answer = Vec::new();
+        stream.read_to_end(&mut answer).await.ok();
+        assert!(answer.len() <= ALERT_BYTES, "{answer:?}");
     }
 }
 
