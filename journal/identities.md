@@ -46,8 +46,28 @@ drops the old key once it has seen every host use the new one, and has read the 
 That couldn't carry the old releases' authority over: it forbids intermediates, and the first two releases kept no key. So the API shows its old certificate to callers that ask for the old name. An upgraded agent uses that once. The old token
 makes an identity only for a host that the store knows, and that has never joined with one.
 
+## What an independent test found
+
+A model that hadn't written this followed the manual on machines in network namespaces.
+
+| Tried | Result |
+|---|---|
+| Rebuilding a control machine, with a forgotten host the first to find it | The host was refused once another brought its revocation, but it stayed listed as a host that is down, and no rotation could finish. Adoption took any machine that had joined under a vacant name for a new host. |
+| Coming from 735e710f with a stopped cluster | Its members' launch files kept the password in the clear, since only a start rewrote them. Agents now erase it. |
+| Deleting the admin's token once a controller had joined | The manual's unit could never start that controller again. |
+| `kubectl apply` of a new cluster, with a selector | Denied, since it first asks for the cluster, and no selector covers one that doesn't exist. |
+| `ebb kubeconfig` after the last step of a rotation | It printed the revoked token. It now refuses. |
+| Copying `recovery` back with a plain umask | It stayed readable by all. |
+| Four rotations of the authority and of a password under redis-py over TLS, with a shrink, every pod deleted, the orchestrator killed and an agent away | No error, in 410 increments on 41 new clients. |
+| Removing 29 users one by one during an upgrade, each connected at every port | Each was closed and refused when its command returned. |
+| An old store with the keepers paused | The revoked token read no password, and the removed user stayed out. |
+
+For the first, the core now remembers the generation with which each host joined, and drops a join that a later record revokes. Inferring that from the host's records would need no new field, but a host that has lost them would
+then be forgotten by mistake. It would also miss a join that passed the server's check just before the revocation came.
+
 ## What is left
 
+- A rotation is acknowledged once it is in the leader's file, and the other controllers copy it within a second. By the code, a leader that is lost for good in that second takes it along. We didn't provoke that.
 - A rotation doesn't shut out someone who uses the old key while it runs.
 - Someone with the old token can take a host's identity between the upgrade and that host's return.
 - A host in service can bring forged records to a store, though no token and no program of its own.

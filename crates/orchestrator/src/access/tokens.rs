@@ -113,7 +113,12 @@ impl Access<'_> {
         };
         let Some((grant, state)) = self.find(shown) else {
             let advice = "wrong token; `ebb token create` makes one, and `ebb ui` a link to the web page";
-            return Err(Error::new(ErrorKind::Unauthorized, advice));
+            let caveat = if is_sure {
+                ""
+            } else {
+                ". If the store was lost or put back, it may work once the hosts have rejoined"
+            };
+            return Err(Error::new(ErrorKind::Unauthorized, format!("{advice}{caveat}")));
         };
         let validity = match state {
             TokenState::Revoked => Err(format!("the token {} was revoked", grant.name)),
