@@ -212,7 +212,10 @@ impl Members {
 
     /// Each of its connections then answers [`Ask::Rows`].
     pub async fn cut_for_export(&self) -> Option<Cut> {
-        self.look_and_cut(|_| None, true).await.1
+        let mut cut = self.look_and_cut(|_| None, true).await.1?;
+        // A member whose hold came late may have taken a shard over, and would give its keys a second time.
+        cut.connections.retain(|it| cut.shards.iter().any(|shard| shard.primary == it.member));
+        Some(cut)
     }
 
     async fn cut(&self, logs: &Logs, is_at_commit: bool) -> Option<Cut> {
