@@ -31,6 +31,7 @@ with Lab() as lab:
     lab.ebb("chaos", "down", away, *lost)
     lab.ebb("chaos", "wipe", *lost)
     lab.ebb("chaos", "revive", *lost)
+    assert lab.until(lambda: f"`--give-up {away}`" in lab.ebb("recover", "db", "--dry-run", check=False).stderr, 20)
     lab.recover([away])
     assert Client(lab.url).insist([("SET", key, "later")], time.monotonic() + 30) == ["OK"]
     if "--control" in sys.argv:
