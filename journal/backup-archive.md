@@ -60,5 +60,11 @@ a shard with four holders also used up the four rounds before it could count as 
 **A damaged `head` ended the backup for good,** and hid all of its history. `ebb backup create` now writes it again from the last step. The writer doesn't do that unasked: a place that is being emptied
 may lose its `head` first, and the backup would go on over tables that are about to go.
 
+**A restore took the spec of its tables,** up to six hours old: 15 members after a shrink to 6, with the `volumeSize` and `tls` of then. Each step now has the spec, for a few hundred bytes.
+
+**An export just after a restore listed a key that had long expired,** with its past deadline, since a shard's first clock record confirms no time. It showed once the machine was quiet enough to restore within a second. A restore now loads such a row as a deletion.
+
+Left as it is: with `keep: 6s`, one of two restores of the earliest instant lost its tables halfway, and named one. A restore only reads the store, so the writer can't know of it.
+
 These held: a full and a read-only folder, a store killed during a restore that was also shrunk and lost every pod, a restore that lost the orchestrator's store halfway, values of 8 MiB, deadlines and `ONCE` through a restore of a restore, and 61 exports
 through resizes and deletions of every pod, none of which lacked an acknowledged key or had one twice.

@@ -62,12 +62,11 @@ impl Catalog {
         self.series.chunk_by(|_, next| next.follows_on).map(span).collect()
     }
 
-    /// The last cut at or before a time, and the cluster's spec as of its snapshot.
+    /// The last cut at or before a time, and the cluster's spec as it was then.
     pub async fn find(&self, time: Timestamp) -> Result<Option<(Moment, String)>> {
         let Some(series) = self.series.iter().rfind(|it| it.first.at <= time) else {
             return self.damage.clone().map_or(Ok(None), Err);
         };
-        let spec = self.archive.value::<Snapshot>(&series.snapshot).await?.spec;
         let (mut found, mut later) = (series.first, series.first.step + 1..series.last.step + 1);
         while !later.is_empty() {
             let middle = if series.last.at <= time { later.end - 1 } else { later.start.midpoint(later.end) };
@@ -81,7 +80,7 @@ impl Catalog {
                 later.end = middle;
             }
         }
-        Ok(Some((found, spec)))
+        Ok(Some((found, self.archive.step(self.head.cluster, found.step).await?.spec)))
     }
 
     async fn verify(&self, progress: &mut impl FnMut(&Verified)) -> Result<Verified> {

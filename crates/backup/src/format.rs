@@ -49,6 +49,8 @@ pub struct Step {
     pub cluster: ClusterId,
     pub lineage: Lineage,
     pub moment: Moment,
+    /// The cluster's, in JSON.
+    pub spec: String,
     pub ends: Ends,
     /// What the logs have gained since the step before, in order.
     pub log: Vec<Chunk>,
@@ -89,8 +91,6 @@ pub struct Series {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     pub pieces: Vec<Piece>,
-    /// The cluster's, in JSON.
-    pub spec: String,
     pub previous: Option<Series>,
 }
 

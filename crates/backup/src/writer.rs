@@ -186,8 +186,14 @@ impl Writer {
         let (logs, cut) = self.members.look_and_cut(|member| Some(self.keep(&last, member)), false).await;
         let at = cut.as_ref().map_or_else(Timestamp::now, |cut| cut.at);
         let moment = Moment { step: last.moment.step + 1, at, age: self.began.0 + self.began.1.elapsed() };
-        let mut step =
-            Step { lineage: self.lineage, moment, log: Vec::new(), clocks: Vec::new(), ..last.clone() };
+        let mut step = Step {
+            lineage: self.lineage,
+            moment,
+            spec: wish.spec.clone(),
+            log: Vec::new(),
+            clocks: Vec::new(),
+            ..last.clone()
+        };
         if !step.is_unbroken && self.uploads.is_none() {
             step.ends = Default::default();
         }
@@ -208,8 +214,8 @@ impl Writer {
         let expired = self.expire(&mut step, wish).await;
 
         let is_level = cut.is_some() || self.has_all_commits(&step);
-        let is_same = (&step.ends, step.first_series, step.lineage)
-            == (&last.ends, last.first_series, last.lineage)
+        let is_same = (&step.ends, step.first_series, step.lineage, &step.spec)
+            == (&last.ends, last.first_series, last.lineage, &last.spec)
             && step.unfinished.is_none()
             && finished.is_none();
         self.check_head().await?;
@@ -281,7 +287,7 @@ impl Writer {
         {
             let Unfinished { request, pieces } = uploads.unfinished.clone();
             let previous = step.newest.take().map(|it| Series { last: self.head.extend(it.last), ..it });
-            let snapshot = Snapshot { pieces, spec: wish.spec.clone(), previous };
+            let snapshot = Snapshot { pieces, previous };
             let mut packer = Packer::new(&self.archive, Kind::Tables, step.moment.step);
             step.newest = Some(Series {
                 snapshot: packer.add_value(&snapshot).await?,

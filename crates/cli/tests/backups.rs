@@ -198,6 +198,21 @@ fn old_backups_go_and_an_emptied_place_is_filled_again() {
 }
 
 #[test]
+fn a_restore_has_the_spec_of_its_instant() {
+    let (ebb, (_folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
+    let instants = ["1GiB", "2GiB"].map(|size| {
+        ebb.create("db", &format!("{SMALL}, shards: 2, volumeSize: {size}, backup: {{to: '{url}'}}"));
+        // A step that was under way has the spec before.
+        backed_up(&ebb);
+        (size, backed_up(&ebb))
+    });
+    for (size, at) in instants {
+        let plan = ebb.ok(&format!("restore copy --from {url} --at {at} --dry-run"));
+        assert!(plan.contains(&format!("volumeSize: {size}")), "{plan}");
+    }
+}
+
+#[test]
 fn log_that_a_backup_missed_shows_as_a_gap() {
     let (ebb, (folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
     ebb.create("db", &format!("{SMALL}, shards: 1, backup: {{to: '{url}'}}"));
