@@ -24,8 +24,8 @@ with Lab() as lab:
     def exported(folder):
         return subprocess.run([EBB, "export", "--from", folder], capture_output=True)
 
+    # Its neighbours stay empty, so that their new logs are soon longer than those that the backup has.
     lab.fill(40, f"{{{key}}}")
-    lab.fill(16)
     assert catches_up()
     before = time.time()
     lab.ebb("chaos", "down", away, *lost)
