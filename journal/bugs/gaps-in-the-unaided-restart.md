@@ -30,3 +30,19 @@ answers from before the first, and every shard waited for `ebb recover`. A candi
 
 **A lead that went back and forth.** In seed 7001918, a sidelined leader gave the lead to a resting voter, which gave it back. Each new leader began the sidelined member's probation again, so it never ended. A leader that is only
 sidelined now keeps the lead unless a voter that doesn't rest can take it. One whose disk really lags still gives it up.
+A review by another model found that it still chose its successor by log alone, and so could choose the resting one. It now prefers the others.
+
+## Three more seeds
+
+**A restart just after an election. Fixed.** In seeds 7133158 and 7133495, the third voter booted in the last 200 ms of a candidate's wait, between two rounds of its questions. It had its log confirmed, was elected and committed.
+The candidate had answered it twice, but counted only answers to its own questions, and restarted. The members' notes refuted that map, so every shard waited for `ebb recover`. A voter's question now begins the wait anew too.
+It does so once, or a voter that can send but not receive would stop the restart for good. Asking once more before restarting would leave the same race if that question were lost.
+
+**A shrink that outruns its noters. Open.** In seed 7109376, five members shrink to three, one in each zone, as zone c's only host dies. The two leavers are proved and destroyed, but the present noters are still all five.
+The two that are up have a third of that weight, and two zones. So the next noters are never seated, the dead member's replacement joins no epoch, and writes wait. `ebb status` asks for `ebb forget`, after which most of the rest will do.
+The test is `a_host_that_dies_as_a_shrink_to_three_members_ends_is_replaced`, which is ignored. The set of noters is inferred from the trace and the code, and `ebb forget` was not tried on this seed.
+
+| Option | Verdict |
+|---|---|
+| Let most of the rest do whenever leavers are gone | A restart from the older map weighs the notes by all five, so it might not wait for those two. Not shown to be safe |
+| Seat noters without the leavers before those are proved | Likely right, but adds a wait to the end of a shrink. Not built |

@@ -64,7 +64,7 @@ impl<M: Machine> Quorum<M> {
     }
 
     fn receive_question(&mut self, now: Time, from: MemberId, question: Question) {
-        self.survey.claimed = self.survey.claimed.max(question.claimed);
+        self.survey.hear_question(now, from, &question);
         // A working leader vouches instead, which spares everyone an election.
         if self.node.leader().is_none() && self.has_log() {
             self.node.raise_term(question.least_term);

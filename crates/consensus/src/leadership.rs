@@ -257,7 +257,8 @@ fn transfer_lead<M: Machine>(node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) 
         .intersection(keeping_up)
         .copied()
         .filter(|successor| *successor != node.id());
-    if let Some(successor) = successors.max_by_key(matched) {
+    let rank = |it: &NodeId| (!node.machine().rests(member_of(*it)), matched(it));
+    if let Some(successor) = successors.max_by_key(rank) {
         tracing::info!(to = %member_of(successor), "transferring the lead");
         node.raft.transfer_lead(successor);
     }

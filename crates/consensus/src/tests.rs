@@ -6,6 +6,7 @@ use super::*;
 pub struct Sum {
     total: u64,
     target: Option<BTreeSet<MemberId>>,
+    resting: Option<MemberId>,
 }
 
 impl Machine for Sum {
@@ -19,11 +20,11 @@ impl Machine for Sum {
     }
 
     fn encode(&self) -> Vec<u8> {
-        store::encode(&(self.total, &self.target))
+        store::encode(&(self.total, &self.target, self.resting))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().map(|(total, target)| Self { total, target })
+        postcard::from_bytes(bytes).ok().map(|(total, target, resting)| Self { total, target, resting })
     }
 
     fn voter_target(&self) -> Option<&BTreeSet<MemberId>> {
@@ -32,6 +33,10 @@ impl Machine for Sum {
 
     fn members(&self) -> BTreeSet<MemberId> {
         self.target.clone().unwrap_or_default()
+    }
+
+    fn rests(&self, member: MemberId) -> bool {
+        self.resting == Some(member)
     }
 
     fn may_restart_unaided(&self, _: &BTreeMap<MemberId, Respondent>) -> bool {
@@ -53,11 +58,15 @@ struct Group {
 impl Group {
     /// Node 1 is the sole voter of four, and starts from a total of 40.
     fn new() -> Self {
+        Self::with_resting(None)
+    }
+
+    fn with_resting(resting: Option<MemberId>) -> Self {
         let start =
             |id| Quorum::new(Time::ZERO, MemberId(id), id.into(), Recovered::read(&[], &[]).unwrap(), 100);
         let nodes = (1..=4).map(|id| (MemberId(id), start(id).unwrap())).collect();
         let mut group = Self { nodes, ..Self::default() };
-        group.node(1).found(Time::ZERO, Sum { total: 40, target: None });
+        group.node(1).found(Time::ZERO, Sum { total: 40, target: None, resting });
         group.run();
         group
     }
@@ -141,7 +150,7 @@ fn a_former_voters_log_of_an_earlier_releases_lineage_deposes_nobody() {
         let node = group.node(member);
         let (id, at) = (membership::node_id(MemberId(member), 7), LogPosition { term: 1, index: 1 });
         let membership = Membership::sole(membership::node_id(MemberId(voter), 7));
-        let state = Sum { total: count, target: None }.encode().into();
+        let state = Sum { total: count, ..Sum::default() }.encode().into();
         let promises = log::Promises { node: id, lineage: count << 32, term: 1, vote: 0, last: at };
         let checkpoint = Some(log::Checkpoint { at, membership, state });
         node.start_over(now, log::Record { promises, commit: 1, checkpoint, ..Default::default() });
@@ -248,4 +257,33 @@ fn a_power_cut_at_any_step_of_seating_a_wiped_voter_needs_no_person() {
         restarts += usize::from(group.leader().lineage() > 0);
     }
     assert!(restarts > 0, "no cut met the joint change");
+}
+
+#[test]
+fn a_voter_that_boots_just_before_an_unaided_restart_stops_it() {
+    for steps in (970..1000).step_by(3) {
+        let mut group = Group::new();
+        group.ask_for([1, 2, 3]);
+        group.nodes.remove(&MemberId(3));
+        group.reboot(1);
+        group.reboot(2);
+        group.run_until(steps, |_| false);
+        group.reboot(3);
+        group.run_until(1500, |_| false);
+        assert_eq!(group.leader().node.lineage, 0, "it booted after {steps} steps");
+    }
+}
+
+#[test]
+fn a_slow_leader_passes_over_a_voter_that_rests() {
+    for (resting, other) in [(2, 3), (3, 2)] {
+        let mut group = Group::with_resting(Some(MemberId(resting)));
+        group.ask_for([1, 2, 3]);
+        let term = group.node(1).serving_term().unwrap();
+        group.hung_once_confirmed = Some(MemberId(1));
+        group.node(1).set_load(true, None);
+        group.node(1).propose((1, None));
+        group.run();
+        assert_eq!(group.node(other).serving_term(), Some(term + 1));
+    }
 }

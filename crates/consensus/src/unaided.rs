@@ -32,6 +32,8 @@ const ASK_IN_RETURN_AFTER: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct Survey<M> {
     replies: BTreeMap<MemberId, (Time, LogSummary)>,
+    /// When each last asked for this node's log. One that boots can be elected before it is next asked for its own.
+    callers: BTreeMap<MemberId, Time>,
     candidacy: Option<Candidacy<M>>,
     /// The highest, by any node.
     pub claimed: Lineage,
@@ -42,6 +44,8 @@ struct Candidacy<M> {
     since: Time,
     /// Those that have answered. One more may be enough for an election, so the wait then begins anew.
     voters: BTreeSet<NodeId>,
+    /// Voters that have asked or answered. A question begins the wait anew just once, since its sender may hear nothing.
+    heard: BTreeSet<MemberId>,
     /// What it would go on from, once everyone is being asked.
     machine: Option<M>,
     claim: Option<Lineage>,
@@ -51,6 +55,11 @@ impl<M: Machine> Survey<M> {
     pub fn hear(&mut self, now: Time, summary: LogSummary) {
         self.claimed = self.claimed.max(summary.claimed);
         self.replies.insert(member_of(summary.node), (now, summary));
+    }
+
+    pub fn hear_question(&mut self, now: Time, from: MemberId, question: &Question) {
+        self.claimed = self.claimed.max(question.claimed);
+        self.callers.insert(from, now);
     }
 
     /// Besides the voters.
@@ -79,6 +88,7 @@ impl<M: Machine> Quorum<M> {
     pub(crate) fn consider_unaided_restart(&mut self, now: Time) {
         let earlier = self.survey.candidacy.take();
         self.survey.replies.retain(|_, (at, _)| now < *at + REPLY_LASTS);
+        self.survey.callers.retain(|_, at| now < *at + REPLY_LASTS);
         if self.survey.replies.is_empty() || self.rejoin.as_ref().is_some_and(|it| it.floor().is_some()) {
             return;
         }
@@ -90,10 +100,14 @@ impl<M: Machine> Quorum<M> {
             return;
         }
         let voters = BTreeSet::from_iter(logs.values().map(|it| it.node).filter(|it| membership.votes(*it)));
+        let mut heard = members_of(membership.all_voters());
+        heard.retain(|it| self.survey.callers.contains_key(it) || logs.contains_key(it));
         // Two that reach a third voter, but not each other, would otherwise outbid each other until both restart.
         let is_outbid = |it: &Candidacy<M>| it.claim.is_some_and(|own| own < self.survey.claimed);
-        let earlier = earlier.filter(|it| it.voters.is_superset(&voters) && !is_outbid(it));
-        let mut candidacy = earlier.unwrap_or(Candidacy { since: now, voters, machine: None, claim: None });
+        let earlier = earlier
+            .filter(|it| it.voters.is_superset(&voters) && it.heard.is_superset(&heard) && !is_outbid(it));
+        let mut candidacy =
+            earlier.unwrap_or(Candidacy { since: now, voters, heard, machine: None, claim: None });
         if now >= candidacy.since + ASK_EVERYONE_AFTER {
             let machine = candidacy.machine.get_or_insert_with(|| self.last_machine());
             let respondent =

@@ -49,6 +49,19 @@ fn of_two_voters_that_reach_only_the_third_one_restarts_the_quorum() {
 }
 
 #[test]
+fn the_quorum_is_not_restarted_just_after_its_third_voter_has_returned() {
+    for seed in [7133158, 7133495] {
+        assert_eq!(ebb_sim::run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "an open bug: journal/bugs/gaps-in-the-unaided-restart.md"]
+fn a_host_that_dies_as_a_shrink_to_three_members_ends_is_replaced() {
+    assert_eq!(ebb_sim::run(7109376).err(), None);
+}
+
+#[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
     for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
         (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
