@@ -65,3 +65,19 @@ a request takes about three syncs' time. No redesign of the log would free more 
 | One entry for all of a shard's writes in a turn, without the values that it overwrites | 14% of the log's bytes at Zipf 1 | Receipts, checksums and splits all assume that a write is logged as it runs. It is the best that is left. |
 | Write frames through a mapping whose pages were dirtied ahead, and sync only their range | The inode's request, a third of a sync | Large pages in the cache would have acknowledged blocks written again. |
 | A second thread writes the inode while the first writes the data | A third of a sync's wait | Three more wake-ups, and only ext4 without a journal writes that inode. |
+
+## Where it stands
+
+One run of the main job at `96123b1c9` had a write p50 of 22 ms and a p99 of 35 before the shrink. It was on another machine than the 31 to 47 ms, and has other changes too. **No change here has a sound figure of its own.**
+
+| Change | What was measured |
+| --- | --- |
+| Reads sent anew with a number | Nothing by itself |
+| The next segment is named ahead | With 8 GB, while the merges died away, p50 was 48 ms off, 37 on, 29 off and 26 on. With a million keys it was 22.5 and 23.3 off, and 25.3 in one disturbed step on. |
+| A memtable is sorted once for its flush | Nothing |
+| A gateway dials a member as soon as the map shows it back | Nothing by itself. Every shard took writes after 1.4 s in that run, and after 1.24 s in one before it. |
+
+Opening a store of about 45 MB of log took roughly 140 ms of processor time on a busy machine, which makes 0.4 s for 90 members on 32 cores. The rest of a restart wasn't traced.
+
+Under `valkey-benchmark`, in single steps of 2 s on 15 members, a pause of 0.25 ms gave 512 clients 140,000 writes/s, against 125,000 with 0.5 ms. One step is too little, so the pause is unchanged. With pipelines,
+no pause gave 490,000 and 508,000 against 476,000 to 501,000, so the earlier gain of 18% didn't recur. Those wrote about 1,250 B each, at which this disk sustains 410,000 a second.
