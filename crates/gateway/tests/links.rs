@@ -163,7 +163,12 @@ async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
     let view = View { version: 1, sharding: Sharding::even(MEMBERS as usize), primaries, members };
     tokio::spawn(async move {
         let endpoint = Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY, &KEYRING);
-        let (peer, stream) = endpoint.accept(listener.accept().await?.0).await?;
+        // A dial within a machine first makes a connection that says nothing.
+        let (peer, stream) = loop {
+            if let Ok(link) = endpoint.accept(listener.accept().await?.0).await {
+                break link;
+            }
+        };
         let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
         while reader.next::<Question>().await.is_ok() {
             writer
@@ -181,4 +186,10 @@ async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
     let began = Instant::now();
     assert_eq!(client.ask("DBSIZE\r\n").await, ":0\r\n");
     assert!((1000..5000).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_gateway_with_no_map_does_not_call_the_cluster_empty() {
+    let (_frozen, silent) = listen().await;
+    assert!(Client::start(silent).await.ask("DBSIZE\r\n").await.starts_with("-CLUSTERDOWN"));
 }

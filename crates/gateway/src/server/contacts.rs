@@ -341,14 +341,24 @@ impl Contacts {
     }
 
     /// Ends in [`Event::Counted`].
-    pub fn count_keys(self: &Arc<Self>, asker: Option<LoopId>, members: Vec<(MemberId, Option<SocketAddr>)>) {
+    pub fn count_keys(self: &Arc<Self>, asker: Option<LoopId>) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
             let tell = || asker.into_iter().for_each(|asker| contacts.loops.tell(asker, Event::Counted));
-            let (end, gap) = (Instant::now() + COUNT_ALL_WITHIN, COUNT_GAP_PER_MEMBER * members.len() as u32);
+            let end = Instant::now() + COUNT_ALL_WITHIN;
             let Ok(_turn) = timeout_at(end, contacts.count_turn.lock()).await else {
                 return tell();
             };
+            let mut outlook = contacts.outlook.subscribe();
+            let has_primaries = outlook.wait_for(|it| !it.view.leaders().is_empty());
+            let members = match timeout_at(end, has_primaries).await {
+                Ok(Ok(it)) => {
+                    let with_address = |id| (id, it.view.member(id).and_then(|member| member.address));
+                    Vec::from_iter(it.view.leaders().into_iter().map(with_address))
+                }
+                _ => return tell(),
+            };
+            let gap = COUNT_GAP_PER_MEMBER * members.len() as u32;
             let count = |(member, mapped)| timeout(COUNT_WITHIN, contacts.count_keys_of(member, mapped));
             let all = futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count();
             let mut all = Box::pin(all);

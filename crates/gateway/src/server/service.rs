@@ -29,6 +29,8 @@ use crate::hand_over::Plan;
 use crate::ranking::Source;
 use crate::traffic::Recorder;
 
+const NOTHING_TO_COUNT: &[u8] = b"-CLUSTERDOWN this gateway knows no primary yet; see `ebb status`\r\n";
+
 const OVERLOADED: &str = "UNCERTAIN not run, though later requests may have: the cluster is overloaded";
 
 pub struct Service {
@@ -160,20 +162,16 @@ impl Service {
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            self.ask_for_counts(Some(self.in_loop));
+            self.contacts.count_keys(Some(self.in_loop));
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
     }
 
-    fn ask_for_counts(&self, asker: Option<LoopId>) {
-        let members = self.map.primaries().into_iter().map(|id| (id, self.map.address(id)));
-        self.contacts.count_keys(asker, members.collect());
-    }
-
     /// The replies that waited for the count.
     pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let all = self.key_count().keys;
+        let all = self.key_count().map(|count| count.keys);
         let reply = |CountRequest { client, tag, side_port }| {
+            let Some(all) = all else { return (client, tag, Bytes::from_static(NOTHING_TO_COUNT)) };
             (client, tag, format!(":{}\r\n", side_port.map_or(all, |side| side.share_of(all))).into())
         };
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
@@ -181,9 +179,10 @@ impl Service {
         replies
     }
 
-    fn key_count(&self) -> KeyCount {
+    fn key_count(&self) -> Option<KeyCount> {
+        let leaders = self.outlook.borrow().view.leaders();
         let keys = self.contacts.keys();
-        self.map.primaries().iter().filter_map(|member| keys.get(member).copied()).sum()
+        (!leaders.is_empty()).then(|| leaders.iter().filter_map(|member| keys.get(member).copied()).sum())
     }
 
     pub fn front(&self, viewer: Viewer) -> impl Server {
@@ -242,12 +241,12 @@ impl Server for Front<'_> {
     fn statistics(&self) -> Vec<(&'static str, String)> {
         self.service.publish_metrics();
         let contacts = &self.service.contacts;
-        contacts.statistics.sections(contacts.loops.metrics(), self.service.key_count())
+        contacts.statistics.sections(contacts.loops.metrics(), self.service.key_count().unwrap_or_default())
     }
 
     fn refresh_statistics(&self) {
         if self.service.contacts.statistics.take_turn_to_count() {
-            self.service.ask_for_counts(None);
+            self.service.contacts.count_keys(None);
         }
     }
 }

@@ -191,11 +191,6 @@ impl SlotMap {
         *self.primaries.get(usize::from(self.sharding.shard_of(slot)?.0))?
     }
 
-    /// Those whose keys `DBSIZE` adds up.
-    pub fn primaries(&self) -> BTreeSet<MemberId> {
-        self.primaries.iter().flatten().copied().collect()
-    }
-
     pub fn address(&self, member: MemberId) -> Option<SocketAddr> {
         self.members.get(&member)?.address
     }

@@ -179,7 +179,12 @@ pub struct ViewChanges {
 }
 
 impl View {
-    fn member(&self, id: MemberId) -> Option<&MemberView> {
+    /// The members that are some shard's primary.
+    pub fn leaders(&self) -> BTreeSet<MemberId> {
+        self.primaries.iter().flatten().copied().collect()
+    }
+
+    pub(super) fn member(&self, id: MemberId) -> Option<&MemberView> {
         self.members.get(self.members.binary_search_by_key(&id, |member| member.id).ok()?)
     }
 
