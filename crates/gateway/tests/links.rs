@@ -191,5 +191,5 @@ async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
 #[tokio::test]
 async fn a_gateway_with_no_map_does_not_call_the_cluster_empty() {
     let (_frozen, silent) = listen().await;
-    assert!(Client::start(silent).await.ask("DBSIZE\r\n").await.starts_with("-CLUSTERDOWN"));
+    assert!(Client::start(silent).await.ask("DBSIZE\r\n").await.starts_with("-UNCERTAIN not run"));
 }

@@ -29,7 +29,8 @@ use crate::hand_over::Plan;
 use crate::ranking::Source;
 use crate::traffic::Recorder;
 
-const NOTHING_TO_COUNT: &[u8] = b"-CLUSTERDOWN this gateway knows no primary yet; see `ebb status`\r\n";
+const NOTHING_TO_COUNT: &[u8] =
+    b"-UNCERTAIN not run: this gateway knows no primary yet; see `ebb status`\r\n";
 
 const OVERLOADED: &str = "UNCERTAIN not run, though later requests may have: the cluster is overloaded";
 
