@@ -135,6 +135,42 @@ allowance had been saved. Lazier merges would shorten this demo, but only by lea
 
 A third of the fourth release's time is 18 s, which is less than the copies alone need on this disk. From 15 members to 9 took 2.2, 2.0 and 2.3 s, of which the bytes need 1.5 at the bare disk's best, and the first byte 0.2. JSON records took 1.64 s against 2.24, or 0.73, for 0.54 of the bytes, so no pace reaches a half.
 
+## Alternated again
+
+The 37 s did not recur either. `735e710f` (old) and `e7933707` (new) ran [as before](#alternated-with-the-fourth-release), on another such machine, whose host was quiet.
+All six exited 0 and held every check, with no request failed, uncertain or wrong, and 31,251,000 keys read back.
+
+| | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|---|---|---|---|---|---|
+| **Shrink, s** | 61.16 | 55.28 | 67.58 | 40.68 | 74.70 | 50.57 |
+| Pods deleted, at half the bytes, s | 16.6 | 22.3 | 15.2 | 20.8 | 18.7 | 16.6 |
+| 99% of the bytes; the last, s | | 52.19; 52.72 | | 38.94; 38.99 | | 46.98; 47.26 |
+| Last `drained` to last `destroyed`, s | | 2.48 | | 1.58 | | 3.11 |
+| Deletion until every shard takes writes, s | 1.66 | 1.52 | 1.49 | 1.55 | 1.68 | 1.23 |
+| Write p50; p99 before the shrink, ms | 23; 198 | 25; 63 | 25; 151 | 21; 33 | 22; 47 | 33; 2,130 |
+| Moved, GB | 11.98 | 11.53 | 11.56 | 11.45 | 11.61 | 11.36 |
+| The device read; wrote in the shrink, GB | | 23.9; 24.1 | | 25.6; 21.1 | | 24.2; 23.1 |
+| Processor time in the shrink, s | | 943 | | 664 | | 841 |
+| Whole demo: wall time, s | 201 | 217 | 222 | 198 | 220 | 202 |
+| Its processor time, as the host measured it, s | 3,444 | 3,278 | 3,387 | 2,780 | 3,356 | 2,889 |
+| Its cores' wait for the host's, s | 2 | 23 | 8 | 3 | 4 | 7 |
+
+Writes in each 5 s of the shrink follow. The deletion's window is bold, and the last is shorter.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Old 1 | 46 46 36 **45** 34 256 251 287 151 205 293 55 19 | 354 88 154 **1409** 181 1507 2982 4948 5177 4850 6685 5538 37 |
+| New 1 | 91 69 75 56 **90** 59 74 70 79 79 64 20 | 537 130 410 211 **1294** 148 123 116 137 234 132 63 |
+| Old 2 | 61 63 38 **74** 69 61 63 89 137 115 125 83 87 69 | 234 225 181 **1360** 166 123 127 262 692 299 238 157 231 143 |
+| New 2 | 37 40 64 61 **139** 47 34 41 17 | 582 103 104 93 **1139** 373 82 93 52 |
+| Old 3 | 58 57 62 **37 67** 57 62 73 81 106 80 101 86 88 159 | 191 108 157 **175 1507** 109 122 159 174 397 391 175 179 218 498 |
+| New 3 | 81 56 58 **59** 79 74 81 89 63 68 21 | 489 121 229 **995** 163 155 132 140 276 142 59 |
+
+- **The median is 0.75 of the old one,** 50.6 s against 67.6, and the ranges don't overlap. Both builds were slower than on the earlier machine, and the pairs' ratios run from 0.60 to 0.90, so this shows no sure gain over the earlier 0.83.
+- **Latency no longer rises at the end,** and the p50 before the shrink is near the old one in two pairs of three.
+- **The first 5 s are now the worst** apart from the deletion's, with a p99 of 489 to 582 ms against the old 191 to 354. We haven't looked for the cause.
+- **New 3 had a p99 of 2.1 s before its shrink.** The disk wasn't watched, so that isn't explained either.
+
 ## Separate machines
 
 **The question.** One disk can't show whether the reading back hides behind a drain that links limit, what a survivor takes in now that copies are encrypted, or whether the last copies are held back by their windows or by their links.
