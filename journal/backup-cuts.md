@@ -58,3 +58,17 @@ With a release build of about `479bc4bf8`, on a 32-core machine whose other work
 
 The noise is larger than the aims, which were 5% of the throughput and 1.25 times the p99. The medians miss both: 13%, and 1.6 times with 90 members. On a crowded machine
 a hold lasts until the unluckiest of 90 processes is scheduled, which may be the cause of the second. Holds were not timed.
+
+## The cost on an idle machine
+
+`backup_costs.py` at `21805669`, on 32 cores. Our time limit ended `PART=latency` in its eighth turn, so that run has no verdict.
+
+| | Off | On | On | Off | Off | On | On | Off |
+|---|---|---|---|---|---|---|---|---|
+| 15 members at their peak: thousands of writes a second | 305 | 293 | 278 | 295 | 285 | 279 | 285 | 312 |
+| Processor time, s | 87.7 | 96.4 | 97.4 | 92.3 | 90.2 | 99.7 | 97.1 | 90.8 |
+| 90 members at 150,000 a second: p50, ms | 17.3 | 17.8 | 15.9 | 16.9 | 15.6 | 16.1 | 17.3 | |
+| p99, ms | 40 | 40 | 76 | 119 | 29 | 39 | 389 | |
+| Processor time, s | 96.7 | 104.1 | 97.6 | 95.2 | 94.7 | 101.0 | 102.7 | |
+
+A backup costs 5% of the peak, and 6% more processor time at the fixed rate. The p50 doesn't move. The p99 varies too much to tell, though its worst turn had a backup.

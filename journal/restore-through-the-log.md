@@ -43,3 +43,8 @@ The window was then six entries, and a log's chunks can be tiny. It is now 2 MiB
 | SeaweedFS | 300 MB | 96,000, of 150,000 offered | 2.8 | 5.1 | 12.4 |
 
 The machine was overloaded in both. The shrinks took only 10 and 13 s, and got hardly a cut while their primaries moved, so the five times gave four and three different cuts. The aim of 5 s holds outside such a shrink.
+
+## Through a shrink, on an idle machine
+
+`FULL=1` ran once at `21805669`, on 32 cores: 90 members to 54, with 2 GiB and 149,932 writes a second. No answer was wrong, and the longest stall was 1.1 s. The backup had one span, of 5.7 GiB, and lagged
+1.7 s at the median and 7.9 s at most. Restores to 12, 30, 9, 20 and 6 members took 9.4, 8.3, 14.1, 11.5 and 13.6 s. Each had the recording clients' 7,557 keys right, at a cut up to 1.5 s before the time asked for.

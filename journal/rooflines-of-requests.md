@@ -86,6 +86,17 @@ Thousands a second on 15 members, with microseconds for each. Valkey's are from 
 **All four targets are missed.** At these costs they would take 17, 25, 20 and 30 cores, beside the client's 8 threads. So no setting reaches those for pipelines, which need the cost of a request halved, or a gateway's hop removed.
 Two things are worth having and weren't built: no pause after a large batch, and more loops only for a crowd that reads.
 
+One later run of `ebb-measure valkey`, at `21805669`, had both on one idle machine. It missed all four targets.
+
+| Thousands a second; µs for each; p99, ms | Ebb | Valkey | Ratio of rates |
+|---|---|---|---|
+| Writes, 512 clients | 117; 113; 8.6 | 62; 70; 6.3 | 1.89 |
+| Writes, 64 clients 64 deep | 540; 26; 27.4 | 369; 13; 14.0 | 1.46 |
+| Reads, 512 clients | 318; 63; 4.5 | 404; 11; 2.3 | 0.79 |
+| Reads, 64 clients 64 deep | 1,869; 8; 5.1 | 4,488; 1; 1.6 | 0.42 |
+| Reads past Ebb's cache, 512 clients | 260; 81; 6.6 | 363; 13; 2.5 | 0.72 |
+| The same, 64 clients 64 deep | 1,367; 11; 7.7 | 4,046; 1; 1.7 | 0.34 |
+
 ## The restart
 
 From the deletion of every pod under the main load, with a million keys. The last store was open after 0.45 to 0.7 s in most runs, and after up to 1.25 s.
