@@ -62,6 +62,12 @@ fn a_host_that_dies_as_a_shrink_to_three_members_ends_is_replaced() {
 }
 
 #[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn a_shard_goes_on_after_emptied_disks_and_paused_zones() {
+    assert_eq!(ebb_sim::run(7235290).err(), None);
+}
+
+#[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
     for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
         (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
