@@ -1,6 +1,7 @@
 """Stories aimed at a request's path and at a shard's copies."""
 
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -10,7 +11,7 @@ from changes import FIRST_SPEC
 from home import HOSTS, Home
 from load import READ_ALL, Client, Load, Step, at_once
 from record import CLUSTER, Event, Record, now
-from resp import Proxied, Router
+from resp import Pinned, Proxied, Router
 from scans import scan_with_map
 from short_stories import cast, members
 from stage import busy, create, until, watched
@@ -52,6 +53,54 @@ def dying_gateways(home: Home, seed: int) -> None:
                     home.record.add("action", name=harm.__name__)
                     harm()
                     faults.linger(1.5)
+                faults.heal()
+                changes.settle()
+                load.each(load.write_to_each(home.view("shards")), "healed", 20)
+
+
+def hand_overs(home: Home, seed: int) -> None:
+    """The clients' gateway hands them over, for each of its reasons in turn, while pods die."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+
+    def clients_host() -> str:
+        used = Counter(
+            e.get("port") for e in home.record.events[-1000:] if "replies" in e
+        )
+        ports = home.gateway_ports()
+        return max(ports, key=lambda host: used[ports[host]])
+
+    def seal(line: str, undo: str, host: str) -> None:
+        changes.ask(f"{line} {host}")
+        faults.linger(1)
+        rng.choice([faults.kill_members, faults.delete_pods])()
+        home.run(f"wait --hosts {host} --timeout 90s")
+        address = (Router(load.url, 15).endpoint[0], home.gateway_ports()[host])
+        routers = [Pinned(load.url, 15, address), Proxied(load.url, address)]
+        clients = [Client(f"late{next(load.serial)}", r, home.record) for r in routers]
+        start = now()
+        at_once(clients, load.write_to_each(home.view("shards"))[:2], "sealed")
+        time.sleep(2)
+        home.record.add("safe-to-stop", port=address[1], start=start)
+        changes.ask(f"{undo} {host}")
+
+    def slow_its_network(host: str) -> None:
+        names = [member["name"] for member in members(home) if member["host"] == host]
+        home.run(f"chaos slow {' '.join(names)} --link 150ms")
+        until(lambda: clients_host() != host, 30)
+        time.sleep(5)
+
+    reasons: list[Callable[[str], None]] = [
+        partial(seal, "retire", "retire --undo"),
+        partial(seal, "maintenance --for 10m", "maintenance --for 0s"),
+        slow_its_network,
+    ]
+    with watched(home, load):
+        load.fill(groups=600, size=20_000)
+        with busy(load):
+            for reason in rng.sample(reasons, len(reasons)):
+                time.sleep(2)
+                reason(clients_host())
                 faults.heal()
                 changes.settle()
                 load.each(load.write_to_each(home.view("shards")), "healed", 20)

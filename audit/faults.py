@@ -9,6 +9,8 @@ from record import CLUSTER, Event, now
 
 SLOWDOWNS = ["--disk 400ms", "--link 150ms", "--loss 30"]
 REBOOT = "drop-marks " + " ".join(ZONES)
+# A lost quorum restarts by itself 10 s after its last voter has answered.
+UNAIDED_SECONDS = 20.0
 
 
 class Faults:
@@ -52,32 +54,39 @@ class Faults:
         self.home.signal(self.signalled, SIGCONT)
         self.signalled, self.frozen = [], []
 
-    def heal(self) -> None:
+    def heal(self, is_hasty: bool = False) -> None:
+        """A hasty person runs `ebb recover` as soon as `status` names it."""
         self.thaw()
         self.home.run("chaos heal")
         self.home.run("up")
         if self.has_rebooted:
-            self.recover_if_asked()
+            is_asked = self.is_asked_to_recover(0 if is_hasty else UNAIDED_SECONDS)
+            if not is_hasty:
+                self.home.record.add("rebooted", needs_a_person=is_asked)
+            if is_asked:
+                self.recover()
         self.has_rebooted = False
 
-    def recover_if_asked(self) -> None:
-        """As a person would, once `status` has asked for a while. Whether it was right to ask is for the judges to say."""
+    def is_asked_to_recover(self, seconds: float) -> bool:
+        """Whether `status` names `ebb recover` for this long, before the database is up."""
         deadline, asked_since = now() + 60, now()
         while now() < deadline:
             status = self.home.view("status") or {}
             if status.get("databaseUp"):
-                return
+                break
             if "ebb recover" not in str(status.get("blockers")):
                 asked_since = now()
-            elif now() > asked_since + 5:
-                self.home.record.add("recovery", status=status)
-                line = f"recover {CLUSTER} --accept-data-loss {CLUSTER}"
-                refusal = self.home.execute(["recover", CLUSTER, "--dry-run"])["err"]
-                if "--give-up unknown`" in refusal:
-                    line += " --give-up unknown --switched-off"
-                self.home.run(line)
-                return
+            elif now() > asked_since + seconds:
+                return True
             time.sleep(0.2)
+        return False
+
+    def recover(self) -> None:
+        line = f"recover {CLUSTER} --accept-data-loss {CLUSTER}"
+        refusal = self.home.execute(["recover", CLUSTER, "--dry-run"])["err"]
+        if "--give-up unknown`" in refusal:
+            line += " --give-up unknown --switched-off"
+        self.home.run(line)
 
     def agents(self) -> list[int]:
         return [

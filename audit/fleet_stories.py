@@ -177,11 +177,19 @@ def changing_controllers(home: Home, seed: int) -> None:
         (file,) = (f for f in files if int(f.read_text()) == controller["pid"])
         return file.with_name("orchestrator")
 
+    def copy_live(state: Path, backup: Path) -> bool:
+        """It fails if a file is renamed meanwhile."""
+        shutil.rmtree(backup, ignore_errors=True)
+        try:
+            shutil.copytree(state, backup)
+        except shutil.Error:
+            return False
+        return True
+
     def lose_the_leader(how: Signals, disk: str | None = None) -> None:
         leader, _ = controllers()
         state, backup = folder(leader) / "raft", home.path / "old-raft"
-        shutil.rmtree(backup, ignore_errors=True)
-        shutil.copytree(state, backup)
+        until(lambda: copy_live(state, backup), 10)
         changes.resize()
         before = home.view("get clusters")
         faults.linger(1)

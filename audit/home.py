@@ -87,6 +87,15 @@ class Home:
     def orchestrator(self) -> int:
         return int((self.path / "orchestrator.pid").read_text())
 
+    def gateway_ports(self) -> dict[str, int]:
+        """By host, which no command tells."""
+        ports = {}
+        for file in self.path.glob("hosts/*/gateway/served.json"):
+            with suppress(OSError, KeyError):
+                served = json.loads(file.read_text())
+                ports[file.parts[-3]] = served["clusters"][CLUSTER]["port"]
+        return ports
+
     def owns(self, pid: int) -> bool:
         try:
             line = Path(f"/proc/{pid}/cmdline").read_bytes().replace(b"\0", b"/")

@@ -2,7 +2,8 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from math import inf
 
 from judge_data import histories, refusals_have_no_effect
 from linear import READS, writes
@@ -17,6 +18,10 @@ KILLING = {("chaos", "kill"), ("chaos", "down")}
 ENDPOINT, HOSTS_GATEWAY = re.compile("endpoint"), re.compile(r"[a-e](-\d(/gateway)?)?")
 # A killed process takes a moment to go, and may accept a connection meanwhile.
 DYING_SECONDS = 0.5
+UNDOING = {"retire": "--undo", "maintenance": "0s"}
+# A gateway's port and its side ports.
+GATEWAY_PORTS = 12
+NEWS_SECONDS, IDLE_SECONDS = 3.0, 2.0
 OUR_KEY = re.compile(r"brief:.*|\{g\d+\}[abn]|\{probe\}k*")
 
 
@@ -67,12 +72,83 @@ def gateway_deaths(record: Record, of_endpoint: bool) -> list[Event]:
     return commands + machines + record.of("everything-killed")
 
 
+def reasons_to_hand_over(record: Record) -> Iterator[tuple[str, float, float]]:
+    """Each host that was retired, in maintenance, cut off or slow, with when that began and ended."""
+    commands = [c for c in record.of("command") if c["code"] in (0, 1)]
+
+    def lifted(command: Event, *words: str) -> float:
+        later = (c for c in commands if c["start"] > command["start"])
+        return next((c["end"] for c in later if {*words} <= {*c["line"].split()}), inf)
+
+    hosts = {}
+    for view in record.views("status"):
+        for member in view["out"]["members"]:
+            hosts[member["name"]] = member["host"]
+            if member["sidelined"]:
+                yield member["host"], view["start"] - NEWS_SECONDS, view["end"]
+    for command in commands:
+        verb, *words = command["line"].split()
+        if verb in UNDOING and UNDOING[verb] not in words:
+            for host in filter(HOSTS_GATEWAY.fullmatch, words):
+                yield host, command["start"], lifted(command, UNDOING[verb], host)
+        elif words[:1] == ["partition"]:
+            for name in hosts.keys() & words:
+                yield hosts[name], command["start"], lifted(command, "heal")
+
+
+def handing_over(record: Record) -> Callable[[int, float, float], bool]:
+    """Whether the gateway at a port had a reason to between two times. A fault may keep it sealed until the round ends."""
+    ports = {h: p for e in record.of("gateway-ports") for h, p in e["ports"].items()}
+    calms = [settled["end"] for settled in record.of("settled")]
+    spans: dict[tuple[int, float], float] = {}
+    for host, start, lifted in reasons_to_hand_over(record):
+        if host in ports:
+            key = (
+                ports[host],
+                next((c for c in calms if c > lifted), inf) + NEWS_SECONDS,
+            )
+            spans[key] = min(start, spans.get(key, inf))
+    return lambda port, since, until: any(
+        0 <= port - first < GATEWAY_PORTS and start < until and since < end
+        for (first, end), start in spans.items()
+    )
+
+
+def sent_away(record: Record) -> Callable[[Event], bool]:
+    """`proxy` can't be redirected, so a hand-over refuses it."""
+    hands_over = handing_over(record)
+    return lambda op: (
+        op["proxied"]
+        and op["error"].startswith("UNCERTAIN not run")
+        and hands_over(op["port"], op["start"], op["end"])
+    )
+
+
 def explained_closures(record: Record) -> Callable[[Event], bool]:
     endpoints = {v["out"]["url"].rsplit(":", 1)[1] for v in record.views("endpoint")}
     deaths = {kind: gateway_deaths(record, kind) for kind in (False, True)}
-    return lambda op: any(
-        op["opened"] < d["end"] + DYING_SECONDS and d["start"] < op["end"]
-        for d in deaths[str(op["port"]) in endpoints]
+    hands_over = handing_over(record)
+    last_replies = {
+        op["opened"]: op
+        for op in record.of("op")
+        if not op.get("error", "").startswith("CLOSED")
+    }
+
+    def was_left(op: Event) -> bool:
+        """A hand-over closes a connection that it has sent away, or that is idle."""
+        last = last_replies.get(op["opened"], {"end": op["opened"]})
+        farewell = "UNCERTAIN not run" if op["proxied"] else "MOVED"
+        return (
+            last.get("error", "").startswith(farewell)
+            or op["start"] > last["end"] + IDLE_SECONDS
+        ) and hands_over(op["port"], last["end"], op["end"])
+
+    return lambda op: (
+        was_left(op)
+        or any(
+            op["opened"] < d["end"] + DYING_SECONDS and d["start"] < op["end"]
+            for d in deaths[str(op["port"]) in endpoints]
+        )
     )
 
 
@@ -87,10 +163,14 @@ def connections_stay_open(record: Record) -> Cases:
 
 def gateways_wait(record: Record) -> Cases:
     """A short fault shows as a delay, and not as an error."""
+    is_sent_away = sent_away(record)
     for op in record.of("op"):
         if op.get("error", "").startswith(("UNCERTAIN", "CLUSTERDOWN", "TRYAGAIN")):
             waited = op["end"] - op["start"]
-            yield unless(waited > GATEWAY_PATIENCE, f"after {waited:.2f} s: {op}")
+            yield unless(
+                waited > GATEWAY_PATIENCE or is_sent_away(op),
+                f"after {waited:.2f} s: {op}",
+            )
 
 
 def resends_keep_order(record: Record) -> Cases:
@@ -106,18 +186,32 @@ def resends_keep_order(record: Record) -> Cases:
 
 
 def proxy_hides_faults(record: Record) -> Cases:
-    is_explained = explained_closures(record)
+    is_explained, is_sent_away = explained_closures(record), sent_away(record)
 
     def excused(op: Event) -> bool:
         code = op["error"].split(" ")[0]
         if code == "CLOSED":
             return is_explained(op)
         waited = op["end"] - op["start"] > PROXY_PATIENCE
-        return code == "OOM" or (code in ("CLUSTERDOWN", "UNCERTAIN") and waited)
+        return (
+            code == "OOM"
+            or is_sent_away(op)
+            or (code in ("CLUSTERDOWN", "UNCERTAIN") and waited)
+        )
 
     for op in record.of("op"):
         if op["proxied"]:
             yield str(op) if "error" in op and not excused(op) else None
+
+
+def sealed_gateways_run_nothing(record: Record) -> Cases:
+    for safe in record.of("safe-to-stop"):
+        for op in record.of("op"):
+            if (
+                op["port"] == safe["port"]
+                and safe["start"] < op["start"] < op["end"] < safe["end"]
+            ):
+                yield unless(op["outcome"] != "ok", f"a sealed gateway ran {op}")
 
 
 def lasting_keys(record: Record) -> dict[str, float]:

@@ -1,19 +1,19 @@
 """The promises about requests, coordinators, convergence and the command line."""
 
 import json
+import math
 import re
 from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from faults import REBOOT
 from judge_removal import lineage, time_of, whole
 from record import Cases, Event, Record, unless
 
 # "After 30 to 41 s".
 OPERATOR_SECONDS = 41.0
-RECOVERY_SECONDS = 2.0
+RECOVERY_SECONDS, LOST_QUORUM_SECONDS = 2.0, 10.0
 TEXT, NUMBER, NULL = str, (int, float), type(None)
 PLACED = {"name": TEXT, "host": TEXT, "zone": TEXT}
 STAGE = re.compile("marked|excluded|drained|verified|destroyed|cancelled")
@@ -163,12 +163,27 @@ def recoveries(record: Record) -> list[Event]:
     return [c for c in record.of("command") if "--accept-data-loss" in c["line"]]
 
 
+def unaided_restarts(record: Record) -> Iterator[tuple[float, float]]:
+    """From each time that the coordinators were down for 10 s, until a shard is writable again."""
+    up, began = math.inf, None
+    for view in record.views("status"):
+        status = view["out"]
+        if not status["databaseUp"]:
+            continue
+        if not began and view["end"] > up + LOST_QUORUM_SECONDS:
+            began = up
+        if began and status["shards"]["writable"]:
+            yield began, view["end"]
+            began = None
+        up = view["start"]
+
+
 def zone_spread(record: Record) -> Cases:
     """Until a change has converged, the spread of any spec since the last convergence will do.
 
-    `recover` restarts a lost quorum on one member, so then the spread must come before any write.
+    A lost quorum restarts on one member, by itself or through `recover`. Then the spread must come before any write.
     """
-    restarts = recoveries(record)
+    restarts, unaided = recoveries(record), list(unaided_restarts(record))
     by_generation, settled = specs(record), 1
     zones = {
         v["member"]: v["zone"]
@@ -185,7 +200,10 @@ def zone_spread(record: Record) -> Cases:
             for g, spec in by_generation.items()
             if settled <= g <= status["generation"]
         ]
-        if is_in_a_recovery(restarts, view) and not status["shards"]["writable"]:
+        has_restarted = is_in_a_recovery(restarts, view) or any(
+            start < view["start"] < end for start, end in unaided
+        )
+        if has_restarted and not status["shards"]["writable"]:
             continue
         if status["databaseUp"] and needed:
             spanned = {zones.get(name, name) for name in status["coordinators"]}
@@ -334,50 +352,11 @@ def counts_are_fresh(record: Record) -> Cases:
 
 
 def waits_for_a_person_only_as_documented(record: Record) -> Cases:
-    """Only if every host rebooted, and the log of one coordinator of three predates that coordinator."""
-    commands = [c for c in record.of("command") if c["code"] == 0]
-    statuses = [v for v in record.views("status") if v["out"]["databaseUp"]]
-
-    def chaos(verb: str, start: float, end: float) -> list[Event]:
-        return [
-            c
-            for c in commands
-            if c["line"].startswith(f"chaos {verb}") and start < c["end"] < end
-        ]
-
-    def predates(member: Event, restored: float) -> bool:
-        name = member["name"]
-        snapshots = chaos("snapshot", 0, restored)
-        taken = [c["start"] for c in snapshots if c["line"].split()[-1] == name][-1]
-        then = max(v["start"] for v in statuses if v["end"] < taken)
-        return any(
-            {name, member["zone"]} & set(wipe["line"].split())
-            for wipe in chaos("wipe", taken, restored)
-        ) or any(
-            then <= v["start"] < restored and name not in v["out"]["coordinators"]
-            for v in statuses
+    """One old disk is no reason to, though every host rebooted."""
+    for reboot in record.of("rebooted"):
+        yield unless(
+            not reboot["needs_a_person"], f"it waited for a person at {reboot['end']}"
         )
-
-    for recovery in record.of("recovery"):
-        status, at = recovery["status"], recovery["end"]
-        calm = [s for s in record.of("settled") if s["end"] < at][-1]
-        since = range(calm["status"]["generation"], status["generation"] + 1)
-        restored = {c["line"].split()[-1]: c for c in chaos("restore", calm["end"], at)}
-        facts = {
-            "reboot": bool(chaos(REBOOT, calm["end"], at)),
-            "three": any(
-                spec["coordinators"] == 3
-                for generation, spec in specs(record).items()
-                if generation in since
-            ),
-            "predates": any(
-                m["name"] in restored
-                and m["name"] in status["coordinators"]
-                and predates(m, restored[m["name"]]["end"])
-                for m in status["members"]
-            ),
-        }
-        yield unless(all(facts.values()), f"it waited for a person at {at}: {facts}")
 
 
 def converges(record: Record) -> Cases:

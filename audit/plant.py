@@ -11,6 +11,7 @@ from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
+from judge_control import OPERATOR_SECONDS, recoveries, unaided_restarts
 from judge_data import histories, values_written
 from judge_removal import destructions, final_ledger
 from linear import writes
@@ -206,7 +207,6 @@ def a_removed_member_answers_from_its_old_data(record: Record) -> None:
         if op["phase"] == "straggle"
         and op["group"] == write["group"]
         and op["start"] > write["end"]
-        and op["outcome"] == "refused"
     ).update(outcome="ok", replies=[[None, None, None]])
 
 
@@ -358,7 +358,7 @@ def an_old_connection_is_redirected_for_ever(record: Record) -> None:
 
 @breaks("hung-operator", "operator")
 def the_operator_is_replaced_late(record: Record) -> None:
-    record.of("hung")[0]["start"] -= 30
+    record.of("hung")[0]["start"] -= OPERATOR_SECONDS
 
 
 @breaks("hung-operator", "operator")
@@ -463,6 +463,34 @@ def a_hosts_gateway_applies_an_increment_twice(record: Record) -> None:
 @breaks("only-a-delay", "gateways")
 def a_gateway_gives_up_at_once(record: Record) -> None:
     next(answered(record, "count")).update(outcome="unknown", error="UNCERTAIN")
+
+
+@breaks("safe-to-stop", "hand-overs")
+def a_sealed_gateway_runs_a_write(record: Record) -> None:
+    next(op for op in record.of("op") if op["phase"] == "sealed")["outcome"] = "ok"
+
+
+@breaks("stays-open", "hand-overs")
+def a_hand_over_cuts_a_busy_client_off(record: Record) -> None:
+    counts = (op for op in record.of("op") if op["phase"] == "count")
+    moved = next(op for op in counts if op.get("error", "").startswith("MOVED"))
+    for op in record.of("op"):
+        if op["opened"] == moved["opened"] and "error" in op:
+            op.update(outcome="unknown", error="CLOSED closed")
+
+
+@breaks("proxy-serves", "hand-overs")
+def a_hand_over_cuts_the_proxy_off_without_a_refusal(record: Record) -> None:
+    for op in record.of("op"):
+        if op["proxied"] and "error" in op:
+            op.update(outcome="unknown", error="CLOSED closed")
+
+
+@breaks("proxy-serves", "hand-overs")
+def another_hosts_gateway_sends_the_proxy_away(record: Record) -> None:
+    record.of("gateway-ports")[0]["ports"] = {
+        "z-1": record.of("safe-to-stop")[0]["port"]
+    }
 
 
 def short_pipeline(record: Record) -> list[Event]:
@@ -594,27 +622,9 @@ def status_counts_a_frozen_member_as_up(record: Record) -> None:
     )
 
 
-def forget_commands(record: Record, start: str) -> None:
-    for command in record.of("command"):
-        command["line"] *= not command["line"].startswith(start)
-
-
 @breaks("needs-a-person", "old-voter")
-def it_waits_for_a_person_without_a_reboot(record: Record) -> None:
-    forget_commands(record, "chaos drop-marks")
-
-
-@breaks("needs-a-person", "old-voter")
-def it_waits_for_a_person_though_the_log_is_the_coordinators_own(
-    record: Record,
-) -> None:
-    forget_commands(record, "chaos wipe")
-
-
-@breaks("needs-a-person", "old-voter")
-def five_coordinators_wait_for_one_old_log(record: Record) -> None:
-    for view in record.views("get clusters"):
-        view["out"][0]["spec"]["coordinators"] = 5
+def one_old_log_needs_a_person(record: Record) -> None:
+    record.of("rebooted")[0]["needs_a_person"] = True
 
 
 @breaks("saved", "old-voter")
@@ -626,9 +636,16 @@ def a_recovery_loses_a_write(record: Record) -> None:
 
 @breaks("zone-spread", "old-voter")
 def a_recovered_cluster_takes_writes_under_one_coordinator(record: Record) -> None:
-    at = record.of("recovery")[0]["end"]
+    at = recoveries(record)[0]["start"]
     statuses = (v["out"] for v in record.views("status") if v["end"] > at)
     del next(s for s in statuses if s["shards"]["writable"])["coordinators"][1:]
+
+
+@breaks("zone-spread", "old-voter")
+def a_restarted_quorum_takes_writes_under_one_coordinator(record: Record) -> None:
+    _, end = next(unaided_restarts(record))
+    view = next(v for v in record.views("status") if v["end"] == end)
+    del view["out"]["coordinators"][1:]
 
 
 @breaks("paused-copies", "resume")

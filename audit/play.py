@@ -37,6 +37,7 @@ SHORT_STORIES: dict[str, Callable[[Home, int], None]] = {
     "controllers": fleet_stories.changing_controllers,
     "witness": data_stories.sole_witness,
     "gateways": data_stories.dying_gateways,
+    "hand-overs": data_stories.hand_overs,
     "outage": data_stories.long_outages,
     "resume": data_stories.interrupted_copy,
     "full-disks": fleet_stories.full_disks,

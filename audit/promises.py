@@ -23,6 +23,7 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "only-a-delay": clients.gateways_wait,
     "resend-order": clients.resends_keep_order,
     "proxy-serves": clients.proxy_hides_faults,
+    "safe-to-stop": clients.sealed_gateways_run_nothing,
     "scan": clients.scans_are_whole,
     "expiry": expiry.on_time,
     "gone-for-good": expiry.gone_for_good,

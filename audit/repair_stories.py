@@ -150,14 +150,14 @@ def crowded_disk(home: Home, seed: int) -> None:
 
 
 def old_coordinators(home: Home, seed: int) -> None:
-    """Every host reboots, and one coordinator is on an old disk. Only one of three that predates a wipe may need a person."""
+    """Every host reboots, and one coordinator is on an old disk. That needs no person, and a hasty one loses nothing."""
     rng, changes, faults = cast(home, seed)
     load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
-    cases = [(3, True), (3, False), (5, True), (3, True)]
+    cases = [(3, True, False), (3, False, False), (5, True, False), (3, True, True)]
     with watched(home, load):
         load.fill(groups=600, size=20_000)
         with busy(load):
-            for coordinators, predates in rng.sample(cases, len(cases)):
+            for coordinators, predates, is_hasty in rng.sample(cases, len(cases)):
                 changes.apply(coordinators=coordinators, coordinatorZones=None)
                 changes.settle()
                 name = rng.choice(changes.staying_coordinators())["name"]
@@ -168,6 +168,6 @@ def old_coordinators(home: Home, seed: int) -> None:
                 load.each(load.write_to_each(home.view("shards")), "newer", 20)
                 changes.resize()
                 faults.old_disk(with_reboot=True)
-                faults.heal()
+                faults.heal(is_hasty)
                 changes.settle()
                 load.each(load.write_to_each(home.view("shards")), "rebooted", 20)

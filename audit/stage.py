@@ -29,6 +29,7 @@ def create(home: Home, flags: str, spec: Event, seed: int) -> Load:
 @contextmanager
 def watched(home: Home, load: Load) -> Iterator[Watcher]:
     """Ends by reading every key back."""
+    home.record.add("gateway-ports", ports=home.gateway_ports())
     watcher = Watcher(home)
     watcher.start()
     try:

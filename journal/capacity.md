@@ -148,3 +148,5 @@ A store that is told to keep shards compact now starts two new segments at once,
 
 The tables are still written before the log goes, so a heartbeat that falls between the two can refuse writes until the next one. Ordinary flushes
 below 90% also still grow the log to its usual size, which no forecast counts.
+
+The data of a member that is down counts as another program's files until the member is back, so it makes its disk look smaller rather than fuller.

@@ -53,7 +53,7 @@ Created one by one, the 40 were loaded in 108 s, but no host was reported free i
 
 So sessions and maps now take a Unix socket within a machine too, and a searching gateway triples its pause between members of other hosts. The price is that filters on loopback no longer reach those links.
 In busy runs, ten clusters were then created in 3.6 s, for 38 ms of members' and gateways' time a member in place of 321, and were back in 3.2 s, for 53 ms in place of 236.
-**The sizes that failed have not been run since.** On separate machines the handshakes remain, spread over their cores. A restart still makes 91 dials a member, which we haven't traced.
+The sizes that failed were [run again later](forty-clusters-on-one-machine.md). On separate machines the handshakes remain, spread over their cores. A restart still makes 91 dials a member, which we haven't traced.
 
 ## The leader, in the model
 

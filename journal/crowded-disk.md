@@ -16,7 +16,7 @@ Only the chosen options were built; the others were weighed on paper.
 ## Measured
 
 `ebb measure fleet` on ext4, one run each, with other work on the 32 cores. The runs differ by all the changes here and in
-[overload.md](overload.md#the-second-round), so each one's share isn't known.
+[overload.md](overload.md#further-changes), so each one's share isn't known.
 
 | | Deletion until the last pod starts | Until every shard takes writes | All 40 shrunk |
 | --- | --- | --- | --- |

@@ -7,9 +7,9 @@
 | `recovery_in_two_zones_overthrows_three` | 200 of 200 later writes undone | Refused, and none undone |
 | `unwritten_recovery_gives_way`, the same with a false `--switched-off` | | None undone |
 | `given_up_side_serves_stale_reads` | Stale 10 s after the overwrite | The read is refused |
-| `kb19_two_groups_of_coordinators` | Accepted, and not kept | The write is refused |
+| `two_groups_of_coordinators` | Accepted, and not kept | The write is refused |
 
-[An earlier note](bugs/kb19-two-groups-of-controllers.md) rejected a majority's lease, since a cluster must outlive two zones of three. It takes no
+[An earlier note](bugs/two-groups-of-controllers.md) rejected a majority's lease, since a cluster must outlive two zones of three. It takes no
 writes then anyway, so that was a wrong reason. The price is real all the same: with half of the weight down, shards that still have their replicas now stop.
 
 ## Who renews a lease

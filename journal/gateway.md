@@ -213,3 +213,10 @@ puts writes in doubt whenever the map is merely stale.
 
 The first shrink over real sockets never ended. A copy sent memtable rows without their rank, and the receiver worked it out from the key, which is wrong for a
 receipt. The simulator's store copies rows another way.
+
+## A gateway that is out of memory
+
+When a gateway holds 256 MiB of requests and replies, clients with large requests take turns, callers that haven't logged in may hold 1 KiB, and clients that read nothing are
+closed after 2 s. A library that has sent writes would send them again on a new connection, so it gets errors instead, and after 30 s its unread replies of over 1 KiB become `UNCERTAIN`.
+The rest of a reply that it has begun to receive goes to a nameless file in the gateway's folder, up to 4 GiB in all. Libraries that would time out may take 192 MiB more,
+and a large reply becomes `UNCERTAIN` at once if it could [take the gateway past 512 MiB](gateway-memory.md).

@@ -32,6 +32,25 @@ A frozen member's shards had new epochs within 0.5 s in the model. But its host'
 
 No member was marked down, stalled or sidelined when 256 pipelines saturated 30 members on two shared cores for 45 s, with a median write of 178 ms.
 
+## On an idle machine
+
+A release build, four such clusters at once on 32 cores, and one run each unless two are given. In the rows marked *, the virtual machine's host took 4 of those cores.
+
+| Fault | Longest stall, ms | p99 over 90 ms for, s |
+| --- | --- | --- |
+| None * | 125, with no change of epoch | 0.25 |
+| A frozen member | 292, 296 | 0.25 |
+| A hung disk | 311 | 0.25 |
+| A zone's disks take 100 ms | 293 | 2.25 |
+| One member's links take 50 ms * | 369 | 2.0 |
+| A zone's links take 50 ms * | 479 | 2.5 |
+| Pauses of 0.7 s every 3 s * | 728 | 1.25, and out after the third |
+
+Those are calm clusters. Under the main job a hung disk [stalls writes for 2.2 s](main-job-through-faults.md#a-hung-disk-at-full-size). One shortened run of `ebb-measure steady`, on a contended host, [counted a false failover](bugs/false-failover-under-steady-load.md).
+
+An independent test by a model tried to get a sound zone sidelined. It grew one of four zones from 3 members to 9, shrank from 18 to 6 and grew to 12, with 200 and 600 MiB under writes. Nobody was. All members shared one busy disk,
+so a zone whose own disk the copies fill is untested.
+
 ## Options
 
 | Question | Options | Choice |

@@ -4,6 +4,181 @@ The simulator and the fault tests were written with the code, and could share it
 was written from the design, the interface and the docs alone, in Python, with its own client and checks. The crates
 were read only after its first run.
 
+## The latest result
+
+A model that wrote none of the product listed what the manual promises, and wrote [a play](../regressions/generators/promises.py) that checks a recorded history against that list.
+The sections from [Choices](#choices) on are about the audit, which covers the older promises in more depth.
+
+```sh
+cargo build
+SEED=21 TIMEOUT=1200 EBB_BIN=$PWD/target/debug/ebb regressions/run generators/promises.py    # the verdicts are in its log
+```
+
+A cluster on 10 hosts goes back and forth between 5 and 10 members, through 21 scenes in a seeded order, under 34 clients at every gateway and the endpoint, with TLS and without.
+Its home is an ext4 image, so a power cut drops what wasn't synced, which no kill does. Most writes append a unique item to a key. The last value then shows their order, and the judge needs no search.
+
+### On the final product commit, 5c456df5
+
+A second model, which wrote neither the product nor the play, [tightened the checks](#where-the-play-was-wrong) and ran three fresh seeds on a release build, once each. They ran side by side in about 5 minutes, at load averages of 130 to 150 on 32 cores.
+
+| Seed | Requests | Random faults | Removals judged | Result |
+|---|---|---|---|---|
+| 21 | 264,721 | 28 | 26 | All 44 checks held, and each noticed its planted fault |
+| 22 | 320,278 | 26 | 31 | The same |
+| 23, with `CUTS=1` | 273,365 | 25 | 30 | The same |
+
+**The README's two [wrong answers](../README.md#known-issues) are open at that commit.** Both need a stock client's unawaited or pipelined calls in a hand-over, which neither history here has. So `pipeline-order` and `hand-over` say nothing about them.
+
+An older checker, written for 735e710f and not in this repository, then played once: 300 s of overlapping faults amid changes of size, zones, coordinators and config. It recorded 1,639,022 operations and 69 removals.
+It found no lost write, wrong answer or unproved removal, and all 9 rounds converged. But it exited 1, on five of its rules:
+
+| It reported | Cases | What the record shows |
+|---|---|---|
+| The search for an order gave up | 1 of 14,739 groups | With ten times the budget, it found one for the same record |
+| `MOVED`, and closed connections | 75 and 385 | All were at gateways whose hosts were retired, in maintenance or sidelined for slow answers. Hand-overs are newer than the checker |
+| `UNCERTAIN` came too soon | 21,558 | 16,054 were such gateways' refusals of `proxy`. The other 5,504 went to nameless clients, whose longest wait is now 1.8 s, as the changelog says. The quickest took 0.8 s |
+| A member led no shard as `ebb wait` returned | 2 | It had just restarted, and led some within 1.2 s. The manual doesn't promise that it would |
+
+One of those hand-overs was needless. A zone's two members were sidelined for answers of 80 to 600 ms, with no fault on their links, probably for want of processor time. Both gateways then sent clients away for under a second.
+The manual allows each step.
+
+### The other checks of that commit
+
+Each ran once, side by side, at load averages of 40 to 260. The first five rows are `scripts/long-checks`.
+
+| Check | Result |
+|---|---|
+| Every regression script | All 483 that should pass did. Of the 13 with open bugs, 9 failed |
+| The generators, seed 7001 | Five passed. `hand_overs`, which is expected to fail, did so only for valkey-glide's repeated keys |
+| The audit, seeds 7001 and 7002 | All 60 promises held in each. We didn't look whether `converges` used its second wait |
+| 100,000 simulator seeds from 9,000,000 | Three failed. One [lost writes](bugs/third-is-passed-over-with-no-operator.md) after two old snapshots, and two waited for a person: after [damage](bugs/verified-leaver-has-the-only-sound-copy.md), and after [a restart](bugs/restart-races-a-voter-that-never-rebooted.md) |
+| 200 seeds of each of 14 other kinds | One [shrink was delayed](bugs/copy-waits-for-a-source-that-left.md) |
+| Homes of every release, killed in mid-shrink | All opened whole, and finished |
+| The README's demo, from a fresh clone and without root | Every promise held |
+| The default tests in that clone, in four parts with 2 cores each | All 1,607 passed, in 45 minutes. The parts shared one lock, so real installations ran one at a time |
+| 1,000 members to 600 | [One benchmark failed, and a lighter one passed](bugs/no-leader-among-a-thousand.md) |
+| The main job | Every check held [on one machine](roofline-of-a-shrink.md) and [on 90](machines-benchmark.md#90-machines-with-proofs-and-tls), where latency has regressed |
+
+One test failed under `.ci/run`, and its fixture was at fault. The made-up next release changes a reply's encoding, and undid that in serde, past which a gateway now reads long replies. The patch now undoes it there too.
+
+In the next run, `a_controller_whose_disk_is_rolled_back_catches_up_with_or_without_its_mark` failed. In the second for which its controller was down, another test's orchestrator drew the same port, as a foreign
+certificate there showed. The controller refused to start, and said why. Nothing reserves a stopped installation's ports, so that can recur. Neither the product nor the test was changed.
+
+### Earlier runs of the play
+
+It found one loss, which is fixed. These are all the runs past the first trials of single scenes. They used debug builds, at load averages of 120 to 230 on 32 cores, and a whole one took 4 to 8 minutes.
+
+| Build | Seeds | Requests in each | Result |
+|---|---|---|---|
+| a43d138 | 2, 3, 6 | | **The database stayed down after a power cut,** and we ended the runs |
+| a43d138 | 4, 5 | 208,647 and 232,764 | All 44 checks held. `DBSIZE` was then asked only at rest |
+| a43d138 | 7, 8, without copied volumes | 257,697 and 286,266 | **`dbsize` broke.** The other 42 that were reached held |
+| e654de2 | 9, 10, 11, without copied volumes | 228,907 to 285,115 | All 43 that were reached held |
+| The fix, built just before it landed as d109363 | 12, 13, 14 | 203,444 to 263,163 | All 44 held |
+
+Seeds 7 and 12 had `CUTS=1`, so a power cut followed every scene. The play grew between these runs, so the earlier seeds now give other stories.
+
+**Writes that a fresh copy acknowledged were lost in a power cut.** Three seeds happened to cut the power soon after two zones' volumes had been put back from copies. Those members had caught up and taken writes,
+but `cp` syncs nothing, and nor did they sync the files that they found. Their identity files came back empty. With a whole home and `--from-copy`,
+[none of 256 keys could be read](../regressions/loss/power_cut_just_after_a_copy_starts.py), and with a `sync` after the copy all could. That script passes with [the fix](found-files.md), and seed 12 meets the same sequence.
+No scene was written for this. It came of shuffling two that each passed alone.
+
+**`DBSIZE` answered 0, or far too little, for up to 14 s after restarts.** That was known, and 86260ca had already mended it. It shows that this check can fail on a real build.
+
+### The promises
+
+"Elsewhere" names tests by the product's authors, or the audit, for the parts that the play leaves out. They weren't run for this entry. A name with `.rs` is under `crates/cli/tests`, and any other is a regression script.
+
+| Promise | The play's checks | Left to tests elsewhere |
+|---|---|---|
+| An acknowledged write is in 3 zones, and survives resizes, the deletion of every pod and the loss of two zones' disks | `saved`, `three-zones` | |
+| It is synced | `saved-in-power-cut` | Torn blocks: `power_cut_spoils_the_logs_last_block` |
+| After a power cut with one dead machine, every shard takes writes with no person | `power-cut` | Three coordinators: `shrink_through_a_fatal_power_cut` |
+| A volume goes only after five stages and a fresh proof | `stages`, and `saved` when two zones are wiped after a shrink | The proof's age: the audit's `proof` |
+| Commands and transactions are linearizable, and a write takes effect once | `linearizable`, `atomic`, `at-most-once` | Other commands: the audit |
+| A refused write has no effect, and no error invites a resend | `no-effect`, `errors` | `OOM`: the audit |
+| A pipeline keeps each key's order, and an `UNCERTAIN` write never follows a later one, in any slot | `pipeline-order`, `uncertain-order` | |
+| Coordinators span their zones, and an impossible change is refused whole | `zone-spread`, `refused-whole` | |
+| The cluster reaches the last request | `converges` | Config, rollback, pause, cancel, rollouts and controllers: the audit |
+| `ONCE` runs once and repeats its reply, at any gateway, after any fault and in a restored cluster | `once-resent`, `once-repeated` | The window's end, and a full cluster: `once.rs` |
+| `EXEC` aborts if a watched key was written | `watch` | Stock clients that move: `hand_over_drops_a_watch` |
+| A key never expires early, does expire, and never returns | `never-early`, `stays-expired` | Clocks that jump: `clock_jump_expires_keys` |
+| A scan has each lasting key once, and any gateway takes its cursor | `scan` | Side ports: `every_library` |
+| `DBSIZE` estimates all shards, or fails | `dbsize` | |
+| An overload's refusal has no effect | `overload` | How soon it comes: `measures/goodput` |
+| A hand-over counts each write of a default client once | `hand-over`, with blocking redis-py | Other libraries: `generators/hand_overs`. `ebb rebalance`: `gateway_is_replaced_in_a_rebalance` |
+| A `safeToStop` host is sealed, and switching it off meets no write | `sealed`, `safe-to-stop` | A maintenance that runs out: `handing_back.rs` |
+| `--retire` empties its hosts | `retire` | Several clusters: `fleet_hands_its_hosts_back` |
+| Rolling maintenance takes each host once, a zone at a time, when it leads nothing | `rolling` | Stopping at a failure: `handing_back.rs` |
+| A request that exited 0 outlasts a lost or old store | `requests-stand`, for sizes, users and tokens | Pauses: the audit |
+| Members that `recover` gives up serve nothing once their shard goes on | `fence` | `--switched-off`: `given_up_side_serves_stale_reads` |
+| Copied files are noticed, and `--from-copy` has all that they hold | `stamps`, `saved-beside-copies` | |
+| An upgrade closes no connection, reaches every process, and can be undone until it is finalized | `upgrade`, `stays-open`, with a rebuild | New formats: `generators/upgrades`. A bad release: `release_that_aborts_late_stays` |
+| A backup goes on through faults, and a restore is one instant at or before the time asked for | `backup`, `restore`, `kept-deadlines` | S3: `backup_store_fails`. Damage and `keep`: `backups.rs` |
+| An export is one instant within its run, and an import loads it with its deadlines | `export`, `import`, `kept-deadlines` | From Valkey: `import_and_export` |
+| Replicas agree, and `ebb compare` says so through faults | `compare` | Naming one that differs: `bad_memory_changes_one_replica` |
+| Required TLS holds at every endpoint, gateway and member | `tls` | Between machines, and forgotten hosts: `generators/secured_fleet` |
+| An ended password opens nothing, and a reader can't write | `users` | |
+| Roles and revocation hold, and are audited | `tokens`, `audit-log` | Selectors and lifetimes: `access/tokens.rs` |
+
+The play doesn't judge speed, capacity, diagnosis, metrics, the web page or `kubectl`. Nothing covers these:
+
+- Physical disks, 333 GB on a member, or a drain of hours.
+- Lengths of time as they are by default: 35 days of backups, or certificates that age for a week.
+- Java clients, and a current go-redis.
+- One history that is judged by all of these promises at 90 members and 150,000 writes a second. The play makes under 1,000 requests a second, on one kernel, whose members talk over Unix sockets.
+
+### The shortened manual
+
+The second model compared the shortened manual with that of 200e88c9, and its user pages with those of 735e710f. The five guarantees and the fault model had lost nothing in the shortening.
+About 30 lesser statements had gone or changed their sense, and are back in 330 words:
+
+| Kind | Examples |
+|---|---|
+| A promise was gone | Commands on several keys are atomic. No command on a key gets `TRYAGAIN` or `CLUSTERDOWN`. `WATCH` notices a change that was undone. A deposed controller permits no deletion. No wrong clock hurries a backup's removal. A member's number isn't used twice. Earlier releases' data opens |
+| A limit was gone | A read can find a key just past its deadline. A seal needs another gateway. A gateway that crashes in an upgrade closes its connections. A backup's store that goes back may leave a gap |
+| It promised too much | That `ebb recover` is held to a dry run, when without one it goes ahead. That `status` knows when it would lose nothing, when a disk may have been rolled back |
+
+### The changes for speed
+
+These were tried with debug builds on a busy machine, and nothing was found. The build had `log-end-once.patch` and `keep-hints.patch` of `experiments/drain/`, which the product lacks. The first two rows are about those.
+
+| Doubt | Trial | Result |
+|---|---|---|
+| A proof stops short of the log's end | 80 lengths of log in pieces of two blocks, sound and with the last entry spoilt, a third of them after a restart | Each damage found, and no false alarm. The test fails if the reading ends at any trailer, or at one in a piece's last block |
+| A kept hint reorders writes, or holds them at a failed primary | `new_primary_fails_at_once`, seven runs, beside six of 200e88c9 | No error or change of order. Both wait 1.4 to 1.5 s for a frozen primary, and at most 0.5 s after a kill, a split or a deletion |
+| A sleeping sealed gateway overlooks a latecomer | `idle_seal_redirects_latecomers` | Six of six ran elsewhere within 0.13 s |
+
+### That each check can fail
+
+Every run plants one small fault for each check in a copy of its own history, and a check that misses it is `BLIND`, which fails the run. Fifteen checks only compare what was seen with what was expected,
+so their plants show little. `PRETEND=1` therefore leaves out nine commands, such as `user remove` and `wait --hosts`, and requires twelve checks to break. All did.
+
+Two bounds are the play's own, since the manual gives none. `DBSIZE` must be within 5% at rest and never 10% short, and a copied deadline within 2 s.
+No build with a guard switched off was tried. So `fence` shows that the far side is silent, but not that the wait in `recover` is what silenced it.
+
+### Where the play was wrong
+
+| At first | Now |
+|---|---|
+| Every host rebooted as two zones got copied volumes, and the cluster waited for `ebb recover` | The runbook says that it will. Only the copies' hosts reboot |
+| `errors` broke on `ERR this cluster requires TLS`, just after TLS was required | That refusal is allowed, but only on a plain connection while TLS is required. `no-effect` still judges it |
+| After a power cut, `ebb chaos` knew no host to hold down, since `agent.json` isn't synced | The scene syncs that one file first |
+| 200 clients with 100 kB each met no overload in 15 s | 300 with 200 kB do in about 2 s |
+| `retire` held with no `wait --hosts`, since the shrink had ended during the faults | Hosts go off as soon as that returns, amid the faults, and leaving it out is noticed |
+
+The first three of these eased the play. The second model's review found two of them right, and narrowed the refusal for TLS, which any client could have got at any time. It tightened five more checks, and changed no seed, load or fault:
+
+| It was looser than the manual | Now |
+|---|---|
+| `proxy` could be redirected | It can't |
+| Errors to `WATCH`, `STRLEN`, `MGET`, `DBSIZE` and queued commands weren't judged | They are |
+| Only a refused `APPEND` had to have no effect | So must a refused `SET` |
+| A read could hide the later write that an `UNCERTAIN` one had followed | Writes are also compared by themselves |
+| A restored cut could be 1 s older than its time, and any cut could lack a key that was deleted later | It is within 1 ms, and has that key |
+
+A trial of four scenes on an earlier debug build, with seed 20, broke none of these. They have no planted faults of their own.
+
 ## Choices
 
 - **One search for every command.** Checks by kind (registers, counters) are linear, but can't judge `MULTI` or `IFEQ`
@@ -17,6 +192,24 @@ were read only after its first run.
 | The fresh proof and the ticket | `proof` failed for 6 of 18 volumes |
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
+
+## The first runs after 735e710f
+
+Four seeds ran on debug builds from 200e88c9 on, at load averages of 80 to 280. None lost a write or gave a wrong answer. Each broke on something else, so two seeds are a thin sample.
+
+| Seed | What broke | Cause | Change |
+|---|---|---|---|
+| 41 | `zone-spread` | A lost quorum now restarts by itself, on one coordinator | Allowed until a shard is writable. `needs-a-person` no longer excuses a wait |
+| 43 | `serves` | [A real outage](bugs/two-hung-disks-stop-a-shard.md) | Fixed |
+| 44 | `stays-open`, `only-a-delay`, `proxy-serves` | The slow link was that of the clients' gateway, whose hand-over sends `proxy` away | Allowed at such a gateway alone. The story `hand-overs` always gets there |
+| 45 | `converges` | Three of the audit's kills began a test of the config, which outlasted the 90 s wait | If that is the only cause, a new config ends it |
+
+The regression scripts showed one more fault, which is open. `very_slow_link_stops_writes` failed in 3 runs of 72, most of them cut short after the onset, and in none of 20 on 735e710f. In the one that was traced,
+the stall was judged under a second after the link had slowed, before a round trip could be timed. So the zone's only member was left out for 4 s.
+
+`many_shards` missed its limit in three of four runs on that busy machine: 4,096 shards took 12 to 20 s, against 2.3 to 5.2 s for 256. One run on 735e710f took 15.7 s against 3.8 s, which just holds. It wasn't traced.
+
+Four scripts of stock clients failed only while eight scripts and the audit shared one session, and so one share of a busy machine. With a session each, one of them sent 128 pipelines where it had sent 11, at the same load.
 
 ## The result at 5a8489c
 

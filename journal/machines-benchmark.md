@@ -119,3 +119,34 @@ One set of machines, in this order. `b02935d` has the load generator's plain con
   the old shared budget, which also counted the streams of all members on a disk. The two benchmarks ran on different machines, so the governor's own share is not certain.
 - **Three controllers on 30 machines.** The leader's machine was destroyed 11 s into a capped shrink. A command was served 1.0 s later and deleted every pod. The
   shrink took 17.6 s, as without the loss. All 1.4 million writes were acknowledged, and every key read back right.
+
+## 90 machines, with proofs and TLS
+
+**The question.** The main job has not run at its real size on separate machines since proofs began to read from the device, links were encrypted, and each client got one gateway.
+One machine can't show it: there all members share a disk, and talk over Unix sockets with no TLS. On 25 machines, a member has a quarter of the peers, so the handshakes after a deletion of every pod are a thirteenth
+as many. We want to know whether 90 machines still converge with nothing lost, how long writes stop, and what a survivor takes in, against the third release's 163 to 178 MB/s.
+The smallest cluster for that is the job's own: 90 hosts, 18 load machines and one control machine, held for one sitting.
+
+**A second question** came from that run. Its write p99 was 979 ms before the shrink began, where the third release had 25 to 59 on other machines. Is that the machines, the loading's aftermath, or the product?
+Two short runs with little data, of this build and of `735e710f` on the same machines, can tell.
+
+Each column is one run, in this order, with the same load generator. Every key read back right in each, 51.5 million in the first, and no request failed or had an unknown fate.
+
+| | `5c456df5`, 9 GB a member | `5c456df5`, 200 MB | `735e710f`, 200 MB |
+|---|---|---|---|
+| Loading, s | 272 | 16.4 | 3.5 |
+| Shrink, s; GB moved | 38.5; 342 | 12.5; 8.1 | 6.7; 8.2 |
+| Write p50; p99 before it, ms | 216; 979 | 1,147; 4,391 | 11; 35 |
+| Write p99 in its worst window but the deletion's, ms | 4,915 | 1,712 | 63 |
+| Longest stall of a slot, s | 6.2 | 8.8 | 1.2 |
+| Last byte to the end, s | 1.5 | 4.3 | 2.8 |
+| Members that were sidelined | 1 | 6 | 0 |
+
+- **The drain is as quick as the third release's, and now includes the reading back.** A survivor took in 164 MB/s, and 196 until 99% of the bytes. The last 1% took 17% of the time. It moved 1.00 times the least bytes.
+- **Clients' latency is far worse than with `735e710f`, and the product is the cause.** It is so before any shrink, and with little data. In the large run's windows, the write p50 was 782, 717, 442, 1,614 (the deletion), 885, 362, 256 and 123 ms.
+- **The likely reason is [one gateway for each address](one-gateway-a-client.md).** Those are chosen among 15 hosts, so at most 15 of the 90 carried all 180,000 requests a second, and unevenly: `ebb clients` showed two load machines on the first host that it listed, with
+  hundreds of requests open on each connection. Such a host talks to 89 others through a tunnel that uses its four cores. The sidelined members answered in 55 to 850 ms against the others' 2 to 3, and a connection's replies wait for the slowest.
+- **That isn't proved.** We took no profile and no host's processor time, and TLS between members wasn't tried apart. It should be tested with gateways chosen among all hosts.
+- **Smaller runs had hidden it.** On one machine a gateway can use any idle core, and on 25 the same 15 gateways had 28% of this load. The design should have met 90 machines when it was chosen.
+- **The crowd is probably gone.** `--connections` counts for each node of a map, and a map now has one, so this build's runs had far fewer than 27,000 connections.
+- **The dry run said 82 s,** which is 113% too much. The time left was wrong by 8% in the median, and by 89% at worst.

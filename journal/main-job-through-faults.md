@@ -20,7 +20,26 @@ That is just at four times, where a wait stands out. A member was let back when 
 Now a sidelined disk stays out while its syncs take over twice the median member's, plus the usual 20 ms. Lowering the bar for sidelining too was rejected: it is what keeps a drain's receivers from being taken for slow.
 `a_slow_zone_stays_out_when_load_slows_the_other_disks_too` stages this. Our first version went by the wait that a request would have had, which counts a heartbeat's two long syncs for less, and failed that test. It now goes by their mean.
 
-**The run hasn't been repeated since,** and two likely causes remain. A deletion of every pod makes the cluster forget whom it had sidelined. And each recall for a proof slows writes for 5 s.
+That kept a zone out, but didn't find it again once a deletion of every pod had made the cluster forget. In a drain the sound disks take 30 to 130 ms and the slow ones about 250, which is under four times.
+And no wait counts unless it passes 20 times the median member's peak, less a second. In the run below that bar was at 0.6 to 1.7 s for long stretches.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the verdicts in the map | Cures the deletion, but not a zone that turns slow in a drain |
+| Lower the bar for every member | Takes a drain's receivers for slow, as above |
+| **Count a disk that takes twice the median, if most of its zone's do, and at least three** | Built. Load holds up some disks in every zone, so this needs no allowance for it. It adds no threshold |
+
+One run with that, a release build on an idle machine:
+
+| | Before both changes | After |
+| --- | --- | --- |
+| Writes a second | 100,000 to 130,000 for a minute | 150,000 over the run. Three windows of 5 s had 115,000 to 139,000, which the next made up |
+| Write median in the worst 5 s | 14 s | 1.1 s, after the deletion |
+| Leavers gone; converged | 36 s; 78 s | 54 s; 54 s |
+| Found "quick again" | 14 times | 6 times |
+
+No member of another zone was sidelined in any of the samples, taken every 3 s, and nobody was recalled. The zone's 10 survivors were out again within about 6 s of the restart. The leavers go later, probably because the load now gets its full share of the one disk,
+and the slow zone is emptied beside them. The leader makes one more pass over the members at each review.
 
 ## A hung disk at full size
 

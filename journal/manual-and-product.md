@@ -24,11 +24,11 @@ needs a guess. **Open** marks a point where the product should change, and hasn'
 | Coordinators need a person only if one of three logs predates its voter | That is the one case in the audit's stories, and its page now says so. The others [would need a guess](bugs/reboot-beside-lost-disks.md). |
 | A scan of every node gives each key once | [Product fixed](bugs/scan-by-an-old-map.md). The manual names what is left: a hash tag's pattern, a gateway with one port, and a map from before the upgrade. |
 | A scan has every key, however old its map | Fixed by the same change. It fails with an error if the scanning machine is gone. |
-| Only a whole machine's death can double a write | Manual corrected: a gateway's death or freeze is enough. [No server can prevent it](bugs/kb4-resend-after-a-gateway-dies.md). |
+| Only a whole machine's death can double a write | Manual corrected: a gateway's death or freeze is enough. [No server can prevent it](bugs/resend-after-a-gateway-dies.md). |
 | A crash shows only as a delay, and no error comes before 3.5 s | Manual corrected. A gateway must answer before its client times out and resends, so a longer failover gives an error. The 3.5 s are for the audit's client. |
 | A proof is at most 3 s old, whatever the clocks do | Wall clocks play no part. An age needs some clock that runs, and the fault model now says so. `EBB_TICKET_LIFETIME` can [no longer raise it](bugs/ticket-lifetime-has-no-bound.md). |
 | A volume goes only on proof, and coordinators always span their zones | `--destroy-data` is a person's order to delete the data. A new cluster has one voter while it holds none. The guarantees name both. |
-| A bad config is rolled back after a lost store | [Product fixed](bugs/kb11-bad-config-after-lost-store.md). |
+| A bad config is rolled back after a lost store | [Product fixed](bugs/bad-config-after-lost-store.md). |
 | The ledger is whole, and a `verified` member never comes back | The second is [fixed](bugs/verified-leaver-comes-back.md), except for `ebb recover`. After a lost store, repeating a stage is safe and assuming it is not. |
 | A shrink doesn't wait for a slow member | Manual corrected. One that takes over a second to answer would stall its shards if recalled, so its data is moved first. |
 | A slow member holds no replica within 60 s | True in the audit's stories, and its page now says so. Without the zones or the room, it would cost a copy. Under load, the verdict would be a guess. |
@@ -42,7 +42,7 @@ needs a guess. **Open** marks a point where the product should change, and hasn'
 | Maintenance is refused only for a third zone | [Product fixed](bugs/maintenance-stops-all-writes.md): also where it would stop writes, take a last copy or end the quorum. |
 | An upgrade is stop, replace, start, and any token rebuilds a control machine | Manual corrected. It points to the changelog's steps. An older token's CA has a random key, which is only in `tls.pem`. |
 | No command gets `TRYAGAIN` | True: a gateway retries it. **Open:** the audit still tolerates it, and `CLUSTERDOWN`. |
-| A clone that claims a host's name runs no pod | True of a copied disk. A copy of memory at the same address [can't be told apart](bugs/kb19-two-groups-of-controllers.md). |
+| A clone that claims a host's name runs no pod | True of a copied disk. A copy of memory at the same address [can't be told apart](bugs/two-groups-of-controllers.md). |
 | A rollout is accepted or refused whole | True when it is asked for. Each change is checked again at its turn, since going on with one that no longer fits is unsafe. |
 | A torn last frame was never acknowledged | [Fixed](bugs/flipped-last-frames.md), but for damage to a frame from the last 30 s before a power cut. The page on storage now says so. |
 
@@ -61,9 +61,9 @@ needs a guess. **Open** marks a point where the product should change, and hasn'
 | A config that slows requests waits for a person, a recreated pod keeps its config, and restarts wait for 3 copies | Stays. Whether the config caused the slowness is a guess. The other two only delay a restart that could otherwise stop every member, or a shard's last ones. |
 | `--destroy-data`, `chaos wipe` and `chaos restore` need no proof | Stays. Each is an order to lose that data, so no proof could pass. |
 | A proof may be 3 s old, and a setting lengthens that | A check and a deletion can't be one instant. Every replica now also [answers after the folder is moved](bugs/volume-goes-while-zones-are-frozen.md). Very slow disks get [up to 28 s more](bugs/slow-disks-block-every-removal.md). A bound on the setting is **open**. |
-| Two groups may lead after a forced recovery, and a copy of memory passes for its original | Narrowed: the older group stops at the first contact. [The rest can't be closed](bugs/kb19-two-groups-of-controllers.md), except perhaps with a hypervisor's help. |
+| Two groups may lead after a forced recovery, and a copy of memory passes for its original | Narrowed: the older group stops at the first contact. [The rest can't be closed](bugs/two-groups-of-controllers.md), except perhaps with a hypervisor's help. |
 | `SCAN` and `DBSIZE` aren't linearizable, a scan repeats keys, and an old map must be reloaded | The old map is removed, and the repeats are but for the cases above. One instant across shards needs snapshots, which are a missing feature. |
-| A default client resends when its gateway dies, and a lone command is taken to be awaited | The resend [can't be told from a new write](bugs/kb4-resend-after-a-gateway-dies.md). The second is removed for libraries, which are never redirected. |
+| A default client resends when its gateway dies, and a lone command is taken to be awaited | The resend [can't be told from a new write](bugs/resend-after-a-gateway-dies.md). The second is removed for libraries, which are never redirected. |
 | A new or just recovered cluster has one voter | A new one takes no write meanwhile. A recovered one does, which is **open**. |
 | A coordinator that is down still counts, and a change spans the old or the new number of zones | Stays. With no spare zone, to unseat it would narrow the spread. A joint change needs a majority of both sets. |
 | `kubectl apply`, a rollout, a command whose leader dies and a cancel can each act in part | Stays. Each cluster's change is whole. A lost reply can't say what happened, and a `verified` leaver may already be going. |
@@ -71,4 +71,4 @@ needs a guess. **Open** marks a point where the product should change, and hasn'
 | A request that no label has goes with the store, and two clusters can get one name | Narrowed. A command warns unless 3 zones have saved it, and the coordinators [reveal the loss](bugs/unsaved-cancel-is-lost.md). An empty store with its hosts away looks like a new installation, so the second stays. |
 | A pause holds some rebuilds, and shards stay at two full copies for a while | The first is removed. The wait is about as long as the rebuild that it may save, and new writes have three copies meanwhile. Past 95%, a rebuild would stop writes. |
 | A shrink waits for a very slow survivor, a spare zone or room for a huge shard, and room is miscounted | Btrfs and ZFS are [removed](bugs/subvolumes-count-as-separate-disks.md). Thin volumes and two users' installations are left to try. Each wait guards a proof, the spread or a disk. |
-| `ebb wait` can't know of an untried link, and a member may be sidelined just afterwards | The second is [removed](bugs/kb8-wait-beside-a-recalled-member.md) for slowness that has been seen. Probing every link is left to try, though one could still break a moment later. |
+| `ebb wait` can't know of an untried link, and a member may be sidelined just afterwards | The second is [removed](bugs/wait-beside-a-recalled-member.md) for slowness that has been seen. Probing every link is left to try, though one could still break a moment later. |

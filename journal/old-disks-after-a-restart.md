@@ -48,6 +48,16 @@ since two snapshots are then enough.
 A second reading, by a model, looked for another way to the same disk with too short a log, and found none. Damage and copied files change the disk's id, and a replica drops a shard only once a later epoch is active.
 What the rule does give up is three snapshots of which just one is from before the epoch. Those used to wait for a person, and now lose what the coordinators never recorded.
 
+**A doubt that only the leader remembered.** In seed 7235290, member 1 woke from a pause of 4 s, had had no leader, and warned the others. A second later its disk was emptied and the power failed. The leader had released four members by then, but not member 6, which had just joined.
+So the shard on members 1, 3 and 5 waited for `ebb recover`. That wait is right, since these two histories leave the same disks:
+
+1. As above. Members 3 and 5 have every write.
+2. The three replicas lose the leader, and warn each other and member 6, which is most of the weight. They take writes that nobody records. Then member 1 is emptied, and 3 and 5 are rolled back, notes and all.
+
+The first guess was that the simulator's expectation was too narrow: it allows this wait only while a running member has the note, and member 6 had since been removed. But the simulator was right to object. The doubt was then only in the leader's memory,
+so the next leader would have gone on, and lost the writes of the second history. Now a would-be primary that lacks witnesses, and is told of a doubt, notes it on its own disk. It holds the shard, so no proof can remove it.
+A list of doubted epochs in the map would do as well, for a new step and stored field. `two_old_disks_still_wait_once_all_who_noted_the_outage_are_gone` serves the old data without the rule. It costs one sync, on a member whose shard is stuck.
+
 Commits are now recorded each second, where it was every 5 s. Under load that is 0.8 more syncs a second on each coordinator.
 
 **No system can tell** the last second, short of a fourth sync in each write. C loses its disk in both histories.

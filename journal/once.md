@@ -3,7 +3,7 @@
 ## The problem
 
 Receipts make a gateway's resends harmless, but a client's own resend is a new request. `regressions/wrong/once_through_deaths.py --plain` shows it: through 23 deaths and freezes of gateways, 16,988
-increments from four default clients counted 17,108 times. [No server can tell the two apart](bugs/kb4-resend-after-a-gateway-dies.md), so the client has to name the write.
+increments from four default clients counted 17,108 times. [No server can tell the two apart](bugs/resend-after-a-gateway-dies.md), so the client has to name the write.
 
 Keeping the token is the easy half. It is a hidden row in the write's entry, like [a receipt](exactly-once.md), so flushes, copies, stand-ins, splits and the count of bytes carry it with no new code. The hard half is
 letting it go. At 150,000 writes a second, 30 minutes is 270 million tokens.

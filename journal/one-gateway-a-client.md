@@ -43,7 +43,7 @@ One run of each script, on a busy machine.
 | Case | Fixed slots | One gateway |
 | --- | --- | --- |
 | redis-rs's `scan()` of 3,000 keys, with no fault | 51 keys, and no error | All, once |
-| A scan by a map from before a growth (`kb15_scan_by_an_old_map`) | 253 of 1,000 keys, and no error | All |
+| A scan by a map from before a growth (`scan_by_an_old_map`) | 253 of 1,000 keys, and no error | All |
 | A tag's scan by such a map (`scan_of_a_hash_tag`) | 69 of 200 scans missed keys | None |
 | valkey-glide after a switch-off (`lost_node_scatters_writes`) | 71 of 1,000 keys out of order, until it loaded a map | 0 |
 | Asyncio redis-py through resizes (`shared_client_splits_a_pipeline`) | `ClusterError: TTL exhausted` | No error |

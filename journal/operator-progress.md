@@ -21,7 +21,7 @@ The limit fell from 30 s to 4 s. On overloaded machines that could chase the pod
 | `operator_lands_on_a_hung_disk` | Writes after 32 s | After 1 s |
 | `cut_off_operator_is_never_moved` | Not begun after 100 s | Replaced in 21 s. It took 16 s with the operator elsewhere |
 
-These are single runs on a busy machine. Reports come every 0.4 s in place of 2 s. Nothing changes on the write path.
+These are single runs on a busy machine, and an idle one later gave the same. In a further run on the busy one, the cut-off operator ran on another host 5.0 s after the request. Reports come every 0.4 s in place of 2 s. Nothing changes on the write path.
 
 ## Clocks
 

@@ -86,11 +86,37 @@ The first guess was that stragglers came while the client loaded its map. A test
 gone on sending for 1.5 s, with each pause counted as 50 ms at most, is taken to be loading no map. That is for ioredis, node-redis and redis-rs, which are known to load one at a redirect. Others keep the short timers, since they might
 never move, and would get errors. The price: a host with a busy ioredis client is safe to stop only after the cut-off, at about 3.6 s where it was 2.1 to 2.5 s. A read outside a hand-over costs one more branch.
 
+## A notice amid a pipeline
+
+Blocking redis-py 8.2 routes a pipeline one command at a time, and takes a node's connection at its first command for that node. If the map changes meanwhile, the start goes to the old gateway and the end to the new one.
+The start is then redirected, or finds its connection closed, and is resent after the end has run. This was thought to need a second thread and 2 s of routing. It needed neither: taking a connection handles any notice that waits on it.
+
+**A pool's notice is now held until a request comes, and leaves ahead of the reply.** By then that pipeline has been routed whole. The stages and barriers still count from when it was due, and a request pays one more branch.
+One run of each, with debug builds on a busy machine:
+
+| Script and case | Before | After |
+| --- | --- | --- |
+| `waking_client_splits_a_pipeline`: one thread, idle when the hand-over began | 9 of 24 reordered | 0 |
+| `waking_client_beside_a_scan`: the same, with its connections kept open | 16 of 24 | 0 |
+| `notice_splits_a_pipeline`: a second thread, and routing that outlasts the 2 s, before or after the seal | Both reordered | Both |
+| The same: two threads wake after the seal, and one is redirected while the other routes | Not run | Reordered |
+
+The last two are an open bug, and no limit of every server. Up to the late send, the old gateway sees the same in two histories: one process whose other thread has moved, and two processes at one address, of which
+one has moved and the other has just woken. The first needs a refusal and the second a redirect. But by the library's source a gateway could provoke a difference. None of these was built.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse late sends once any connection from that address has followed a notice | An idle client beside a busy one would get errors |
+| Answer a silent connection in advance with `UNCERTAIN not run`, and leave it open | An idle 8.2 client discards it as dirty, and a pipeline that had taken it fails. That rests on one version's check, and misses connections made after the seal |
+| Hold the replies behind the notice, and refuse unless a map is then loaded | A client that has handled that notice loads none. But it may ask any node, and a neighbour's load looks the same |
+
+Only with the old machine off is nothing left to try. The successor gets the pipeline's end, and then its start as lone commands, exactly as from a client that meant that order.
+
 ## What is left
 
 The third and fifth have since been [provoked and mended](what-a-move-leaves-behind.md).
 
-- A pipeline that takes over 2 s to split looks exactly like an idle client, which no seal can wait for.
+- A pipeline of a shared redis-py client can still be [split](#a-notice-amid-a-pipeline).
 - A request that is still in the network, or in a gateway that has been frozen for over 5 s, can be overtaken. To the new gateway that looks exactly like a client which sent nothing, or a gateway which died.
 - A pilot of over 64 requests that doesn't come within a second, with another long send behind it. In one history those are a pipeline that the network cut between two requests, whose client resends nothing until it has every redirect.
   In the other they are two bursts, and somebody stood still. The bytes are the same, and the rest is redirected unless the connection was seen to be a stream. Refusing it would keep the order, and fail healthy pipelines.

@@ -50,7 +50,7 @@ and taken out: most leaders are elected after their members have started, so it 
 At 90 members the same path takes 160 to 190 ms from the deletion to the last pod's start, and 30 to 90 ms from the last store's
 opening to convergence. The rest is log replay.
 
-## The second round
+## Further changes
 
 `ebb measure control-plane` on ext4, one run at `9df5501` and one at `49732be`, with other work on the machine:
 

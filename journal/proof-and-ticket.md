@@ -56,3 +56,5 @@ orchestrator's own look at the coordinators. If they do not answer, the delete i
 - On a disk so slow that a proof takes over 3 s, removal waits until the lifetime is raised.
 
 In a shrink on a heavily loaded 32-core machine, tickets were 153 to 310 ms old when spent.
+
+A leaver isn't proved while hosts in maintenance would leave too few zones to write in without it, since a verified member can't stand in again.

@@ -119,7 +119,33 @@ The main job, one run each, on different machines, and with a day's changes to w
 | From the last `drained` to the last `destroyed`, s | 1.8 | 1.7 |
 | The same from 15 members to 9, with no load | 0.8 to 1.0, to the end | 0.12 to 0.24 |
 
-The proof still reads about 2 GB of logs, at 1,070 MB/s. Larger pieces there might meet the aim of 1 s, at some cost in latency. That wasn't tried.
+## The log's last segment
+
+After the last `drained`, 54 survivors still read 1.83 and 1.95 GB of logs, and 0.1 GB of tables (`experiments/drain/trace.patch`, two runs on a contended host). At 1,070 MB/s, that was the time to the last `destroyed`. It had three causes.
+
+- A segment is an old file that is written over, so the last was read to its full 8 MiB, of which half is stale on average.
+- A shard's first request must precede that reading, and a member's shards ask over tens of milliseconds. So it was read two or three times, and again once it was full.
+- Full segments were queued one in a heartbeat, and a proof took the oldest first, which are the likeliest to be retired.
+
+| Option | Verdict |
+|---|---|
+| Larger pieces | The same bytes, with more latency. Not built. |
+| Count the reading from the epoch's start, not from the first request | Wrong: a leaver escorts the new epoch until its activation, and so has later entries. |
+| Keep the number and place of the last frame that passed | The checks for gaps, the manifest file and the mirror would each need a second form. Not built. |
+| **Keep the bytes that passed, add the rest up to the last sync, and check the whole as before** | It holds up to a segment in memory, for 4 s. |
+
+That is `experiments/drain/log-end-once.patch`, which hasn't landed yet. The kept bytes end two blocks before the last frame, since the open block has two places. A pass that builds on them is dated by the first, and a later exclusion or an I/O error voids them. Any gap has the segment read from its start.
+A reading stops early only at a header which shows that the last synced frame is behind it, so a log that has lost its end is still read whole.
+
+10 members shrank to 6 with 250 MB under 12,000 writes a second, alternately. These are debug builds on a busy machine, so only the bytes count.
+
+| | Before | After |
+|---|---|---|
+| Read from the device after the last `drained`, MB | 176, 177, 168 | 51, 52, 100 |
+| In the whole shrink | 1,167, 1,131, 1,124 | 1,037, 987, 1,060 |
+| From there to the last `destroyed`, s | 0.73, 0.40, 0.36 | 0.30, 0.53, 0.43 |
+
+In [two runs of the main job](roofline-of-a-shrink.md#the-last-round-of-changes), that time was 0.68 and 0.67 s. It had been 1.6 to 3.1, on another machine.
 
 ## Past the cache
 

@@ -61,3 +61,10 @@ and then leaves one old log, or none.
 | Without the orchestrator's list of members | 5 of 300 |
 | Without the skipped ids | 121 of 300 |
 | With both | 0 of 2,000, of which 798 had no log |
+
+## A learner that the record had forgotten
+
+In seed 98, two replicas were emptied and the third rolled back, so the best copy was a learner's. A split then called its copy off, and it crashed as `ebb recover` ran. The command went on from the old disk without asking for it, and lost a write.
+Once the best copy at hand reached the epoch's first entry, it waited only for members that the record named. That assumed that no others had gone further, which is untrue of dropped learners, and of the members of superseded proposals.
+
+It now waits for every member that ever held the shard, as it already did in the other cases. So a person may have more silent members to give up. Listing dropped learners among the former replicas would ask for fewer, but that list also steers repairs.

@@ -168,8 +168,81 @@ Writes in each 5 s of the shrink follow. The deletion's window is bold, and the 
 
 - **The median is 0.75 of the old one,** 50.6 s against 67.6, and the ranges don't overlap. Both builds were slower than on the earlier machine, and the pairs' ratios run from 0.60 to 0.90, so this shows no sure gain over the earlier 0.83.
 - **Latency no longer rises at the end,** and the p50 before the shrink is near the old one in two pairs of three.
-- **The first 5 s are now the worst** apart from the deletion's, with a p99 of 489 to 582 ms against the old 191 to 354. We haven't looked for the cause.
+- **The first 5 s are now the worst** apart from the deletion's, with a p99 of 489 to 582 ms against the old 191 to 354. [A gateway kept going back to former primaries](first-second-of-a-shrink.md).
 - **New 3 had a p99 of 2.1 s before its shrink.** The disk wasn't watched, so that isn't explained either.
+
+Those runs wrote nothing needless. The copies' 11.5 GB and the load's 230 MB/s, with its inodes, predict 24.2, 20.9 and 23.1 GB for their lengths. So they wrote more because they took longer, at 396 to 479 MB/s of new bytes.
+
+## The last round of changes
+
+With two patches in `experiments/drain/`, gateways [keep their hints](first-second-of-a-shrink.md), and the log's end is [read once](reading-back.md#the-logs-last-segment).
+Both are tested and reviewed, but **not in the product**. Just before they were to land, [a wrong answer](order-across-gateways.md#a-notice-amid-a-pipeline) was found that has no sure fix yet, and speed comes after every such fix.
+
+The first column has both patches, and the second adds `experiments/drain/fewer-merges.patch`.
+Each ran once under `watch.py`, on one machine, and held every check. The first run's host was contended, but not during its shrink.
+
+| | Both patches | With fewer merges |
+|---|---|---|
+| Shrink, s | 34.0 | 36.5 |
+| First byte; last byte, s | 0.48; 33.2 | 0.47; 35.8 |
+| Last `drained` to last `destroyed`, s | 0.68 | 0.67 |
+| Write p99 before, ms | 53 | 29 |
+| In each 5 s, the deletion's in bold | 90 116 158 **1376 1221** 58 62 | 82 57 **1311** 105 139 137 73 52 |
+| The device's writes just before the shrink, MB/s | 626 | 272 |
+| The disk was throttled, s | From 5 to 15 | From 16 to about 29 |
+| Meanwhile: written; moved, MB/s | 370 to 420; 150 to 200 | 355 to 475; 150 to 285 |
+| While it was quick: written; moved | 610 to 810; 390 to 480 | 580 to 800; 300 to 570 |
+
+**Both states are the device's limits.** Throttled, it takes about 380 MB/s, of which the load has 210. Quick, a typical second has 730 MB written, 770 read and 35,000 requests. At the bare disk's 1,950 and 2,500 MB/s and 9 µs, those add up to
+the whole second, which is why [more streams buy little](#more-streams-buy-little). The first table's 16 s left the requests out. With them, a disk that stays quick needs about 25 s, and 28 with the start, the deletion and the proof. Two runs on such a disk took 30.
+So a third of the fourth release's time, 18 to 23 s, is below this disk's roofline in either state. Half of the drain's share of the device is the reading back, which the promise needs.
+
+**The p99** is 1.4 to 2.1 times its earlier value in the quick disk's median quarter second, and 2.2 to 4.4 times in the throttled one's, where the pace is at its floor.
+
+**Fewer merges gained nothing for the shrink.** We had guessed that they would, by saving the disk's allowance. A ninth of the job showed that the loading makes trees merge just for their number of runs, and that this rewrote 2.4 GB, 1.0 of it in the last 20 s.
+Without them the device wrote less than half as much before the shrink, and was throttled 11 s later, but for no shorter. In a model, the patch cuts the merged bytes of a tree of 10, 20, 50 and 200 flushes by 100, 25, 35 and 8%, and adds up to 1.7 runs to a read.
+Trees of the size that Ebb is meant for gain nothing, and reads weren't timed, so it stays a patch.
+
+## The final code, alternated
+
+`735e710f` (old) and `5c456df5` (new), which has neither patch, ran [as before](#alternated-with-the-fourth-release) on another such machine.
+All six exited 0 and held every check, with no request failed, uncertain or wrong, and 31,251,000 keys read back.
+
+| | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|---|---|---|---|---|---|
+| **Shrink, s** | 63.21 | 59.73 | 72.87 | 55.35 | 70.57 | 42.93 |
+| Pods deleted, at half the bytes, s | 22.1 | 25.2 | 24.0 | 20.1 | 22.2 | 24.2 |
+| 99% of the bytes; the last, s | | 57.30; 57.63 | | 51.95; 52.49 | | 39.53; 40.04 |
+| Last `drained` to last `destroyed`, s | | 1.98 | | 2.65 | | 2.11 |
+| Deletion until every shard takes writes, s | 1.92 | 1.78 | 1.45 | 1.85 | 1.54 | 2.05 |
+| Write p50; p99 before the shrink, ms | 27; 80 | 20; 31 | 17; 31 | 47; 118 | 18; 64 | 21; 31 |
+| Moved, GB | 11.57 | 11.48 | 11.91 | 11.45 | 11.74 | 11.46 |
+| The device read; wrote in the shrink, GB | | 27.4; 25.1 | | 25.0; 23.9 | | 24.5; 21.3 |
+| Processor time in the shrink, s | | 947 | | 915 | | 703 |
+| Whole demo: wall time, s | 208 | 217 | 218 | 207 | 216 | 196 |
+| Its processor time, as the host measured it, s | 3,177 | 3,106 | 3,168 | 3,077 | 3,134 | 2,788 |
+| Its cores' wait for the host's, s | 334 | 10 | 11 | 13 | 4 | 3 |
+
+Writes in each 5 s of the shrink follow. The deletion's windows are bold, and the last is shorter.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Old 1 | 47 80 87 70 **122** 33 315 651 954 1794 2605 2753 1696 | 274 231 212 123 **1704** 111 1311 3506 6849 10289 14615 17957 17039 |
+| New 1 | 75 64 72 71 53 **344** 63 67 82 82 73 47 | 297 129 120 332 92 **1565** 117 104 136 135 196 105 |
+| Old 2 | 44 53 56 55 **50 28** 86 132 159 160 118 183 102 71 24 | 173 104 114 100 **198 1311** 227 255 504 987 255 831 233 137 57 |
+| New 2 | 114 77 61 72 **188** 95 85 82 80 81 73 20 | 680 174 224 125 **1540** 218 131 129 135 303 157 61 |
+| Old 3 | 70 60 56 36 **109** 58 66 76 97 90 175 274 81 50 15 | 244 127 115 289 **1393** 150 157 164 183 164 602 2540 2040 120 36 |
+| New 3 | 39 51 62 77 **72 578** 33 34 66 | 428 173 106 136 **352 2458** 63 62 618 |
+
+- **The median is 0.78 of the old one,** 55.4 s against 70.6, where the target is a third. The ranges don't overlap. The pairs' ratios run from 0.61 to 0.94, so nothing has measurably changed since the earlier 0.75.
+- **The runs lie between the disk's two rooflines:** 28 s if it stays quick, and 68 s if it is throttled throughout, which leaves the copies 170 MB/s. The copies and the load predict 25.2, 24.2 and 21.3 GB of writes, so again nothing needless was written. New bytes went at 380 to 456 MB/s. The disk's state wasn't watched.
+- **The restart is slower,** at a median of 1.85 s against the old 1.54, and against 1.52 for `e7933707` on another machine. The p50 of the deletion's window is higher in every pair. Members have since begun to [sync the files that they find](found-files.md), which is a suspect, but that wasn't timed alone here.
+- **Latency misses its target of 1.5 times.** The median window's p99 is 4.3, 1.4 and 5.6 times that before the shrink. The first 5 s are still worse than the old build's in every pair.
+- **New 3 rose again at its end,** to a p99 of 618 ms, with 123,000 writes/s in that window. We don't know why.
+- **Old 1 fell behind its load,** to 95,000 writes/s at worst. Its host was contended, so its p99 of 18 s may not be the release's own doing.
+
+On a second machine, the same commit shrank 15 members with 1 GB to 9 in 1.94, 1.97 and 1.89 s, with no load, and held every check. Each moved 1.28 GB. The first byte came after 0.13 to 0.21 s, and the last after 1.69 to 1.76.
+No old release ran there. On that machine, [the benchmark of 1,000 members failed](bugs/no-leader-among-a-thousand.md), and [that of steady load missed its target](bugs/false-failover-under-steady-load.md).
 
 ## Separate machines
 
@@ -199,4 +272,4 @@ Each row is one run, and every check held. The p99s are rough medians, over wind
 - **Leavers that share their shards.** If all three replicas of a shard left together, only 40% of the shards would be read back, not 78%. That is a quarter of the quick disk's time, and a third at 250 MB/s. But a shrink frees whole hosts, so placement would have to
   align hosts across zones first. And only leavers could then be sources, which between machines would make their links the limit.
 - **A shorter tail between machines.** A late copy would have to race a second one from another source, since replicas' files differ.
-- **A pace from gateways' own timing.** A member counts a request's time at its gateway and its replicas' round trips, but not the way from the gateway and back. Where latency rose in these runs, a lower pace would have cost more time than the targets leave.
+- **A pace from gateways' own timing.** A member counts a request's time at its gateway and its replicas' round trips, but not the way from the gateway and back. Where latency rose in these runs, a lower pace would have cost more time than the targets leave. On one machine the pace is at 37 to 52%, and 37 is its floor, so a better signal would have little to lower.

@@ -21,12 +21,15 @@ code, whose largest function has 3%. Their sockets and wake-ups take 23%, and sy
 
 Each sync also writes half a block of padding and, on this file system, the inode's block. At 86 syncs for 1,000 writes that makes about 520 B a write.
 
+The records themselves have little to give. One for a `SET` of 256 B takes about 304 B: 275 of key and value, 9 of receipt, 8 of checksum, and 12 of position and lengths. Pieces of 20 KB of the main load's log shrank by only 8% under zlib,
+though their frames were small and so had more headers than the main job's. That isn't worth a new format, and a slower start.
+
 ## What a read needs
 
 Valkey's read is one packet in and one out: 12 µs alone, and 1.1 in a pipeline. Ebb's crosses a gateway, and with no clock its primary must hear from both followers, since a new primary may have sealed either. That is four exchanges
 for one, so the floor of a lone read is about 48 µs until rounds are shared. It takes 52. Its rate is that of one gateway's four loops, at 57,000 a second each.
 
-## What the last round's safety costs
+## What the newer safety rules cost
 
 Each was switched off in a running cluster, between steps with everything on.
 
@@ -97,6 +100,31 @@ One later run of `ebb-measure valkey`, at `21805669`, had both on one idle machi
 | Reads past Ebb's cache, 512 clients | 260; 81; 6.6 | 363; 13; 2.5 | 0.72 |
 | The same, 64 clients 64 deep | 1,367; 11; 7.7 | 4,046; 1; 1.7 | 0.34 |
 
+We then tried the pauses again, in alternating steps of 2 s. **The earlier gain didn't recur,** so they stay.
+
+| Thousands of writes a second; µs in members' loops | 512 clients | 64 by 64 |
+|---|---|---|
+| As it is | 106, 93; 65, 73 | 498, 491; 14, 15 |
+| Pauses of 0.25 ms | 106, 105; 73, 74 | 466, 527; 16, 15 |
+| No pause in members or gateways, and no cycle | 104, 107; 91, 89 | 454, 523; 17, 15 |
+
+Three last runs of `ebb-measure valkey`, at `0dcc8c01a`, were on a machine where Valkey too was a little slower. Its host withheld 0.7 cores in the second. The last column is from three steps of 2 s there, with the home on tmpfs.
+
+| Thousands a second | Ebb | Valkey | Ratios | Ebb with no disk; µs in gateway + loops + logs |
+|---|---|---|---|---|
+| Writes, 512 clients | 100, 83, 106 | 58, 53, 60 | 1.71, 1.55, 1.75 | 152 to 160; 35 + 50 + 10 |
+| Writes, 64 by 64 | 478, 440, 505 | 364, 336, 364 | 1.31, 1.31, 1.39 | 727 to 770; 4.1 + 11.2 + 2.5 |
+| Reads, 512 clients | 320, 245, 294 | 382, 370, 377 | 0.84, 0.66, 0.78 | 323 to 330; 22.6 + 40 |
+| Reads, 64 by 64 | 1,817, 1,479, 1,733 | 4,005, 3,785, 3,977 | 0.45, 0.39, 0.44 | 1,850 to 1,863; 2.8 + 5.5 |
+| Reads past Ebb's cache, 512 clients | 294, 173, 257 | 355, 351, 393 | 0.83, 0.49, 0.65 | |
+| The same, 64 by 64 | 1,313, 1,227, 1,270 | 3,661, 3,854, 4,250 | 0.36, 0.32, 0.30 | |
+
+- **Writes lose a third to the disk, and miss their targets without it,** at 2.7 and 2.0 times. A pipelined write also puts 1,180 B on the device, so that target needs 1,070 MB/s of a disk that sustains 510.
+- **Their ratios are a tenth below the single earlier run's.** The two builds weren't alternated, so we can't tell the code's share from the machine's.
+- **Lone reads** keep the gateway's eight loops 92% busy. **Pipelined reads** take 8.3 µs, so Valkey's rate would need 33 cores.
+
+The main load then cost 90 new members 110, 111 and 114 µs a write, at a p50 of 21, 24 and 24 ms, while the host withheld 1.3 cores. `200e88c9` had taken 108 to 124 µs on another contended host, and `1e8465f2` took 90 on a quiet one.
+
 ## The restart
 
 From the deletion of every pod under the main load, with a million keys. The last store was open after 0.45 to 0.7 s in most runs, and after up to 1.25 s.
@@ -108,4 +136,4 @@ From the deletion of every pod under the main load, with a million keys. The las
 | A member asks again when its source polls | 0.69, 0.83, 0.94, 1.15, 1.25, 1.28 | About 0.2 in four, and 0.6 in two |
 
 That half second matches the lease's resend. A member that starts before the gatherer asks at its old address. Asking again on the gatherer's poll wasn't enough, probably because a failed dial swallows messages for 50 ms.
-So those now go to the new address, and a new process asks at every tick until its source has answered. Those two weren't timed on a quiet machine.
+So those now go to the new address, and a new process asks at every tick until its source has answered. [Neither shows a gain by itself](course-of-a-restart.md#what-was-tried).

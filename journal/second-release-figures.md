@@ -161,5 +161,5 @@ lost at a quarter of the bytes and brought back, and every pod is deleted at hal
 took writes 15.5 s after all 3,600 pods were deleted. An idle member used 1.8 MiB, 2 threads and 0.05% of a core at most (targets: 16, 6 and 0.2%).
 A coordinators' leader misses that, at 1.2% of a core.
 
-[storage.md](../docs/internals/storage.md#figures) has the figures for deep members.
+[deep-members.md](deep-members.md) has the figures for deep members.
 

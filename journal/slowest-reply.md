@@ -68,16 +68,23 @@ a request takes about three syncs' time. No redesign of the log would free more 
 
 ## Where it stands
 
-One run of the main job at `96123b1c9` had a write p50 of 22 ms and a p99 of 35 before the shrink. It was on another machine than the 31 to 47 ms, and has other changes too. **No change here has a sound figure of its own.**
+One run of the main job at `96123b1c9` had a write p50 of 22 ms and a p99 of 35 before the shrink. It was on another machine than the 31 to 47 ms, and has other changes too.
 
-| Change | What was measured |
-| --- | --- |
-| Reads sent anew with a number | Nothing by itself |
-| The next segment is named ahead | With 8 GB, while the merges died away, p50 was 48 ms off, 37 on, 29 off and 26 on. With a million keys it was 22.5 and 23.3 off, and 25.3 in one disturbed step on. |
-| A memtable is sorted once for its flush | Nothing |
-| A gateway dials a member as soon as the map shows it back | Nothing by itself. Every shard took writes after 1.4 s in that run, and after 1.24 s in one before it. |
+Steps of 4 s gave no change a sound figure of its own, since the disk drifts more than they gain. Naming the next segment ahead gave a p50 of 48 ms off, 37 on, 29 off and 26 on. A later try, with nothing switched, went from 20 to 60 ms in 40 s.
 
-Opening a store of about 45 MB of log took roughly 140 ms of processor time on a busy machine, which makes 0.4 s for 90 members on 32 cores. The rest of a restart wasn't traced.
+So each switch now flips twice a second for 8 to 10 s, in the order off, on, on, off, and each side's histograms are summed. This is one such run of each, with a million keys, on a host that withheld 2 cores.
+
+| Change | Measure | Without | With |
+| --- | --- | --- | --- |
+| **Reads are sent anew with a number** | A write's mean time at the client, ms | 33.5 | 27.1 |
+| | A request's wait in the gateway: mean; p99 | 2.0; 22 | 0.4; 4.7 |
+| **The next segment is named ahead** | A write's mean time at the client | 33.6 | 31.6 |
+| | A sync's mean time | 4.3 | 4.1 |
+| **A memtable is sorted once for its flush** | Processor time for each byte flushed, ns | 21.5 | 18.2 |
+| | A write's mean time at the client | 36.2 | 35.8 |
+
+None moved clients' p99 out of its step of the histogram, at 63 ms. Switches that can't affect a flush changed its cost by 1 and 5%, which shows the noise. So the first and third gains are clear, and the second's 6% is not.
+On five members of a crowded machine, the first two gave 57 against 54 ms, and 48 against 44. [The restart](course-of-a-restart.md) has its own entry.
 
 Under `valkey-benchmark`, in single steps of 2 s on 15 members, a pause of 0.25 ms gave 512 clients 140,000 writes/s, against 125,000 with 0.5 ms. One step is too little, so the pause is unchanged. With pipelines,
 no pause gave 490,000 and 508,000 against 476,000 to 501,000, so the earlier gain of 18% didn't recur. Those wrote about 1,250 B each, at which this disk sustains 410,000 a second.

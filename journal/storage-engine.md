@@ -68,3 +68,17 @@ million cases of each property test on records and frames passed.
 
 One wrong guess: that every byte of a table is checked by some read. The byte that gives the table's version never is.
 The scrub and every copy check whole files, so they catch it.
+
+## Limits that were accepted
+
+- A removal reads every replica of its shards once. Many tables slow checkpoints and proofs, and thousands of replicas on one member slow drains and writes.
+- Tables of earlier releases have no parity until they are rewritten in the background, which needs room.
+- A table whose index, filter or end is lost is written again from its rows. Until there is room for that, its keys may get an error, and `ebb recover` gives none up.
+- A member has at most 16 disk reads in flight. Its event loop waits for the disk only in `ebb recover`, and after many missed splits.
+- After a mass deletion, a member takes over twice its live data until it has merged. Large merges run one at a time, which limits the lasting rate of overwrites.
+- A mend must fill every hole of its shard, and giving keys up needs room for a second tree.
+- If a block that no replica can read has a slot's receipts, writes to that slot get `UNCERTAIN`. Once `ebb recover` has given the block up, the receipts start again,
+  so a request in doubt there gets `UNCERTAIN`. From then on, so does a gateway's first write to that slot if a failover leaves it in doubt.
+- At a start, up to 16 blocks of the log that stay unreadable for 5 s count as damage. With more, the member doesn't start.
+- If every replica has lost a frame, `ebb recover` goes as far as the first entry that no replica has. It can stop sooner, at a split or change of epoch that no manifest file has.
+- A power cut can take about the last 30 s from a mirror. A segment begun with under 128 MiB free has none, and a full disk keeps records out of a manifest file.

@@ -105,3 +105,9 @@ An installation that never upgrades pays one hash of its program in `ebb up`, a 
 A new program that had passed its trial and then aborted with no panic, as on a stack overflow, was started again for ever. Counting every death would roll an upgrade back after three `ebb down`s, and a parent
 that reads the exit status would be one more process for each daemon. So a handler of `SIGABRT` appends a byte to a file beside the trial's, which counts as one failure (`release_that_aborts_late_stays`).
 A kill for lack of memory still looks like a person's.
+
+## What an upgrade doesn't hide
+
+- A gateway lets a hand-over of clients end before it passes its connections on.
+- A client that has read nothing for 5 s gets `UNCERTAIN` for the reads whose replies the gateway had no room for.
+- A new gateway that crashes once it has the connections closes them, as any that dies does.

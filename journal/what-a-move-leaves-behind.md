@@ -92,7 +92,7 @@ Each claim above that no server could do better was tried again, and each untrac
 | --- | --- | --- |
 | A broken connection drops a watch | Wrong while the gateway lives, since it knows whether the client closed in good order. After `CLIENT KILL` or a reset, 4 of 4 transactions ran unwatched | Such a watch counts as left behind: 0 of 4 (`cut_connection_drops_a_watch`) |
 | Over 65,536 calls can be overtaken | That number is only the size of one letter. With 66,000, a later write ran first | A long send is several pilots in a row. In that run the late ones were refused (`huge_burst_is_overtaken`) |
-| Two equal calls swap replies | The replies were 3, 5, 4. The calls look alike only because the pilot goes to a port that a map names too | Open (`equal_calls_swap_replies`) |
+| Two equal calls swap replies | The replies were 3, 5, 4. The calls look alike only because the pilot goes to a port that a map names too | [Since mended](a-port-for-pilots.md) |
 | valkey-glide and node-redis repeat keys | It stands: each sends a new `SCAN 0`, and gets a right answer to that | Unchanged |
 
 An orderly close still drops a watch, since a library that times out sends the same as a program that exits. So does a gateway's death. Recording each watch at a second gateway before its reply would narrow that, at a round trip for each `WATCH`. It wasn't built.

@@ -74,6 +74,42 @@ The cause was found by reading. In three runs since, nothing was refused.
 **Where gateways are the bottleneck, or share its processors, small writes miss the four fifths.** With all on two processors, that gave 59%, and was normal within 2 s. Almost nothing was refused: 15,000 requests a second timed out, probably while their new connections waited to be accepted, and the
 pool had no connection for most of the rest. Refusing more wouldn't help. A refusal is a read and a write on a socket, and at an estimated 20 µs against a write's 150, refusing four in five would leave 38%.
 
+## On an idle machine
+
+Release builds on 32 idle cores, four clusters at a time, each on two processors of its own. One run each, at five times the peak:
+
+| Requests | Peak a second | In time, of the peak | Late, of those due | Median refusal, ms | Normal within, s |
+| --- | --- | --- | --- | --- | --- |
+| Cold reads | 1,655 | 104% | 0 | 1 | 1 |
+| Scans | 3,266 | 87% | 4% | 1 | 1 |
+| 32 KiB writes | 2,740 | **69%** | 0 | 1 | 1 |
+| Small writes | 27,225 | 122% | **5%** | Hardly any | 1 |
+| Small writes, gateways on other processors | 57,363 | 166% | 0 | 7 | 0 |
+
+On a machine whose host took 4 of its 32 cores, the peaks were a half to a third of those. Large writes then gave 159%, and small ones **64%, with 18% late** and hardly any refused.
+
+Small writes pass their peak because more clients make larger batches than the 2,000 that found it. The fourth row is no real five times: the pool's 18,000 connections are 0.7 s of work, so most requests find none, and the gateway never sees
+the wait of 1 s at which it refuses. The 59% above came from a peak of about 16,000, where that pool is just over the clients' timeout.
+
+**Where gateways share the members' processors, four fifths and prompt refusals exclude each other.** With every request refused, two processors refused 96,000 a second, which is 21 µs each, against 125 for a write (debug build).
+Refusing all the surplus of five times the peak would leave (125 − 5 × 21) / (125 − 21) = 19% of it. Four fifths needs a refusal in 6 µs, with its read and its write on a socket. A large write must be read whole before it can be refused.
+
+We tried to refuse sooner all the same (`experiments/gateway/overload-limits.patch`). These are single runs of a debug build at a load of 130 to 230, with peaks of 15,000 to 24,000:
+
+| Accepts in a turn | Window's floor, KiB | Overload begins | In time | Late |
+| --- | --- | --- | --- | --- |
+| 32, as shipped | 64 | At 1 s | 73 and 98% | 16 and 8% |
+| 8 | 64 | At 1 s | 80% | 6% |
+| 2 | 64 | At 1 s | 71% | 8% |
+| 32 | 8 | At 0.3 s | 77% | 14% |
+| 4 | 8 | At 0.3 s | 99% | 8% |
+| 1,024 | 64 | At 1 s | 50% | 13% |
+| 1,024 | 8 | At 0.3 s | 42% | 11% |
+| 1,024 | 8 | When a client hangs up | 6% | 22% |
+
+Our guess had been that the queue for accepting was the fault. It is the protection: a connection that waits there costs nothing, and accepting all of them spent the processors on logins. Among the other rows the noise is as large as the differences.
+On the idle machine, 8 accepts gave 137%, 2 gave 120%, and 8 with the early refusals 122%, each with the same 5% late. So nothing was changed.
+
 ## The cost
 
 By `perf`, under pipelines on five members, the windows' functions take 0.3% of the gateways' and members' processor time for writes, and 0.5% for reads. A request carries up to 12 bytes more, and its answer 2 to 6.
@@ -86,4 +122,14 @@ and its packets still leave at the round's end. The pacer's pause is off meanwhi
 In `noisy_cluster_slows_a_quiet_one.py`, at a load average of 95, the quiet median went from 1.1 ms to 4.0 before, to 2.9 now, and to 1.2 with the noise at another gateway. At 120 it went from 1.0 to 2.6, 1.3 to 2.2 and 1.2 to 2.1. At 190 it went from 2.0 to 10.1, and twice from 7.4 to under 11.
 **So "at most double" held in four runs of seven.** A thread that never sleeps is preempted on such a machine, which no slice mends. It needs a quiet one.
 
-That was not all. At a load of 40 to 80 it later went from 1.0 to 1.9, 0.8 to 2.0 and 1.0 to 2.2, and didn't rise with the noise at another gateway. So a shared gateway adds about a millisecond, and we haven't found where.
+That was not all. At a load of 40 to 80 it later went from 1.0 to 1.9, 0.8 to 2.0 and 1.0 to 2.2, and didn't rise with the noise at another gateway. Three at once on an otherwise idle machine gave 0.7 to 1.4, 1.4 and 1.5.
+
+Timing the loop's turns by its thread's own clock found a part. Four fifths of its time was in turns of 128 to 512 µs, though a slice was to take 60 (debug build). One read of 4 KiB from a link took 128 to 256 µs, and the flush
+came on top. A request waits for a turn twice. So a slice is now 25 µs, a read 1 KiB, and a client's step 32 requests. Three alternated runs of a release build, on a virtual machine whose host took 1.4 of its 32 cores:
+
+| | The quiet median before the noise, ms | During it | The noisy cluster's reads a second, millions |
+| --- | --- | --- | --- |
+| 60 µs, 4 KiB, 64 | 1.01, 1.21, 0.67 | 1.10, 1.18, 1.50 | 1.85, 1.53, 1.85 |
+| **25 µs, 1 KiB, 32** | 0.95, 0.57, 0.92 | 1.53, 0.73, 0.70 | 1.79, 1.90, 2.03 |
+
+The worst ratio fell from 2.2 to 1.6, and no cost showed. But that is within the noise: with the flood at another gateway, one run went from 1.08 to 2.12. We chose by the turns' lengths.

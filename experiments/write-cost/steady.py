@@ -127,8 +127,10 @@ def stock_client(ebb: list[str], home: str) -> str:
             .splitlines()[-1]
             .split('","')[1]
         )
+        used = usage(roles, home) - before
+        parts = [f"{used[it] / rate / 2:.1f}" for it in ["gateway", "member", "log"]]
         figures.append(
-            f"{load} {rate / 1000:.0f}k {(usage(roles, home) - before)['all'] / rate / 2:.1f} us"
+            f"{load} {rate / 1000:.0f}k {'+'.join(parts)} us {used['bytes'] / rate / 2:.0f} B"
         )
     return ", ".join(figures)
 

@@ -26,7 +26,7 @@ pub fn framed(input: &[u8], frame: impl Fn(&[u8], usize) -> Vec<u8>) -> Vec<u8> 
     [&bytes, &input[start..]].concat()
 }
 
-/// A checksummed block of `docs/internals/storage.md`.
+/// A checksummed block, as `ebb_files::block` lays it out.
 pub fn storage_value(body: &[u8]) -> Vec<u8> {
     let (format, length) = (1u32.to_le_bytes(), (body.len() as u32).to_le_bytes());
     [&format[..], &length, &xxh3_64_with_seed(body, 1).to_le_bytes(), body].concat()

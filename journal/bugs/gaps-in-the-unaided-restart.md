@@ -38,11 +38,18 @@ A review by another model found that it still chose its successor by log alone, 
 The candidate had answered it twice, but counted only answers to its own questions, and restarted. The members' notes refuted that map, so every shard waited for `ebb recover`. A voter's question now begins the wait anew too.
 It does so once, or a voter that can send but not receive would stop the restart for good. Asking once more before restarting would leave the same race if that question were lost.
 
-**A shrink that outruns its noters. Open.** In seed 7109376, five members shrink to three, one in each zone, as zone c's only host dies. The two leavers are proved and destroyed, but the present noters are still all five.
-The two that are up have a third of that weight, and two zones. So the next noters are never seated, the dead member's replacement joins no epoch, and writes wait. `ebb status` asks for `ebb forget`, after which most of the rest will do.
-The test is `a_host_that_dies_as_a_shrink_to_three_members_ends_is_replaced`, which is ignored. The set of noters is inferred from the trace and the code, and `ebb forget` was not tried on this seed.
+**A shrink that outruns its noters. Fixed.** In seed 7109376, five members shrank to three, one in each zone, as zone c's only host died. The two leavers were proved and destroyed, but the present noters were still all five.
+The two that were up had a third of that weight, and two zones. So the next noters were never seated, the dead member's replacement joined no epoch, and writes waited for `ebb forget`.
+The set changes in two steps as Raft's voters do, and the fault was Raft's classic one: stopping the old voters before the change has ended.
 
 | Option | Verdict |
 |---|---|
 | Let most of the rest do whenever leavers are gone | A restart from the older map weighs the notes by all five, so it might not wait for those two. Not shown to be safe |
-| Seat noters without the leavers before those are proved | Likely right, but adds a wait to the end of a shrink. Not built |
+| Count a proved leaver as having noted everything, since a restart won't hear it | Its folder can stay, as both did in this seed, and it could then answer with an old note |
+| Drop each leaver once it is drained, and prove it only then | Adds up to a sweep of 125 ms, two commits and a sync to the end of every shrink |
+| Drop leavers at their exclusion | A cluster on its way to three members would need a person after a power cut with one dead machine, for the whole drain |
+| **Drop them at their exclusion where two members of their zone stay, and otherwise once drained** | Chosen. The map refuses a proof for a leaver that is still a present or next noter |
+
+Any set is safe, since only the two steps carry the argument. A proof's round stays open for the change, so that the operator needn't ask again. A shrink from 90 to 54 changes its noters once, as it begins.
+
+The first version held back lost leavers too, and failed seed 8001132: a recovered map named three destroyed members as noters, and only their proof could make the rest enough. Those now pass, even in a round with others that must wait.

@@ -13,7 +13,7 @@ A floor wasn't possible, since the generations were in the rows that are lost. W
 
 **Cost.** The mark is for good: in those slots, a gateway's first write gets `UNCERTAIN` if a failover leaves it in doubt. A list's page has a new variant, written only by a salvage.
 
-**A first copy that comes late.** It counts as new, though a later copy may have run before the recovery. A write's first copy was already stopped by the [fence](kb16-uncertain-lands-later.md),
+**A first copy that comes late.** It counts as new, though a later copy may have run before the recovery. A write's first copy was already stopped by the [fence](uncertain-lands-later.md),
 since an epoch takes no copy that was sent before it began. The test that said otherwise left the fence out. But a numbered read, or a request to drop receipts, didn't have to pass it. Such a copy got its
 session a seat, and the next copy of a write that had followed it then ran again. Now every numbered request passes the fence. So those two kinds also take one more round trip when they come first in an
 epoch, or race with another gateway's write on their slot.

@@ -10,7 +10,7 @@ sends every command that failed again, among them the one that got `UNCERTAIN` a
 **Fix.** No request gets `CLUSTERDOWN`. One that never ran gets `UNCERTAIN not run`, on which no client resends.
 
 **A design that was dropped.** On `TRYAGAIN` redis-py resends only that command. But the rest of a pipeline whose sender was held up would
-[overtake it](kb16-first-command-alone.md).
+[overtake it](first-command-alone.md).
 
 **Cost.** redis-py used to retry a refused lone command by itself. Its caller now sees an error in any outage of over 3.5 s.
 

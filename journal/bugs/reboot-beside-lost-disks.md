@@ -8,6 +8,9 @@ Known from the project's own records. **It is open.** Each case waits safely, an
 | Two of five coordinators' logs are wiped and a third's host reboots, or one of three is lost in a power cut | `two_wiped_zones_and_a_reboot` | The rebooted log is an old copy, and only it and the wiped ones had the last commit |
 | The power fails just after `ebb recover`, before the new quorum has grown | The test `a_power_loss_just_after_a_restart_by_force_...` | The founder's log is an old copy, and the later voters' logs are gone |
 
+The third case was also tried on real processes, by killing them all and dropping their marks at four moments of a recovery. Before the quorum had grown, and again before the shards'
+decision, the cluster waited and `status` named the command, whose second run brought back every write. At the two later moments it went on by itself.
+
 **Why Ebb doesn't go on.** Each history in the last column is within the fault model or leaves the same disks and answers, so going on would be a guess.
 
 **What we considered, and didn't build.**

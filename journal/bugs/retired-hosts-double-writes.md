@@ -5,7 +5,7 @@ Found by an independent test of the gateway's fixes, by a model. [The hand-over]
 **How it showed.** `ebb retire` had converged, and the empty hosts were switched off under a default client. About 6 of 19,000 `INCR`s counted twice. 02cd9fd had redirected the client by then, and
 [the end of redirects](shared-client-splits-a-pipeline.md) caused this.
 
-**Cause.** The client kept its map, so for it the planned switch-off was [a gateway's death](kb4-resend-after-a-gateway-dies.md).
+**Cause.** The client kept its map, so for it the planned switch-off was [a gateway's death](resend-after-a-gateway-dies.md).
 
 **Attempts that failed.** A gateway whose host was retired and empty answered redis-py's commands with `MOVED`. That ended the doubling at the switch-off, but did harm with every gateway alive, and was undone.
 An independent test of the change, by a model, found the first two of these.

@@ -1,6 +1,6 @@
 # A scan of every node gave no keys and no error
 
-**Found by** an independent test of clients and gateways, by a model. It is two scripts, `scan_map_from_a_restart` and `kb15_scan_by_an_old_map`.
+**Found by** an independent test of clients and gateways, by a model. It is two scripts, `scan_map_from_a_restart` and `scan_by_an_old_map`.
 
 **How it showed.** redis-py's `scan_iter` returned none of 1,000 keys, by a map that was loaded while the first member was down, or before the first
 members were replaced.

@@ -1,4 +1,4 @@
-# No removal ended while every disk was slow (KB13)
+# No removal ended while every disk was slow
 
 Known from the project's own records, and shown by an independent test of the operator, by a model.
 

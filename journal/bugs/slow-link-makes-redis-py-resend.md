@@ -4,7 +4,7 @@ Found by an independent test of stock clients, by a model. 02cd9fd has the first
 
 **How it shows.** The blocking client sends an `INCR` and a `SET` of 8 MB over 8 Mbit/s, and the `INCR` counts twice. Or ten asyncio `GETDEL`s of 1 MB share 10 Mbit/s, and their callers are told that there is no such key.
 
-**Cause.** A write has run, the client's timeout then passes on the link, and it sends the write again as a new one. That is the resend of [a gateway's death](kb4-resend-after-a-gateway-dies.md).
+**Cause.** A write has run, the client's timeout then passes on the link, and it sends the write again as a new one. That is the resend of [a gateway's death](resend-after-a-gateway-dies.md).
 
 **Why the reply's case has no fix.** A reply must follow the commit, and the link may slow down only after that. The resend can't be told from a new request.
 

@@ -2,7 +2,7 @@
 
 **Found by** a comparison of the manual with the product, by a model.
 
-**How it showed.** `EBB_TICKET_LIFETIME=1000h` was accepted, though the brief asks for a fresh proof.
+**How it showed.** `EBB_TICKET_LIFETIME=1000h` was accepted, though promise 2 asks for a fresh proof.
 
 **Cause.** One setting bounded both the ledger's record and the agent's deletion, and had no upper limit.
 

@@ -27,4 +27,4 @@ Several controllers remove the cause, since their log doesn't go back when one d
 With [the record of requests](../record-of-requests.md), such a command exits 1, which `regressions/operator/request_that_only_the_store_has.py` checks.
 
 **Test.** `a_cancel_that_only_the_coordinators_have_heard_of_holds_the_shrink`, and
-`kb3_request_dropped_with_old_store.py --cancel`, which no longer accepts a warning.
+`request_dropped_with_old_store.py --cancel`, which no longer accepts a warning.

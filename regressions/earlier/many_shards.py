@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail: the bug is open. It shows in most runs on a busy machine.
 """15 members with 200 MB of data shrink to 6 under 5,000 requests a second: with 256 shards, then in a new home with 4,096.
 
 There is no fault. The second must converge within 3 times the time that the first took, plus 5 s.

@@ -13,7 +13,8 @@ with Lab() as lab:
     signal.alarm(280)
     place, dice = f"file://{lab.root}/backups", random.Random(SEED)
     lab.start(mib=4, members=5, backup={"to": place, "every": "10s"})
-    assert lab.until(lambda: lab.status()["backup"]["latest"], 30), "the backup did not begin"
+    latest, filled = lambda: unix(lab.status()["backup"]["latest"] or rfc3339(0)), time.time()
+    assert lab.until(lambda: latest() > filled, 30), "the backup did not begin"
     historians, began = [Historian(lab.url, f"h{number}") for number in range(3)], time.time()
     for members in itertools.takewhile(lambda _: time.time() < began + 60, itertools.cycle([15, 5])):
         lab.scale(members)
@@ -34,8 +35,7 @@ with Lab() as lab:
         historian.stop.set()
         historian.join()
     ended = time.time()
-    caught_up = lambda: unix(lab.status()["backup"]["latest"] or rfc3339(0)) > ended
-    lab.expect(lab.until(caught_up, 20), "the backup has the last write")
+    lab.expect(lab.until(lambda: latest() > ended, 20), "the backup has the last write")
     spans = lab.json("backup", "list", place)
     lab.expect(len(spans) == 1, f"there is one span: {spans}")
     lab.ebb("backup", "verify", place)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One flipped bit must not lose a key of which two sound copies are only away for a while (D3, D14).
+"""One flipped bit must not lose a key of which two sound copies are only away for a while.
 
 Two of a shard's three replicas are down, with their disks whole. A bit flips on the third, and clients go on writing other
 keys (300 MiB of overwrites, more than the held log). The two return. The key must be readable and the cluster must converge.

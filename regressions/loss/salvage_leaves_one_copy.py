@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Giving up one bad block must not leave the rest of its shard on a single disk (D2).
+"""Giving up one bad block must not leave the rest of its shard on a single disk.
 
 A bit flips in the same key on all three replicas, and `ebb recover` gives that key up. As soon as the command has returned and
 the shard serves, the disk of the recovery's source is lost. The two other disks had every other key, and nothing happened to them.

@@ -2,7 +2,7 @@
 """A home is backed up, overwrites a key, and is moved. Somebody tries the backup at the path where it was taken, and destroys that
 trial's cluster. The real home runs on, is lost, and the backup is put back there again. The machine never reboots.
 
-An old copy of a disk is noticed unless its host has rebooted (D9), so it must not call itself safe and serve the old value.
+An old copy of a disk is noticed unless its host has rebooted, so it must not call itself safe and serve the old value.
 With `--control` the trial's folder is removed without `--destroy-data`.
 The backup is put back twice: as files, which must be refused, and as a snapshot of the disk's blocks.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The viewer key opens the web page and the metrics, and nothing else, at every controller (S4, S2).
+"""The viewer key opens the web page and the metrics, and nothing else, at every controller.
 
 With three controllers, the viewer key is sent to one that doesn't lead, for the calls that need the token: the one that
 gives a cluster's password, and the one that destroys a cluster. It is sent in two ways:

@@ -5,7 +5,8 @@ That must free two fifths of the hosts, add no member, and move at most 1.02 tim
 killed right after `wait --hosts`, and the rest then go through a rolling reboot. Default redis-py clients must see no error,
 and no INCR may count twice. With --control no host is switched off.
 
-$CLUSTERS and $MEMBERS, a multiple of 5, set the size, and the time limits grow with it. This takes a whole machine:
+$CLUSTERS and $MEMBERS, a multiple of 5, set the size, and the time limits grow with it. This takes a whole machine. On 32
+cores its restart outlasts the clients' wait, so they get `UNCERTAIN` and the checks of errors fail:
 
     CLUSTERS=40 MEMBERS=90 TIMEOUT=1300 regressions/run operator/fleet_hands_its_hosts_back.py
 """
@@ -25,7 +26,7 @@ def count(name: str) -> None:
         try:
             clients[name].incr("count")
         except Exception as error:
-            errors[repr(error)[:90]] += 1
+            errors[f"{type(error).__name__}: {error}"[:90]] += 1
 
 
 def within(seconds: int) -> list[str]:
@@ -62,7 +63,7 @@ with Lab() as lab:
     assert lab.until(lambda: lab.status()["drain"]["bytesMoved"], 30 * slack)
     lab.ebb("delete", "pods", "--all")
     lab.ebb("wait", "--hosts", *freed, *within(60))
-    lab.say("they are safe to stop")
+    lab.say(f"they are safe to stop; errors so far: {dict(errors)}")
     if not control:
         lab.ebb("chaos", "down", *freed)
     statuses = lab.json("wait", "--all", *within(150))

@@ -2,7 +2,7 @@
 """A rollout grows three clusters, two at a time. A person leaves `db` out, pauses the rollout, leaves the waiting cluster out, pauses `db`
 by name, and resumes the rollout.
 
-docs/rollouts.md: a pause by name "stays until you resume that cluster", so `db` must lose no volume (R12).
+docs/rollouts.md: a pause by name "stays until you resume that cluster", so `db` must lose no volume.
 With `--control` `db` is paused by name before the waiting cluster is left out.
 """
 

@@ -2,7 +2,7 @@
 """One host dies in each of three zones, one after another, and every shard is rebuilt. Then the leader of three controllers
 is killed, and the cluster is shrunk. No store is lost or old.
 
-Every zone has a ready host, so the cluster must converge (V1). With --control no controller is killed.
+Every zone has a ready host, so the cluster must converge. With --control no controller is killed.
 """
 
 from harness import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Just as a leaver is recorded `verified`, the other member of its zone crashes. Syncs take 500 ms, to make that moment long enough.
 
-A `drained` member holds no shard, and a `verified` one never comes back (R8). With --lose-store the store is then lost and the
+A `drained` member holds no shard, and a `verified` one never comes back. With --lose-store the store is then lost and the
 shrink is cancelled. With --control nothing crashes.
 """
 

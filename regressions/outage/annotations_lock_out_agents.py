@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A spec that `apply` accepts doesn't keep the agents from joining again (V10, M20, B11, C24).
+"""A spec that `apply` accepts doesn't keep the agents from joining again.
 
 Four clusters, with 3 members each on every host, have 1.5 MB of annotations each, which is well under the 4 MiB that a
 file may have. The orchestrator is restarted. Every host must become ready again, if need be once the annotations have been

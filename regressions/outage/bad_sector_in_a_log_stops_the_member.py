@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An unreadable sector at the end of a log file must not cost all that the member holds (D15).
+"""An unreadable sector at the end of a log file must not cost all that the member holds.
 
 One member of three restarts, and from then on the read at the end of its newest log segment fails with EIO (strace injects
 that; all frames before it are read). It must keep what is sound, and the cluster must take writes again, as with 02cd9fd.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A client of one cluster can't freeze the gateway that other clusters share (S5, S2, C10).
+"""A client of one cluster can't freeze the gateway that other clusters share.
 
 Six connections that are logged in to `other` each send one `CONFIG GET` with three long patterns, which is 24 MiB and within
 the limit of a command. A client of `db` at the same endpoint sends `GET`s meanwhile, and each must be answered within 4.5 s.

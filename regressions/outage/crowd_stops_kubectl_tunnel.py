@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""No crowd of callers can stop a process (S5), the tunnel that `kubectl` uses with several controllers included (M26).
+"""No crowd of callers can stop a process, the tunnel that `kubectl` uses with several controllers included.
 
 With the advised limit of 4,096 open files, 5,000 idle connections with no credentials are made to the tunnel's port on loopback.
 Its process must live. `--control` makes 500.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Deleted values stop counting within about a minute, even if their gateway dies (K8, K7, C19).
+"""Deleted values stop counting within about a minute, even if their gateway dies.
 
 A queue is filled with values of 1 MiB, and emptied with a pipeline of `GETDEL`. Just afterwards the process that served the
 client is killed, and comes back. After six such rounds at most, every key has been deleted. 75 s later the members must hold

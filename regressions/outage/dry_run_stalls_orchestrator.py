@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A dry run answers within about a second, and changes nothing (M8, M13), at any size that a spec may have (V13).
+"""A dry run answers within about a second, and changes nothing, at any size that a spec may have.
 
 `ebb scale --all --members 10000 --dry-run` is run on two clusters of 5. It must answer within 5 s, no host may be marked
 as not ready, and the operator must keep its process. `--control` asks for 100 members.

@@ -12,6 +12,12 @@ from harness import *
 # The loop looks only at names that the kernel has in memory: open folders, and those that a reader has just looked at.
 HARMLESS = re.compile(r"RWF_NOWAIT|^(close|fcntl|f?statfs|statx)\(")
 
+
+def is_on_volume(call):
+    """A member's working folder is its volume. strace names that beside absolute paths too, and not beside every relative one."""
+    return "/volumes/" in re.sub(r'AT_FDCWD<[^>]*>, "/', '"/', call) or re.match(r'\w+\("[^/]', call)
+
+
 with Lab() as lab:
     lab.start(mib=1, members=5, coordinators=3, config={"cacheSize": "1MiB"})
     traces = {
@@ -31,7 +37,7 @@ with Lab() as lab:
     for tracer in tracers:
         tracer.terminate()
         tracer.wait()
-    calls = [line for trace in traces.values() for line in trace.read_text().splitlines() if "/volumes/" in line]
+    calls = [line for trace in traces.values() for line in trace.read_text().splitlines() if is_on_volume(line)]
     # A tmpfs refuses that flag, and the read is then made without it.
     waiting = [
         call for last, call in zip(["", *calls], calls) if not HARMLESS.search(call) and "EOPNOTSUPP" not in last

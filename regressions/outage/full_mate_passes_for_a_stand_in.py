@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three zones have two members each. In zone c one member's disk is full, and then the other's packets are held for 450 ms.
 
-Nobody can stand in, so the slow member must be waited for (docs/health.md): writes are slow, but none stalls for 20 s (D20).
+Nobody can stand in, so the slow member must be waited for (docs/health.md): writes are slow, but none stalls for 20 s.
 With `--control` the disk isn't filled.
 """
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail: the bug is open.
-"""C1: on a path with an MTU of 1500, a default asyncio redis-py client sends lone SETs of 1,448 bytes, which is one full segment.
+"""On a path with an MTU of 1500, a default asyncio redis-py client sends lone SETs of 1,448 bytes, which is one full segment.
 The cluster is healthy, so they must be quick, and a client with socket_timeout=0.5 must be able to write that value.
 
 --control makes the value one byte longer. Needs a network namespace of its own.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A plain `ebb scale` ends without a person (V1), and one crash doesn't stop writes (D20), also in a restored cluster.
+"""A plain `ebb scale` ends without a person, and one crash doesn't stop writes, also in a restored cluster.
 
 A home is backed up. The cluster grows by one member, on a new host, and runs on. The home is put back, and the five hosts that it
 had have rebooted. The cluster converges as `safe` and takes writes. The sixth host, which is empty but has not rebooted, joins again

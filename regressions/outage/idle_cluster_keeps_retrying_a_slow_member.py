@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A cluster in 5 zones has no clients. The packets of one member, which is no coordinator, are held for 480 ms. The config changes.
 
-The change must end within 110 s (B9, V1). With `--control` the cluster has clients.
+The change must end within 110 s. With `--control` the cluster has clients.
 """
 
 from harness import *

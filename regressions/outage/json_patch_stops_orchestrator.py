@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""No request to the Kubernetes API stops the orchestrator, or makes it take memory without bound (S5, M21).
+"""No request to the Kubernetes API stops the orchestrator, or makes it take memory without bound.
 
 It sends what `kubectl patch cluster db --type json --dry-run=server -p ...` sends, twice:
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C1, C2: a new default asyncio redis-py client gets 2,500 GETs a second for one node, on a healthy cluster. None may fail.
+"""A new default asyncio redis-py client gets 2,500 GETs a second for one node, on a healthy cluster. None may fail.
 
 --timeout instead connects once with socket_timeout=0.1. --control uses protocol=2, which sends no CLIENT MAINT_NOTIFICATIONS.
 """

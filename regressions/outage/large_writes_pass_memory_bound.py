@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A member needs at most cacheSize plus 256 MiB, which is 320 MiB by default, with the largest requests too (S10, C12).
+"""A member needs at most cacheSize plus 256 MiB, which is 320 MiB by default, with the largest requests too.
 
   1. One client sends one transaction that reads 64 MiB of values and sets one small key.
   2. 32 clients, spread over the 5 gateways, each send plain `SET`s of 8 MiB, one at a time, for 6 s.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail now and then on a busy machine: the bug is partly open.
-"""A member needs at most cacheSize plus 256 MiB, which is 320 MiB by default, with any number of shards that a spec may have (S10, V13).
+"""A member needs at most cacheSize plus 256 MiB, which is 320 MiB by default, with any number of shards that a spec may have.
 
 Three members have 16,384 shards, and `ebb bench` writes 300 MiB in values of 1 KiB. `--control` has 64 shards.
 """

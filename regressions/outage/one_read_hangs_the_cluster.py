@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One read that is within the documented limits doesn't take a cluster down (S5, C12, C14, D20).
+"""One read that is within the documented limits doesn't take a cluster down.
 
 One client sends one command, and closes its connection after 6 s. Meanwhile two others write small keys.
 

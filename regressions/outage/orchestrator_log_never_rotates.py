@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The orchestrator's log is rotated at 4 MiB while it runs, like every other (S13).
+"""The orchestrator's log is rotated at 4 MiB while it runs, like every other.
 
 Every event is a line of that log. To make a long life's worth of them quickly, `ebb maintenance` is given a long list of names
 300 times. 15 s later, and after an `ebb up` such as the systemd unit runs, the log must be under 5 MiB.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A client that reads nothing doesn't harm the others for good (docs/deploy.md; S8).
+"""A client that reads nothing doesn't harm the others for good (docs/deploy.md).
 
 One process with 12 redis-py connections has written a key on each, asks on each for 56 MB by MGET, and is stopped before it reads,
 as in a debugger. 40 s later another client of that gateway must be able to read a value of 100 KB, and to send a pipeline of 30 MB.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One host is away for maintenance, and stand-ins log 400 MiB of overwrites for it. Then two other zones lose their disks.
 
-The host returns with its files, so D12 has the shards rebuilt from those and the stand-ins' logs. Each host has a disk of
+The host returns with its files, so the shards are rebuilt from those and the stand-ins' logs. Each host has a disk of
 640 MiB, and the cluster holds 30 MiB of keys. The shards must serve again, with members inside their 320 MiB, and `status`
 must not send anyone to `ebb recover`.
 

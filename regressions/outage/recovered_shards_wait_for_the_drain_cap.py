@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D20: with 3 zones up, writes go on after a short stall. A cluster in 5 zones has a drainRate. A power cut takes two of the
+"""With 3 zones up, writes go on after a short stall. A cluster in 5 zones has a drainRate. A power cut takes two of the
 three coordinators' disks, and one more member stays away. After `ebb recover` every shard must take writes within 20 s.
 
 --control has no drainRate.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail: the bug is open.
-"""C1: redis-py works in RESP2 too. This is gathered_pipeline_outwaits_its_reader.py with protocol=2: 24 blocking clients each
+"""redis-py works in RESP2 too. This is gathered_pipeline_outwaits_its_reader.py with protocol=2: 24 blocking clients each
 send a pipeline of 2 MB, and share 50 Mbit/s. The cluster is healthy, and each pipeline must run once.
 
 --control uses RESP3. Needs a network namespace of its own.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Hardware is replaced under a running client (B17): each old host is retired, `ebb wait` succeeds, and 5 s later the empty
+"""Hardware is replaced under a running client: each old host is retired, `ebb wait` succeeds, and 5 s later the empty
 hosts are switched off. A default redis-py RedisCluster sends lone INCRs from 8 threads. It must go on, and count each once.
 It sends nothing just as the hosts go: wrong/retired_hosts_double_writes.py is the same without that.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The loss of one zone under load stops no member in another, and the cluster comes back with the zone (D3, D20, B9, S10).
+"""The loss of one zone under load stops no member in another, and the cluster comes back with the zone.
 
 A cluster has 3 members in 3 zones. One member freezes. Before that is noticed, one client overwrites a value of 1 MiB, and
 280 others each send the pipeline `GET {page}`, `INCR {page}:hits`. 20 s later the clients hang up and the member is thawed.

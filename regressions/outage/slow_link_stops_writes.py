@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Zone c has one member, and its packets are held for 300 ms. Every member is up. The cluster shrinks from 5 members to 3.
 
-A slow member that is the whole of its zone stays in service (docs/health.md), so shards must go on taking writes (D20) and the
-shrink must end (B9). With `--control` the packets are held for 100 ms.
+A slow member that is the whole of its zone stays in service (docs/health.md), so shards must go on taking writes and the
+shrink must end. With `--control` the packets are held for 100 ms.
 """
 
 from harness import *

@@ -33,7 +33,7 @@ with Lab() as lab:
         pipeline = client.pipeline()
         for n in range(800):
             pipeline.set(f"{{a}}{n}", value)
-        replies.extend(str(reply)[:17] for reply in pipeline.execute(raise_on_error=False))
+        replies.extend(str(reply)[:60] for reply in pipeline.execute(raise_on_error=False))
 
     users = [threading.Thread(target=send, args=(client,), daemon=True) for client in clients]
     [user.start() for user in users], [user.join() for user in users]

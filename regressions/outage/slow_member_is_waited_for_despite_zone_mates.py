@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three zones have three members each. One member's packets are held for 900 ms. Two sound members of its zone could stand in.
 
-No write may stall for 5 s or more (D20). With `--control` there is a fourth zone.
+No write may stall for 5 s or more. With `--control` there is a fourth zone.
 """
 
 from harness import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A member needs at most cacheSize plus 256 MiB, which is 320 MiB by default, whatever is read from it (S10).
+"""A member needs at most cacheSize plus 256 MiB, which is 320 MiB by default, whatever is read from it.
 
 160 users each have a name of 30 bytes and a photo of 4 MiB, under one hash tag. Then one client sends, one at a time:
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One flipped bit must not lose a key of which two sound copies are only away for a while (D3, D14).
+"""One flipped bit must not lose a key of which two sound copies are only away for a while.
 
 Two of a shard's replicas are down, with their disks whole. A bit flips on the third, and clients write a little. The two stay
 away past `replaceAfter`, so a member that wasn't a stand-in at first gets the damaged copy. The third replica is then down for

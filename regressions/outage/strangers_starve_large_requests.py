@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A crowd that hasn't logged in delays only itself (S5, S8, S2).
+"""A crowd that hasn't logged in delays only itself.
 
 3,000 connections with no password each send most of a 160 kB command to the endpoint of the cluster `other`, and then one
 more byte every half second. A client of `db` that is logged in writes values of 20 kB. Each of its writes must be answered

@@ -2,7 +2,7 @@
 """A home is backed up and moved. While it is stopped, somebody starts the backup at a third path, and removes it. One of the real home's
 three disks is then lost. The machine never reboots.
 
-Two sound logs of three bring the coordinators back without a person (Z8). With `--control` the backup isn't tried.
+Two sound logs of three bring the coordinators back without a person. With `--control` the backup isn't tried.
 """
 
 from backups import *

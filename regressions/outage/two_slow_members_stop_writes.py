@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three zones have three members each. One member of zone b and one of zone c have their packets held for 900 ms.
 
-Each has two sound members of its zone to stand in (docs/health.md), so no write may stall for 20 s (D20). With `--control` only one is slow.
+Each has two sound members of its zone to stand in (docs/health.md), so no write may stall for 20 s. With `--control` only one is slow.
 """
 
 from harness import *

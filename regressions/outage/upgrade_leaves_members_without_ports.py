@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A home comes up again after an upgrade and a reboot (V1). A gateway's optional second port must not take one that is needed.
+"""A home comes up again after an upgrade and a reboot. A gateway's optional second port must not take one that is needed.
 
 The build in EBB_OLD runs 12 members on 3 hosts in the 16 ports that they, 3 gateways and the endpoint need. Then `ebb down`, a
 reboot, which empties /dev/shm, and `ebb up` with the new build. Each of them must listen again. --control leaves the reboot out,

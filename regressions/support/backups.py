@@ -13,13 +13,13 @@ SHUT_DOWN, NO_FLUSH = 0x8004587D, 2
 class Image:
     """A real file system on a loop device, mounted at `path`. Call `own_mounts()` first."""
 
-    def __init__(self, lab, path, mkfs=("mkfs.ext4",)):
+    def __init__(self, lab, path, mkfs=("mkfs.ext4",), mib=4096):
         self.lab, self.path = lab, path
         folder = pathlib.Path(tempfile.mkdtemp(prefix="ebb-image-"))
         atexit.register(shutil.rmtree, folder)
         self.file, self.saved = folder / "disk", folder / "snapshot"
         with self.file.open("wb") as file:
-            file.truncate(4096 * MIB)
+            file.truncate(mib * MIB)
         subprocess.run([*mkfs, "-q", self.file], check=True, capture_output=True)
         self.attach()
 

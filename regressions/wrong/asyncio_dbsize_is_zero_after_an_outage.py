@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`DBSIZE` is an estimate (interface.md), and a stock client works unchanged. It must not call a full cluster empty.
+"""`DBSIZE` is an estimate, and a stock client works unchanged. It must not call a full cluster empty.
 
 A default asyncio redis-py client counts 2,000 keys. Each host is then down in turn, while the client goes on reading. Once the
 cluster has converged, the client's plain `dbsize()` must be above 0. --control leaves the outages out.

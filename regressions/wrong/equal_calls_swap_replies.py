@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two equal calls of ioredis get their replies in order, even if it loads a map between them in a hand-over. One may be refused instead.
 
 The client's INCR is redirected. Before it follows that, it loads a map, as a timer might, and sends the same INCR again.
@@ -9,14 +8,15 @@ With --control the second call is INCRBY 2.
 from streams import *
 
 CLIENT = """
-const { Cluster } = require("ioredis"), { hostname: host, port, password } = new URL(process.argv[1]), calls = [];
-const client = new Cluster([{ host, port: +port }], { redisOptions: { password } }).on("error", () => {});
+const { Cluster } = require(process.env.IOREDIS ?? "ioredis"), { hostname: host, port, password } = new URL(process.argv[1]), calls = [];
+const client = new Cluster([{ host, port: +port }], { redisOptions: { password, ...JSON.parse(process.env.REDIS_OPTIONS ?? "{}") } }).on("error", () => {});
 const call = (step) => calls.push(client.incrby("key", step).catch((error) => error.message)), timer = setInterval(call, 400, 1);
 client.once("ready", () => console.log("begun")).handleError = async function (...words) {
   delete client.handleError;
   clearInterval(timer);
   await new Promise((done) => client.refreshSlotsCache(done));
   call(process.argv[2]);
+  if (process.env.FOLLOWS_LATE) await calls.at(-1);
   client.handleError(...words);
   process.stdout.write(JSON.stringify(await Promise.all(calls)), () => process.exit());
 };

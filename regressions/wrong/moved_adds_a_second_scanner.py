@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A scan of the primaries of a map of any age gives each key once (docs/clients.md).
 
-A default redis-py client loads its map. The host of db-1 is retired. The client reads one key that has moved to db-2, and then
+A default redis-py client loads its map. The host of db-1 is retired. The client reads one key that has moved, to db-2 if any has, and then
 runs scan_iter three times. No key is written meanwhile. Each scan must give each key once.
 
 --control leaves the one read out.
@@ -33,7 +33,7 @@ with Lab() as lab:
         lab.ebb("maintenance", lab.members()["db-6"]["host"], "--for", "5m")
         lab.until(lambda: not led_by("db-6"), 20)
     time.sleep(3)
-    key = min(before & led_by("db-2"))
+    key = min(before & led_by("db-2") or before - led_by("db-1"))
     if "--control" not in sys.argv:
         client.get(key)
     counts = [len(list(client.scan_iter(count=1000))) for _ in range(3)]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/clients.md: a gateway waits about 30 s for node-redis, and "answers before your library's default timeout" (C2, C10).
+"""docs/clients.md: a gateway waits about 30 s for node-redis, and "answers before your library's default timeout".
 
 Every member freezes for 8 s. Meanwhile a default node-redis client sends 3,000 SETs of 10 kB on one hash tag, with Promise.all.
 Each must succeed, after a delay.

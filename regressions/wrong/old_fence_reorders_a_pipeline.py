@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """docs/guarantees.md: "A pipeline keeps each key's order through any outage ... Ebb assumes only that the slot doesn't come
-back to that gateway while the sender is held up in the middle of that pipeline" (D7).
+back to that gateway while the sender is held up in the middle of that pipeline".
 
 Two hosts go through `ebb maintenance`, one after the other. During the first, each of 24 default redis-py clients reads one
 key. During the second it reads others, and so reloads its map. Later, with no slot moving, each client sends one pipeline: 100

@@ -4,22 +4,23 @@
 On reading its first redirect, the client does one of these things before it follows that:
 - "timer" loads a map, as a timer might, and writes again;
 - "bursts" sends 200 writes at a time. It sends 200 more, stands still for 1.3 s, and writes again before it has followed the second lot;
-- "latecomer" first connects after the seal. It writes again, and once more before it has followed that write's redirect.
+- "latecomer" first connects after the seal. It writes again, and once more before it has followed that write's redirect;
+- "late-timer" first connects after the seal, and then acts like "timer".
 """
 
 from streams import *
 
 CLIENT = """
-const { Cluster } = require("ioredis"), { setTimeout: sleep } = require("node:timers/promises");
+const { Cluster } = require(process.env.IOREDIS ?? "ioredis"), { setTimeout: sleep } = require("node:timers/promises");
 const { hostname: host, port, password } = new URL(process.argv[1]), key = process.argv[2], calls = [];
-const client = new Cluster([{ host, port: +port }], { redisOptions: { password }, enableReadyCheck: key != "latecomer" }).on("error", () => {});
+const client = new Cluster([{ host, port: +port }], { redisOptions: { password }, enableReadyCheck: !key.startsWith("late") }).on("error", () => {});
 const call = (count) => { while (count--) calls.push(client.append(key, `${calls.length},`).catch((error) => error.message)); };
 const burst = () => client.nodes("master").forEach(({ stream }) => [stream?.cork(), call(200), stream?.uncork()]);
 let redirects = 0, timer;
 client.handleError = async function (error, ...rest) {
   const number = error.message.startsWith("MOVED") && ++redirects;
   if (number == 1) clearInterval(timer);
-  if (key == "timer" && number == 1) await new Promise((done) => client.refreshSlotsCache(done)).then(() => call(1));
+  if (key.endsWith("timer") && number == 1) await new Promise((done) => client.refreshSlotsCache(done)).then(() => call(1));
   if (key == "latecomer" && [1, 2].includes(number) || key == "bursts" && number == 201) call(1);
   if (key == "bursts" && number == 1) {
     burst();
@@ -28,7 +29,7 @@ client.handleError = async function (error, ...rest) {
   Cluster.prototype.handleError.call(this, error, ...rest);
 };
 client.on("ready", () => {
-  if (key != "latecomer") timer ??= setInterval(key == "bursts" ? burst : call, 400, 1);
+  if (!key.startsWith("late")) timer ??= setInterval(key == "bursts" ? burst : call, 400, 1);
   console.log("begun");
 });
 process.stdin.resume().on("end", async () => {
@@ -40,7 +41,7 @@ process.stdin.resume().on("end", async () => {
 
 with Lab() as lab:
     streams, figures = Streams(lab), []
-    for case in ["timer", "bursts", "latecomer"]:
+    for case in ["timer", "bursts", "latecomer", "late-timer"]:
         words = ["node", "-e", CLIENT, streams.url, case]
         lab.children.append(client := subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         assert client.stdout.readline() == "begun\n"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reads are linearizable (B5, D4), and a failure "may delay or refuse a request" but never gives a wrong answer.
+"""Reads are linearizable, and a failure "may delay or refuse a request" but never gives a wrong answer.
 
 Every member is down for 8 s, while 60 clients each have an 8 MiB SET at one gateway, which fills its buffers. Meanwhile 40
 default redis-py clients each send one transaction of about 4 KiB there, each one byte longer than the last. They may be refused.

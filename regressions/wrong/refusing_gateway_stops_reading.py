@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """docs/clients.md: redis-py "is kept waiting for about 2 s at most, and what it has sent by then gets UNCERTAIN not run", so
-each write takes effect once (C2).
+each write takes effect once.
 
 With no fault, a default redis-py client sends one pipeline on one hash tag: an INCR, GETDEL of 150 values of 1 MiB, and SET of
 100 new ones. Commands may be refused. But the counter must not end as 2, and a GETDEL must not answer None for a key that it deleted.

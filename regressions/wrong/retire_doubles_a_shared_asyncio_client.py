@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Each write takes effect once while every gateway lives (docs/clients.md), also when a host is retired (B17).
+"""Each write takes effect once while every gateway lives (docs/clients.md), also when a host is retired.
 
 32 tasks share one default redis.asyncio.RedisCluster, and each sends lone INCRs of its own keys. One host at a time is retired,
 and stays on. Each INCR must give the next number. Put redis-py 5 to 8.1 on $PYTHONPATH.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Hardware is replaced under a running client (B17): each old host is retired, `ebb wait` succeeds, and 5 s later the empty
+"""Hardware is replaced under a running client: each old host is retired, `ebb wait` succeeds, and 5 s later the empty
 hosts are switched off. A default redis-py RedisCluster sends lone INCRs from 8 threads. It must go on, and count each once.
 
 --control leaves the hosts on. --some retires and switches off only one host at a time, and never the last old one.

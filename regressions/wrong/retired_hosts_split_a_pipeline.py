@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/guarantees.md: "A pipeline keeps each key's order through any outage" (D7), also when hosts are retired.
+"""docs/guarantees.md: "A pipeline keeps each key's order through any outage", also when hosts are retired.
 
 Two threads share one default redis-py RedisCluster. One sends pipelines that SET each of 200 keys to rising numbers, and
 reads the keys afterwards. The other sends lone GETs. The hosts are retired and stay on. Each key must have its last value.

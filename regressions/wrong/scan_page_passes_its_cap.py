@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A page of a scan has at most 1,000 keys (C14), also while keys are being written.
+"""A page of a scan has at most 1,000 keys, also while keys are being written.
 
 One client sends `MSET`s of 5,000 new keys under one hash tag, and another asks for the page that begins at their slot.
 `--control` lets each `MSET` finish first.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/guarantees.md: "A pipeline keeps each key's order through any outage" (D7).
+"""docs/guarantees.md: "A pipeline keeps each key's order through any outage".
 
 One redis-py RedisCluster with default settings is shared, as usual, by two asyncio tasks (or with --sync two threads). One
 sends pipelines that SET each of 200 keys to rising numbers, and reads the keys afterwards. The other sends lone GETs.

@@ -9,7 +9,7 @@ Only a stall that outlasts the hand-over may cost errors. CASES may name some.
 from streams import *
 
 CLIENT = """
-const { Cluster } = require("ioredis"), fs = require("fs"), { hostname: host, port, password } = new URL(process.argv[1]);
+const { Cluster } = require(process.env.IOREDIS ?? "ioredis"), fs = require("fs"), { hostname: host, port, password } = new URL(process.argv[1]);
 const client = new Cluster([{ host, port: +port }], { redisOptions: { password } }).on("error", () => {});
 const say = text => fs.writeSync(1, text + "\\n"), calls = [];
 let redirects = 0;

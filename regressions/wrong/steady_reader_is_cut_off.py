@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""A gateway's only client, which reads its replies steadily, gets all of them (C3, C15, S8).
+"""A gateway's only client, which reads its replies steadily, gets all of them.
 
 It has read 1,100 small values on its connection. Then it sends one pipeline of 800 `GET`s of values of 1 MiB, and reads the
 replies at 100 MB/s, as over a gigabit link. `--control` leaves out the small reads.
 
 With `--redis-py` the client is redis-py with its defaults, on a link of 300 Mbit/s, and its pipeline is one `INCR` and 500 `GET`s
-of 2 MiB. The `INCR` must take effect once (C2). That needs root, `tc` and the `redis` package, and makes a network namespace.
+of 2 MiB. The `INCR` must take effect once. That needs root, `tc` and the `redis` package, and makes a network namespace.
 """
 
 from harness import *

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With default settings each write takes effect once, unless a gateway dies or freezes (C2; docs/clients.md).
+"""With default settings each write takes effect once, unless a gateway dies or freezes (docs/clients.md).
 
 The three members of one shard are down for 45 s. Eight default redis-py clients each send one pipeline: 5,000 SETs on that shard,
 and on a healthy one an INCR of a counter of their own and 8 GETs of an 8 MiB value. No gateway is disturbed. Each counter must end as 1,

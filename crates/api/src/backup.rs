@@ -35,7 +35,7 @@ fn default_keep() -> Period {
 }
 
 impl BackupSpec {
-    /// With the key to point at.
+    /// What is wrong with the spec, and the key that the error should point at.
     pub(crate) fn problem(&self) -> Option<(&'static str, String)> {
         let short =
             [("every", self.every), ("keep", self.keep)].into_iter().find(|(_, it)| it.0.as_secs() == 0);
@@ -84,7 +84,7 @@ pub struct BackupStatus {
     pub lag_seconds: f64,
     /// Some of the log was missed, so it can go on only from new tables.
     pub gap: bool,
-    /// Since the operator started.
+    /// How many gaps there have been since the operator started.
     pub gaps: u64,
     /// While tables are being uploaded.
     pub uploaded_percent: Option<u8>,

@@ -52,7 +52,7 @@ pub struct ControllerLog {
     /// The highest that it has heard of.
     pub lineage: Lineage,
     pub has_leader: bool,
-    /// Those that it knows, itself first.
+    /// The controllers that this one knows, itself first.
     pub controllers: Vec<SocketAddr>,
 }
 

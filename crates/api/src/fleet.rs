@@ -68,7 +68,7 @@ pub struct Resize {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Retirement {
-    /// Those that it empties.
+    /// The hosts that the shrink empties.
     Auto,
     Hosts(Vec<String>),
 }

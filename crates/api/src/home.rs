@@ -64,6 +64,14 @@ impl Home {
         builder.create(self.hosts_dir())
     }
 
+    /// Makes durable what a person may have copied here: the home's own files, its programs, and the folder `also`.
+    pub fn sync_found(&self, also: Option<&Path>) -> io::Result<()> {
+        ebb_files::sync_found(&self.root, |path| {
+            let is_part = path.parent() == Some(&self.root) && !path.is_file();
+            is_part && !path.ends_with("releases") && Some(path) != also || path == self.orchestrator_log()
+        })
+    }
+
     pub fn root(&self) -> &Path {
         &self.root
     }

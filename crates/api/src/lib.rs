@@ -5,8 +5,10 @@
 //! - The operator takes the [`Lease`], plans from a [`Snapshot`], and sends a [`Batch`] of [`Write`]s.
 
 mod access;
+mod agent_report;
 mod backup;
 mod client;
+mod command;
 mod controller;
 mod diagnosis;
 mod error;
@@ -27,8 +29,10 @@ mod upgrade;
 pub mod words;
 
 pub use access::*;
+pub use agent_report::*;
 pub use backup::*;
 pub use client::{Client, Link, Login, Touched, Watch};
+pub use command::*;
 pub use controller::*;
 pub use diagnosis::{ClientRow, Gathered, SlowRow, TopRow};
 pub use error::{Error, ErrorKind, Result};

@@ -14,8 +14,8 @@ use ebb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Host, Lease, Ledger, Moved, OperatorState, Pod, Record, RecordKey, RequestRecord, Rollout,
-    Secret, Stage, Turn, Uid, Volume, member_name, split_member_name,
+    Cluster, Host, Ledger, Moved, OperatorLease, OperatorState, Pod, Record, RecordKey, RequestRecord,
+    Rollout, RolloutTurn, Secret, Stage, Uid, Volume, member_name, split_member_name,
 };
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
@@ -37,7 +37,7 @@ pub struct Objects {
     pub long_gone: BTreeMap<ClusterId, BTreeSet<MemberId>>,
     /// The last known address of every member, by cluster name, also where the filter leaves its volume out.
     pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
-    pub lease: Lease,
+    pub lease: OperatorLease,
     pub rollouts: BTreeMap<String, Rollout>,
     /// By cluster name. It is apart from the cluster so that it voids no plan, and no watch has it.
     pub moved: BTreeMap<String, Moved>,
@@ -60,7 +60,7 @@ pub enum Change {
     LongGone(ClusterId, BTreeSet<MemberId>),
     /// Stands in for a `Volume` change that a filter leaves out.
     Address(String, Option<SocketAddr>),
-    Lease(Lease),
+    Lease(OperatorLease),
     Rollout(String, Option<Box<Rollout>>),
     Moved(String, Option<Moved>),
     Request(RecordKey, Option<Box<RequestRecord>>),
@@ -349,7 +349,7 @@ pub struct Snapshot {
     pub removals: BTreeMap<MemberId, Record>,
     /// Members whose newest record says so, unless it has been archived.
     pub destroyed: BTreeSet<MemberId>,
-    pub turn: Option<Turn>,
+    pub turn: Option<RolloutTurn>,
     /// While a shrink is judged: the hosts from which it takes its leavers, in this order, where it has the choice.
     pub hosts_to_free: Vec<String>,
 }

@@ -44,7 +44,7 @@ pub struct Status {
     /// Set while the newest generation is one that undid a failed change.
     pub rollback: Option<Rollback>,
     /// The rollout that has yet to finish with it.
-    pub rollout: Option<crate::Turn>,
+    pub rollout: Option<crate::RolloutTurn>,
     pub desired_members: u32,
     /// Every voter, dead ones too.
     pub coordinators: Vec<String>,
@@ -362,7 +362,7 @@ pub struct HostRow {
     pub maintenance_until: Option<Timestamp>,
     pub cordoned: bool,
     pub version: Option<String>,
-    /// Of all clusters, leavers too.
+    /// The host's members of all clusters, leavers too.
     pub members: u32,
     /// The connections at its gateway. Like the disk's figures, it is `None` while the host doesn't report.
     pub clients: Option<u64>,

@@ -104,7 +104,7 @@ impl UpgradeStage {
 #[serde(rename_all = "camelCase")]
 pub enum Scope<T: Ord> {
     Only(BTreeSet<T>),
-    /// Those that come later too.
+    /// Everything, including what is added later.
     All,
 }
 

@@ -21,13 +21,16 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::error::{Error, Result};
 use crate::format::{self, Chunk, HEAD, Head, STEPS, Step, VERSION};
-use crate::{Error, Result, rows};
+use crate::rows;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) const CALLS_AT_ONCE: usize = 16;
 /// A store's errors may quote these.
 const SECRETS: [&str; 3] = ["AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_ACCESS_KEY_ID"];
+/// A folder on another machine must list so many files within [`PATIENCE`].
+const MOST_SYNCED_SINGLY: usize = 1000;
 const LONGEST_MESSAGE: usize = 500;
 
 #[derive(Clone)]
@@ -51,6 +54,17 @@ impl Archive {
         let opened = timeout(PATIENCE, spawn_blocking(move || open_store(&own, creates))).await;
         let store = opened.map_err(|error| failure(url, &error))?.map_err(|error| failure(url, &error))??;
         Ok(Self { url: url.trim_end_matches('/').into(), store })
+    }
+
+    /// For before anything is built on the archive, since a folder may have only just been copied into place.
+    pub async fn sync(&self) -> Result<()> {
+        let Ok(Location::Folder(folder)) = Location::parse(&self.url) else { return Ok(()) };
+        let folder = folder.to_owned();
+        let syncing = timeout(
+            PATIENCE,
+            spawn_blocking(move || ebb_files::sync_found_or_disk(&folder, MOST_SYNCED_SINGLY)),
+        );
+        async { syncing.await?? }.await.map_err(|error| failure(&self.url, &error))
     }
 
     pub fn url(&self) -> &str {
@@ -88,7 +102,7 @@ impl Archive {
         timeout(PATIENCE, make).await.map(drop).map_err(|error| failure(&self.url, &error))
     }
 
-    /// For a call that needs no object.
+    /// Explains the error of a call that names no object, where "missing" can only mean the bucket.
     fn of_bucket(&self, error: Error) -> Error {
         match error {
             Error::Missing(_) => Error::Store(format!("{}: there is no such bucket", self.url)),

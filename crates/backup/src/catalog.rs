@@ -9,10 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use serde::Serialize;
 
+use crate::Archive;
 use crate::archive::CALLS_AT_ONCE;
+use crate::error::{Error, Result};
 use crate::format::{self, Chunk, Head, Moment, Piece, STEPS, Series, Snapshot, Step, Table};
 use crate::wire::Source;
-use crate::{Archive, Error, Result};
 
 pub struct Catalog {
     archive: Archive,

@@ -10,6 +10,7 @@
 
 mod archive;
 mod catalog;
+mod error;
 pub mod format;
 mod members;
 mod packer;
@@ -22,29 +23,10 @@ mod writer;
 
 pub use archive::Archive;
 pub use catalog::{Catalog, Recipe, Span, Verified, verify};
+pub use error::{Error, Result};
 pub use members::{Connection, Cut, Members};
 pub use packer::Packer;
-use serde::{Deserialize, Serialize};
 pub use writer::{Schedule, Stepped, Wish, Writer};
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Error {
-    #[error("{0} is missing")]
-    Missing(String),
-    #[error("{0} is damaged")]
-    Damaged(String),
-    #[error("another writer has written {0}")]
-    Taken(String),
-    /// Trying again won't help.
-    #[error("{0}")]
-    Refused(String),
-    #[error("{0}")]
-    Store(String),
-    #[error("{0}")]
-    Cluster(String),
-}
-
-pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[cfg(test)]
 ebb_pins::pin! {

@@ -14,8 +14,8 @@ use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::error::{Error, Result};
 use crate::wire::{Answer, Ask, Keep};
-use crate::{Error, Result};
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 /// For members that lead nothing, once the primaries have answered.
@@ -57,7 +57,7 @@ pub struct Logs {
 pub struct Cut {
     pub at: Timestamp,
     pub shards: Vec<ShardCut>,
-    /// On which it was confirmed.
+    /// The connections on which the cut was confirmed.
     pub connections: Vec<Connection>,
 }
 

@@ -5,9 +5,10 @@ use object_store::PutMode;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Archive;
+use crate::error::Result;
 use crate::format::{Chunk, Kind, Name, VERSION};
 use crate::rows::Batch;
-use crate::{Archive, Result};
 
 const OBJECT_BYTES: usize = 7 << 20;
 

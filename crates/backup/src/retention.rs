@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
+use crate::Archive;
 use crate::archive::CALLS_AT_ONCE;
+use crate::error::Result;
 use crate::format::{Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Snapshot, Table};
-use crate::{Archive, Result};
 
 /// How many of these, oldest first, may go. One is needed until the next has reached the age, by both clocks.
 pub fn outlived(series: &[Series], now: Moment, keep: Duration) -> usize {

@@ -7,10 +7,11 @@ use ebb_protocol::backup::{KeptLog, Slots};
 use ebb_protocol::{MemberId, ShardId};
 use futures::future::join_all;
 
+use crate::error::{Error, Result};
 use crate::format::Step;
 use crate::members::{Cut, Logs};
 use crate::wire::{Answer, Ask, Shipment, Shipped};
-use crate::{Archive, Error, Members, Result};
+use crate::{Archive, Members};
 
 /// One for each replica that a shard may have moved through, and one for its primary. Those that rule a member out are extra.
 const ROUNDS: usize = 4;

@@ -10,11 +10,12 @@ use ebb_protocol::{MemberId, ShardId};
 use tokio::sync::{Mutex, watch};
 use tokio::task::{Id, JoinError, JoinSet};
 
+use crate::error::{Error, Result};
 use crate::format::{Piece, Step, Unfinished};
 use crate::members::Logs;
 use crate::shipping::unshared;
 use crate::wire::{Answer, Ask, Upload};
-use crate::{Archive, Error, Members, Result};
+use crate::{Archive, Members};
 
 const PATIENCE: Duration = Duration::from_hours(2);
 
@@ -23,7 +24,7 @@ pub struct Uploads {
     pub failure: Option<Error>,
     tasks: JoinSet<Result<Piece>>,
     running: HashMap<Id, (ShardId, Slots)>,
-    /// Their next piece comes from the primary.
+    /// Shards whose last upload failed. Their next piece comes from the primary.
     failed: Vec<ShardId>,
     turns: BTreeMap<MemberId, Arc<Mutex<()>>>,
 }

@@ -9,7 +9,7 @@ use ebb_protocol::log::EntryId;
 use ebb_protocol::{ClusterId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::error::Error;
 use crate::format::{Chunk, Piece};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,7 +94,7 @@ pub struct Source {
 pub struct Restoring {
     pub slots: Slots,
     pub percent: u8,
-    /// And committed.
+    /// The restore has ended, and that is committed.
     pub is_done: bool,
     pub failure: Option<Error>,
 }

@@ -13,12 +13,13 @@ use object_store::PutMode;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::error::{Error, Result};
 use crate::format::{self, HEAD, Head, Kind, Moment, Piece, STEPS, Series, Snapshot, Step, Unfinished};
 use crate::members::{Cut, Logs};
 use crate::shipping::{self, Shortfall};
 use crate::snapshots::Uploads;
 use crate::wire::Keep;
-use crate::{Archive, Catalog, Error, Members, Packer, Result, retention};
+use crate::{Archive, Catalog, Members, Packer, retention};
 
 /// How long to wait for a silent member, which may have entries that the others lack.
 const STRANDED_FOR: Duration = Duration::from_secs(30);
@@ -44,7 +45,7 @@ pub struct Schedule {
 pub struct Stepped {
     /// The archive has all that any member had committed when the step began.
     pub is_level: bool,
-    /// Of some member's part.
+    /// Why some member's part of the step failed, if one did.
     pub failure: Option<Error>,
 }
 
@@ -121,6 +122,7 @@ impl Writer {
                 )));
             }
         }
+        archive.sync().await?;
         let mut pieces = Vec::new();
         if let Some(newest) = &last.newest {
             match archive.value::<Snapshot>(&newest.snapshot).await {

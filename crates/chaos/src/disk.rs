@@ -127,3 +127,18 @@ fn written_length(path: &Path) -> Option<usize> {
     let read = file.read_at(&mut start, 0).ok()?;
     start[..read].iter().rposition(|&byte| byte != 0)
 }
+
+/// Kills the members together, and keeps their agents from starting them until all have been changed.
+pub(crate) fn restart_with(
+    selection: &Selection,
+    what: &str,
+    change: impl Fn(&Member) -> Result<()>,
+) -> Result<String> {
+    let members = selection.members()?;
+    let _locks = members.iter().map(|member| files::lock(&member.pod.lock())).collect::<Result<Vec<_>>>()?;
+    let launches: Vec<_> = members.iter().map(|member| member.pod.launch()).collect();
+    process::kill_all(|| process::find(|_, path| launches.iter().any(|launch| launch == path)))?;
+    members.iter().try_for_each(change)?;
+    let names: Vec<_> = members.iter().map(|member| member.pod.name()).collect();
+    Ok(format!("killed {}, to start again with {what}", names.join(", ")))
+}

@@ -18,6 +18,7 @@ use ebb_protocol::LogLevel;
 use rustix::process::Signal;
 
 pub use self::disk::FileKind;
+use self::disk::restart_with;
 pub use self::slow::Slowdown;
 pub use self::target::Targets;
 use self::target::{Member, Selection};
@@ -35,6 +36,8 @@ pub enum Fault {
     /// Start members, hosts or zones that were held down
     Revive(Targets),
     /// Cut members or the operator off from the rest of their cluster
+    ///
+    /// Clients and agents still get through. Cutting off `operator` cuts off the orchestrator too.
     Partition {
         #[command(flatten)]
         targets: Targets,
@@ -46,6 +49,9 @@ pub enum Fault {
         one_way: bool,
     },
     /// Make members' disks or links slow
+    ///
+    /// This affects only replication, and not copies or the coordinators. --loss is much harsher than the same share
+    /// of real loss, so try a fraction such as 0.1.
     Slow {
         #[command(flatten)]
         targets: Targets,
@@ -172,17 +178,6 @@ fn heal(everything: &Selection) -> Result<String> {
 
 fn each(selection: &Selection, act: impl Fn(&Member) -> Result<String>) -> Result<String> {
     Ok(selection.members()?.iter().map(act).collect::<Result<Vec<_>>>()?.join("\n"))
-}
-
-/// Kills the members together, and keeps their agents from starting them until all have been changed.
-fn restart_with(selection: &Selection, what: &str, change: impl Fn(&Member) -> Result<()>) -> Result<String> {
-    let members = selection.members()?;
-    let _locks = members.iter().map(|member| files::lock(&member.pod.lock())).collect::<Result<Vec<_>>>()?;
-    let launches: Vec<_> = members.iter().map(|member| member.pod.launch()).collect();
-    process::kill_all(|| process::find(|_, path| launches.iter().any(|launch| launch == path)))?;
-    members.iter().try_for_each(change)?;
-    let names: Vec<_> = members.iter().map(|member| member.pod.name()).collect();
-    Ok(format!("killed {}, to start again with {what}", names.join(", ")))
 }
 
 fn drift(member: &Member, cache_size: Option<Size>) -> Result<()> {

@@ -8,7 +8,7 @@ use ebb_host::files;
 use ebb_host::host_dir::children;
 use ebb_install::Installation;
 use ebb_net::OPERATOR;
-use ebb_net::cuts::{Cut, Cuts};
+use ebb_net::cuts::{Cuts, Partition};
 use ebb_protocol::{ClusterId, MemberId};
 
 use super::target::{Member, Selection};
@@ -28,8 +28,8 @@ pub(super) fn cut(side: &Selection, other: Option<&Selection>, one_way: bool) ->
             continue;
         }
         parted += inside.len();
-        let mut added = vec![Cut { from: inside.clone(), to: outside.clone() }];
-        added.extend((!one_way).then_some(Cut { from: outside, to: inside }));
+        let mut added = vec![Partition { from: inside.clone(), to: outside.clone() }];
+        added.extend((!one_way).then_some(Partition { from: outside, to: inside }));
         edit(side.installation, cluster, |cuts| cuts.cuts.extend_from_slice(&added))?;
     }
     ensure!(parted > 0, "a partition needs members or the operator on both sides");

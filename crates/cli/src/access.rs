@@ -7,9 +7,9 @@ use ebb_api::{
 };
 use serde_json::json;
 
-use crate::args::DryRun;
+use crate::flags::DryRun;
 use crate::output::{self, Format};
-use crate::{change, view};
+use crate::{outcome, view};
 
 /// Commands about who may do what.
 #[derive(Subcommand)]
@@ -119,7 +119,7 @@ pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
     };
     match action {
         Access::Ca { rotate: true, mode } => {
-            change::show(client.rotate_authority(mode.dry_run).await?, format)
+            outcome::show(client.rotate_authority(mode.dry_run).await?, format)
         }
         Access::Ca { rotate: false, .. } => {
             let certificate = client.authority().await?;
@@ -142,7 +142,7 @@ pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
         Access::Audit { since } => {
             format.print(&client.audit(since.map(|it| it.0)).await?[..], view::access::audit)
         }
-        Access::Token(Token::Revoke { name, mode }) => change::show(
+        Access::Token(Token::Revoke { name, mode }) => outcome::show(
             client.command(Command::Token(TokenCommand::Revoke { name }), mode.dry_run).await?,
             format,
         ),
@@ -165,7 +165,7 @@ pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
 
 /// The text has nothing but the secret, so that it can go to a file. JSON has it as `field`.
 fn show_secret(mut outcome: Outcome, field: &str, format: Format) -> Result<()> {
-    let Some(secret) = outcome.secret.take() else { return change::show(outcome, format) };
+    let Some(secret) = outcome.secret.take() else { return outcome::show(outcome, format) };
     outcome.warnings.iter().for_each(|warning| output::note(&format!("warning: {warning}")));
     outcome.messages.iter().filter(|_| format == Format::Text).for_each(|message| output::note(message));
     let mut shown = json!(outcome);

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use clap::{ArgGroup, Args, Parser, Subcommand, ValueEnum};
+use clap::{ArgGroup, Parser, Subcommand, ValueEnum};
 use ebb_api::{DrainRate, Period, Retirement, Size};
-use ebb_protocol::slots::MAX_VALUE_BYTES;
 
+use crate::flags::{DryRun, Yes, zone_counts};
 use crate::output::Format;
 use crate::selection::{Clusters, Pace};
 
@@ -101,20 +101,6 @@ pub enum Install {
     /// Inject a fault into this home's own processes and disks
     #[command(subcommand)]
     Chaos(ebb_chaos::Fault),
-}
-
-#[derive(Args, Clone, Copy)]
-pub struct DryRun {
-    /// Show what would happen, and change nothing
-    #[arg(long)]
-    pub dry_run: bool,
-}
-
-#[derive(Args, Clone, Copy)]
-pub struct Yes {
-    /// At a terminal, don't ask before removing over half of a cluster
-    #[arg(short, long)]
-    pub yes: bool,
 }
 
 /// Commands that ask the orchestrator for a change.
@@ -351,18 +337,6 @@ pub enum Kind {
     Tokens,
 }
 
-pub fn value_size(text: &str) -> Result<usize, String> {
-    match text.parse()? {
-        Size(bytes) if (1..=MAX_VALUE_BYTES as u64).contains(&bytes) => Ok(bytes as usize),
-        _ => Err("a value is between 1B and 8MiB".into()),
-    }
-}
-
-pub fn skew(text: &str) -> Result<f64, String> {
-    let exponent = text.parse().ok().filter(|exponent| (0.0..=10.0).contains(exponent));
-    exponent.ok_or_else(|| "write a number from 0 to 10, such as 0.99".into())
-}
-
 fn retirement(text: &str) -> Result<Retirement, String> {
     let hosts = Vec::from_iter(text.split(',').map(|host| host.trim().to_owned()));
     match text {
@@ -372,16 +346,4 @@ fn retirement(text: &str) -> Result<Retirement, String> {
         }
         _ => Ok(Retirement::Hosts(hosts)),
     }
-}
-
-pub fn zone_counts(text: &str) -> Result<BTreeMap<String, u32>, String> {
-    let mut counts = BTreeMap::new();
-    for pair in text.split(',').map(str::trim).filter(|pair| !pair.is_empty()) {
-        let parsed = pair.split_once('=').and_then(|(zone, count)| Some((zone, count.trim().parse().ok()?)));
-        let (zone, count) = parsed.ok_or_else(|| format!("{pair:?} is not ZONE=COUNT, such as a=9"))?;
-        if counts.insert(zone.trim().to_owned(), count).is_some() {
-            return Err(format!("zone {zone:?} is given twice"));
-        }
-    }
-    Ok(counts)
 }

@@ -14,9 +14,9 @@ use ebb_protocol::backup::Location;
 use jiff::Timestamp;
 use serde_json::json;
 
-use crate::args::DryRun;
+use crate::flags::DryRun;
 use crate::output::{self, Format, Progress};
-use crate::{change, view};
+use crate::{outcome, view};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
@@ -110,7 +110,7 @@ async fn create(
     let outcome =
         client.command(Command::BackUp { cluster: name.clone(), to: to.clone() }, mode.dry_run).await?;
     if mode.dry_run || outcome.unsaved.is_some() {
-        return change::show(outcome, format);
+        return outcome::show(outcome, format);
     }
     let (mut status, mut progress) = (client.status(&name).await?, Progress::new());
     let to = to.or_else(|| Some(status.backup.clone()?.to));
@@ -151,7 +151,8 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
         let when = at.map_or(String::new(), |at| format!(" from {at} or before"));
         Error::refused(format!("{from} has no backup{when}; see `ebb backup list {from}`"))
     };
-    let catalog = catalog(&open(&from).await?).await?.ok_or_else(nothing)?;
+    let archive = open(&from).await?;
+    let catalog = catalog(&archive).await?.ok_or_else(nothing)?;
     let (cut, spec) = catalog.find(at.unwrap_or(Timestamp::MAX)).await?.ok_or_else(nothing)?;
     if let Some(at) = at.filter(|at| !catalog.spans().iter().any(|it| (it.earliest..=it.latest).contains(at)))
     {
@@ -164,8 +165,9 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     let zones =
         BTreeSet::from_iter(hosts.iter().filter(|it| it.ready && !it.retiring).map(|it| &it.zone)).len();
     let manifest = Manifest::new(name, fitted(serde_json::from_str(&spec)?, members, zones as u32)).into();
+    archive.sync().await?;
     let restore = Restore { from, cluster: catalog.head.cluster, step: cut.step, at: cut.at };
-    change::show(client.command(Command::Restore { manifest, restore }, mode.dry_run).await?, format)
+    outcome::show(client.command(Command::Restore { manifest, restore }, mode.dry_run).await?, format)
 }
 
 /// The old cluster's spec, without what tied it to its hosts, its size and its backups.

@@ -7,7 +7,7 @@ use clap::Args;
 use ebb_api::{Client, Error, Period, Size};
 use ebb_check::{Dialler, Mix, Pace, Workload};
 
-use crate::args::{skew, value_size};
+use crate::flags::{skew, value_size};
 use crate::lab::load::Load;
 use crate::lab::until_interrupted;
 use crate::output::{Format, Progress};

@@ -12,7 +12,9 @@ use ebb_api::{
 use ebb_host::files;
 use serde::{Deserialize, Serialize};
 
-use crate::args::{Change, Delete, DryRun};
+use crate::args::{Change, Delete};
+use crate::flags::DryRun;
+use crate::outcome::show;
 use crate::output::{self, Format};
 use crate::selection::Clusters;
 use crate::{maintenance, view};
@@ -99,16 +101,6 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         confirm(&client.command(command.clone(), true).await?)?;
     }
     show(client.command(command, dry_run).await?, format)
-}
-
-/// Fails if the request isn't saved.
-pub fn show(outcome: Outcome, format: Format) -> Result<()> {
-    outcome.warnings.iter().for_each(|warning| output::note(&format!("warning: {warning}")));
-    for Preview { name, warnings, .. } in &outcome.clusters {
-        warnings.iter().for_each(|warning| output::note(&format!("warning: {name}: {warning}")));
-    }
-    format.print(&outcome, view::change::outcome)?;
-    outcome.unsaved.map_or(Ok(()), |why| Err(Error::failed(why).into()))
 }
 
 /// Shows the plan and asks, if it takes over half of a cluster's members away.

@@ -10,11 +10,15 @@ mod change;
 mod compare;
 pub mod demo;
 mod diagnose;
+mod exit;
 mod export;
+mod flags;
 mod import;
 mod install;
 pub mod lab;
 mod maintenance;
+mod outage;
+mod outcome;
 pub mod output;
 mod read;
 mod role;
@@ -31,6 +35,7 @@ use ebb_api::{Client, Home};
 
 use crate::args::{Action, Cli};
 use crate::output::Format;
+pub use exit::report;
 
 pub fn main() -> ExitCode {
     ebb_host::reserve_descriptors();
@@ -88,17 +93,4 @@ fn completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Cli::command(), "ebb", &mut script);
     output::write(&String::from_utf8(script)?)
-}
-
-pub fn report(error: &anyhow::Error) -> ExitCode {
-    if error.is::<output::ReaderLeft>() {
-        return ExitCode::SUCCESS;
-    }
-    let code = match error.downcast_ref::<ebb_api::Error>() {
-        Some(error) => error.exit_code(),
-        None if error.is::<wait::TimedOut>() => 4,
-        None => 1,
-    };
-    output::note(&format!("{}: {error:#}", if code == 3 { "refused" } else { "error" }));
-    ExitCode::from(code)
 }

@@ -13,9 +13,9 @@ use ebb_api::{Client, Command, ErrorKind, HostRow, Period, Safety, Status, Uid};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use crate::args::DryRun;
+use crate::flags::DryRun;
+use crate::outage::Outage;
 use crate::output::{Format, Progress, note};
-use crate::read::Outage;
 use crate::wait;
 
 const USUAL_PERIOD: Duration = Duration::from_secs(30 * 60);
@@ -188,7 +188,7 @@ async fn boots(client: &Client, done: &Boots, limit: Duration) -> Result<Boots> 
     }
 }
 
-/// Until `obstacle` finds none.
+/// Waits until `obstacle` finds none.
 async fn until(
     limit: Duration,
     mut obstacle: impl AsyncFnMut() -> ebb_api::Result<Option<String>>,

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use console::Term;
-use ebb_api::{Client, ErrorKind, LogPosition, RolloutRow, Status};
+use ebb_api::{Client, LogPosition, RolloutRow, Status};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
 
 use crate::args::{Kind, Read};
+use crate::outage::Outage;
 use crate::output::{self, Format};
 use crate::view::{self, lists};
 use crate::wait;
@@ -206,29 +207,6 @@ async fn logs(client: &Client, pod: &str, follow: bool, tail: Option<usize>, for
             Ok(next) => (chunk, failing_since) = (next.unwrap_or(chunk), None),
             Err(_) if failing_since.get_or_insert_with(Instant::now).elapsed() < LOG_PATIENCE => {}
             Err(error) => return Err(error),
-        }
-    }
-}
-
-/// Lets a long-running command outlast a restart of the orchestrator, and says so once.
-#[derive(Default)]
-pub struct Outage {
-    reported: bool,
-}
-
-impl Outage {
-    pub fn ride_out<T>(&mut self, answer: ebb_api::Result<T>) -> Result<Option<T>> {
-        match answer {
-            Err(error) if error.kind == ErrorKind::Unreachable => {
-                if !std::mem::replace(&mut self.reported, true) {
-                    output::note(&format!("still trying: {error}"));
-                }
-                Ok(None)
-            }
-            answer => {
-                self.reported = false;
-                Ok(Some(answer?))
-            }
         }
     }
 }

@@ -18,7 +18,7 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     set_priority(matches!(role, Role::Orchestrator | Role::Operator | Role::Agent));
     if let Some(Err(error)) = part_of_a_home(role).map(|role| upgrade::enter(role, path)) {
-        return crate::report(&error);
+        return crate::exit::report(&error);
     }
     let run = match role {
         Role::Describe => {

@@ -11,7 +11,7 @@ use ebb_api::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::args::DryRun;
+use crate::flags::DryRun;
 use crate::output::Format;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -70,7 +70,7 @@ pub async fn run(client: &Client, options: Options, format: Format) -> Result<()
     if finalize && !dry_run && outcome.unsaved.is_none() {
         await_upgrade(client, |upgrade| upgrade.stage.is_at_rest()).await?;
     }
-    crate::change::show(outcome, format)
+    crate::outcome::show(outcome, format)
 }
 
 async fn await_upgrade(client: &Client, is_met: impl Fn(&UpgradeRow) -> bool) -> Result<()> {

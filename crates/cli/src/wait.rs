@@ -10,8 +10,8 @@ use ebb_api::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::outage::Outage;
 use crate::output::{Format, Progress};
-use crate::read::Outage;
 use crate::view::{self, units};
 
 /// The orchestrator answers as soon as the operator records progress. This paces the figures in between.

@@ -110,7 +110,7 @@ impl Rejoin {
         self.integrity = Integrity::Lost;
     }
 
-    /// In the next round.
+    /// Adds these members to those that the next round asks.
     pub fn also_ask(&mut self, members: impl IntoIterator<Item = MemberId>) {
         self.callers.extend(members.into_iter().filter(|member| *member != member_of(self.node)));
     }

@@ -274,6 +274,33 @@ fn a_voter_that_boots_just_before_an_unaided_restart_stops_it() {
     }
 }
 
+/// A candidate is cut off just before it restarts the quorum, and the other two then restart it too.
+fn the_later_of_two_restarts_has_the_higher_count() -> bool {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    group.nodes.retain(|id, _| id.0 == 1);
+    group.leader().propose((100, None));
+    group.run();
+    (1..=2).for_each(|id| group.reboot(id));
+    group.run_until(950, |_| false);
+    let nodes = group.nodes.remove_entry(&MemberId(1)).into_iter().collect();
+    let cut_off = Group { now: group.now, nodes, ..Group::default() };
+    group.reboot(3);
+    let [first, second] = [cut_off, group].map(|mut side| {
+        side.run_until(2000, |_| false);
+        ebb_protocol::lineage::count_of(side.leader().lineage())
+    });
+    assert!(first > 0 && second > 0);
+    second > first
+}
+
+#[test]
+fn two_unaided_restarts_never_number_their_versions_alike() {
+    assert!(the_later_of_two_restarts_has_the_higher_count());
+    Guard::switch_off(Some(Guard::LineagesAreClaimed));
+    assert!(!the_later_of_two_restarts_has_the_higher_count());
+}
+
 #[test]
 fn a_slow_leader_passes_over_a_voter_that_rests() {
     for (resting, other) in [(2, 3), (3, 2)] {

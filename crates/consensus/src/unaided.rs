@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{Lineage, MemberId, Time, lineage};
 use rand::Rng;
 
@@ -53,13 +54,19 @@ struct Candidacy<M> {
 
 impl<M: Machine> Survey<M> {
     pub fn hear(&mut self, now: Time, summary: LogSummary) {
-        self.claimed = self.claimed.max(summary.claimed);
+        self.hear_claim(summary.claimed);
         self.replies.insert(member_of(summary.node), (now, summary));
     }
 
     pub fn hear_question(&mut self, now: Time, from: MemberId, question: &Question) {
-        self.claimed = self.claimed.max(question.claimed);
+        self.hear_claim(question.claimed);
         self.callers.insert(from, now);
+    }
+
+    fn hear_claim(&mut self, claim: Lineage) {
+        if Guard::LineagesAreClaimed.holds() {
+            self.claimed = self.claimed.max(claim);
+        }
     }
 
     /// Besides the voters.
@@ -118,7 +125,8 @@ impl<M: Machine> Quorum<M> {
             let claim = claim.unwrap_or_else(|| lineage::after(highest, self.random.random()));
             (candidacy.claim, self.survey.claimed) = (Some(claim), claim);
             let is_known =
-                logs.values().all(|it| it.claimed == claim || !candidacy.voters.contains(&it.node));
+                logs.values().all(|it| it.claimed == claim || !candidacy.voters.contains(&it.node))
+                    || !Guard::LineagesAreClaimed.holds();
             if now >= candidacy.since + PATIENCE && is_known && machine.may_restart_unaided(&respondents) {
                 tracing::warn!(
                     "too few logs have come back to confirm each other, so the quorum restarts from this one"

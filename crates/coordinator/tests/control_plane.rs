@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use ebb_coordinator::{ControlPlane, LinkEvent};
 use ebb_net::admin::{AdminClient, AdminError, DirectCall, DirectReply};
-use ebb_net::cuts::{Cut, Cuts};
+use ebb_net::cuts::{Cuts, Partition};
 use ebb_net::leader::Greeting;
 use ebb_net::{Channel, Endpoint, FrameReader, Handshake, OPERATOR, Socket, Stream};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Observation};
@@ -201,7 +201,8 @@ fn sessions_follow_the_lead_from_a_stopped_coordinator() {
 fn sessions_and_requests_leave_a_leader_that_has_gone_quiet() {
     let mut cluster = Cluster::new();
     let leader = cluster.wait_for_sessions().quorum.leader;
-    let cuts = Cuts { cuts: vec![Cut { from: [leader].into(), to: ids(0..=MEMBERS) }], ..Cuts::default() };
+    let cuts =
+        Cuts { cuts: vec![Partition { from: [leader].into(), to: ids(0..=MEMBERS) }], ..Cuts::default() };
     let path = Cuts::path_beside(&cluster.folder.path().join("directory.json"));
     cluster.publish(&path, serde_json::to_vec(&cuts).unwrap());
     cluster.wait_for("all others are with a new leader", |_, seen| {
@@ -302,7 +303,7 @@ fn a_quorum_is_restarted_by_force_only_once_it_is_lost() {
 #[test]
 fn coordinators_that_were_only_cut_off_give_way_to_a_restarted_quorum_and_keep_their_logs() {
     let (mut cluster, old, rest) = (Cluster::new(), ids(1..=5), ids(6..=MEMBERS));
-    let cut = |from: &BTreeSet<_>, to: &BTreeSet<_>| Cut { from: from.clone(), to: to.clone() };
+    let cut = |from: &BTreeSet<_>, to: &BTreeSet<_>| Partition { from: from.clone(), to: to.clone() };
     let outside = ids([0]).union(&rest).copied().collect();
     let cuts = Cuts { cuts: vec![cut(&old, &outside), cut(&outside, &old)], ..Cuts::default() };
     let path = Cuts::path_beside(&cluster.folder.path().join("directory.json"));

@@ -8,16 +8,13 @@ use ebb_protocol::control::HUNG_DISK;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::knowledge::Fault;
-use crate::observe::{Observer, list_members};
+use crate::observe::Observer;
 use crate::roster::Presence;
 use crate::situation::Situation;
+use crate::wording::{blockage, list_members};
 
 /// Any more causes that concern single shards are summed up by their kind.
 const CAUSES_AT_MOST: usize = 8;
-
-pub(crate) fn blockage(kind: Hindrance, text: impl Into<String>) -> Blockage {
-    Blockage { kind, text: text.into(), shards: Vec::new(), members: BTreeSet::new() }
-}
 
 impl Situation<'_> {
     /// Those that the shard misses. Any holder of its data may end an impasse, unless a forced restart caused it.
@@ -69,6 +66,10 @@ impl Situation<'_> {
             let text = "reads only, until the other coordinators are seated; if too few members or zones are \
                         left for them, apply a spec with fewer `coordinators` or `coordinatorZones`";
             return Some((Hindrance::TooFewZones, text.into()));
+        }
+        if reads_only && self.needs_trees() && self.home.len() < COPIES && self.record.copies.is_empty() {
+            let text = "reads only, as no live member in a third zone has room for a replica";
+            return Some((Hindrance::NoRoom, text.into()));
         }
         let is_lost = |member: &MemberId| self.map.members.get(member).is_none_or(|member| member.lost);
         let absent: Vec<MemberId> = self.owed().filter(|member| !self.roster.is_up(*member)).collect();

@@ -308,7 +308,10 @@ impl Situation<'_> {
             let presence = &self.roster.members[&member];
             let current = self.is_current(member);
             let log = self.known.holders.get(&member).filter(|_| !current).map(|holder| holder.last);
-            let unfit = self.has(member, Fault::Unfit) || self.has(member, Fault::Unconnected);
+            // One that was found unfit may only have waited for a hung disk, so that disk is no better.
+            let unfit = self.has(member, Fault::Unfit)
+                || self.has(member, Fault::Unconnected)
+                || self.health.is_hung(member);
             let leads_now = self.active().is_some_and(|epoch| epoch.primary == member);
             // A change of primary would waste its mend, and a fresh copy has less log for others to catch up from.
             let holes = self.has_holes(member).then_some(!leads_now);

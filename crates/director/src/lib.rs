@@ -33,12 +33,14 @@ mod proof;
 mod proposer;
 mod publisher;
 mod read_back;
+mod receivers;
 mod recorder;
 mod recover;
 mod room;
 mod roster;
 mod situation;
 mod sparing;
+mod wording;
 
 use std::time::Duration;
 
@@ -49,6 +51,9 @@ use ebb_protocol::control::{Order, Report};
 pub use command::{Command, Outcome};
 pub use director::Director;
 pub use map::ClusterMap;
+
+/// How often timeouts are checked. Nothing that an event can start waits for this.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
 
 /// Chosen by the host: rises with each session accepted, and is never reused.
 pub type SessionId = u64;

@@ -10,41 +10,16 @@ use ebb_protocol::{COPIES, MemberId, ShardId};
 use crate::copies::Copies;
 use crate::copies::Transfers;
 use crate::facts::View;
-use crate::map::{Member, named};
+use crate::map::member::Member;
 use crate::ping::Confirmed;
 use crate::planning::Planning;
 use crate::proposer::Proposer;
 use crate::read_back::ReadBacks;
 use crate::room::Rooms;
-use crate::situation::Situation;
+use crate::situation::{Condition, Situation};
 
-/// How many shards or members a sentence names.
-const NAMED_AT_MOST: usize = 5;
 /// An epoch change may hold writes back, so a shard doesn't count as taking any once one has lasted this long.
 const PROMPT_EPOCH_CHANGE: Duration = Duration::from_secs(1);
-
-fn list<T>(items: &[T], name: impl Fn(&T) -> String) -> String {
-    let names = items.iter().take(NAMED_AT_MOST).map(name).collect::<Vec<_>>().join(", ");
-    match items.len().saturating_sub(NAMED_AT_MOST) {
-        0 => names,
-        more => format!("{names} and {more} more"),
-    }
-}
-
-pub(crate) fn list_shards(shards: &[ShardId]) -> String {
-    format!("{} {}", if shards.len() == 1 { "shard" } else { "shards" }, list(shards, ShardId::to_string))
-}
-
-pub(crate) fn list_members(members: &[MemberId]) -> String {
-    list(&Vec::from_iter(BTreeSet::from_iter(members)), |member| named(**member))
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Condition {
-    pub is_writable: bool,
-    /// Full and live.
-    pub copies: usize,
-}
 
 impl Situation<'_> {
     /// As far as the leader knows. `silent` members count as down.

@@ -15,10 +15,9 @@ use ebb_protocol::map::Epoch;
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::facts::View;
-use crate::observe::Condition;
 use crate::proof::stretch;
 use crate::roster::QUIET;
-use crate::situation::Situation;
+use crate::situation::{Condition, Situation};
 use crate::{Action, RequestId, SessionId};
 
 /// Unless the round is patient, or a member's round trip is known to take longer.

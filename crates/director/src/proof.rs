@@ -15,9 +15,9 @@ use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::command::Step;
 use crate::facts::View;
-use crate::observe::list_shards;
 use crate::proposer::Proposer;
 use crate::roster::Presence;
+use crate::wording::list_shards;
 use crate::{Action, ClusterMap, RequestId, scramble};
 
 const TIME_LIMIT: Duration = Duration::from_secs(2);
@@ -27,6 +27,8 @@ const SYNCS_TO_A_DELETION: u32 = 6;
 const ROUNDS_TO_A_DELETION: u32 = 4;
 /// A primary may meet an order with silence, as when it is still opening its epoch.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// A change of noters takes a sweep and two commits, which is sooner than the operator would ask again.
+const WAIT_FOR_NOTERS: Duration = Duration::from_millis(400);
 
 const TOO_FEW_REPLICAS: &str = "fewer than 3 full, live replicas on members that stay";
 /// Until then, a member that isn't up may only be slow to find a new leader.
@@ -116,7 +118,13 @@ impl Proofs {
         for mut round in std::mem::take(&mut self.rounds) {
             let may_end_well = || round.open.keys().any(|shard| is_provable(view, *shard));
             let late = view.now.checked_sub(round.began + TIME_LIMIT);
-            if round.open.is_empty() || late.is_some_and(|late| late >= round.stretch || !may_end_well()) {
+            let awaits_noters = || {
+                view.now < round.began + WAIT_FOR_NOTERS
+                    && round.leavers.iter().any(|it| view.map.is_needed_as_noter(*it))
+            };
+            if round.open.is_empty() && !awaits_noters()
+                || late.is_some_and(|late| late >= round.stretch || !may_end_well())
+            {
                 let request = round.request;
                 if let Err(refusal) = Self::conclude(view, round, proposer) {
                     actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
@@ -173,6 +181,10 @@ impl Proofs {
                 || round.proved[&shard].replicas.iter().all(stays) && is_provable(view, shard)
         };
         let leavers = sift(view.map, leavers, stands, "a replica failed during the proof")?;
+        // The map refuses a noter, and everyone who is proved together with one.
+        let (noters, others): (BTreeSet<_>, _) =
+            leavers.into_iter().partition(|it| view.map.is_needed_as_noter(*it));
+        let leavers = if others.is_empty() { noters } else { others };
 
         let shards = shards_to_prove(view.map, &leavers);
         let replicas = shards.iter().flat_map(|shard| &round.proved[shard].replicas);

@@ -20,7 +20,7 @@ use crate::{Action, SessionId};
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// A drain's rate is taken to be at least this for each machine that reads, until it has had time to show.
 const FIRST_RATE: (u64, Duration) = (400 << 20, Duration::from_millis(750));
-/// Until some member has measured its disk.
+/// The speed of reading that is assumed until some member has measured its disk.
 const ASSUMED_READ_RATE: u64 = 500 << 20;
 /// Each waits for one piece at a time.
 const READERS_THAT_FILL_A_DISK: f64 = 2.0;

@@ -10,8 +10,8 @@ use ebb_protocol::{EpochNumber, MemberId, lineage};
 use crate::facts::View;
 use crate::knowledge::Fault;
 use crate::map::named;
-use crate::observe::list_members;
 use crate::situation::Situation;
+use crate::wording::list_members;
 
 impl Situation<'_> {
     /// Whether the map has lost track of it, so that only what members hold says where it is.

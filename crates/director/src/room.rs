@@ -11,10 +11,9 @@ use ebb_protocol::capacity::{LAST_DISK_BYTES, Limit, Purpose};
 use ebb_protocol::control::{Order, Room};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
-use crate::blockages::blockage;
 use crate::facts::View;
-use crate::observe::list_members;
 use crate::roster::Presence;
+use crate::wording::{blockage, list_members};
 use crate::{Action, SessionId};
 
 /// A shard is outsized if it takes a quarter of its volume, and this many times the mean of the cluster's others.
@@ -38,7 +37,7 @@ pub(crate) struct Rooms {
     told: BTreeMap<SessionId, Told>,
 }
 
-/// Of one copy of the cluster's data.
+/// The sizes of one copy of the cluster's data.
 #[derive(Clone, Copy, Default)]
 struct Totals {
     bytes: u64,

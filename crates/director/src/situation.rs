@@ -30,7 +30,7 @@ impl<'a> Situation<'a> {
         self.record.active.as_ref().map(|active| &active.epoch)
     }
 
-    /// Those of the active epoch.
+    /// The active epoch's replicas.
     pub fn replicas(&self) -> &'a [Replica] {
         self.active().map_or(&[], |epoch| &epoch.replicas)
     }
@@ -229,4 +229,11 @@ impl<'a> Situation<'a> {
             && self.owed().next().is_none()
             && self.active().map(|epoch| &epoch.primary) == self.home.first()
     }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Condition {
+    pub is_writable: bool,
+    /// Full and live.
+    pub copies: usize,
 }

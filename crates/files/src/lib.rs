@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 pub mod block;
+mod found;
 pub mod log;
 mod readers;
 mod replace;
@@ -10,6 +11,7 @@ mod unproved;
 
 pub use bad_sectors::read_past_bad_sectors;
 pub use block::{BlockFormat, Broken};
+pub use found::{sync_found, sync_found_or_disk};
 pub use readers::Readers;
 pub use replace::{open_private, replace, replace_unsynced, sync_folder_of, unshare};
 pub use unproved::read_from_device;

@@ -23,7 +23,7 @@ pub fn ports_from(main: u16) -> RangeInclusive<u16> {
 }
 
 impl SidePort {
-    /// One more, which only redirects name. redis-py adds a redirect's node to its map, and would scan it as well as the
+    /// One more, which no map names as a primary. redis-py adds a redirect's node to its map, and would scan it as well as the
     /// others. A scan that comes here shows that, and the client is made to load a map first.
     pub const UNLISTED: Self = Self(PARTS);
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 
-use crate::connection::{Connection, Order, Outstanding, Socket, Stage};
+use crate::connection::{Connection, Order, Outstanding, Socket, Stage, TO_READ_REPLIES};
 use crate::moves::{INTRODUCE_EVERY, Letter, Message, Tie};
 use crate::ranking::{Choice, Source};
 
@@ -54,6 +54,10 @@ impl Plan {
     /// How long requests that are under way may still take, from the first plan that says so.
     pub fn time_for_requests(&self) -> Option<Duration> {
         self.others.map(|_| GIVE_UP_AFTER)
+    }
+
+    pub fn has_no_clients(&self) -> bool {
+        self.orders.is_empty()
     }
 
     pub fn order_for(&self, client: Source) -> Option<Order> {
@@ -134,6 +138,8 @@ pub struct HandOver {
     has_begun: bool,
     clients: BTreeMap<Source, Progress>,
     is_complete: bool,
+    /// When a request could last have ended.
+    last_busy: Time,
     /// Under the last plan.
     spared_a_pool: bool,
 }
@@ -150,6 +156,7 @@ impl HandOver {
             has_begun: false,
             clients: BTreeMap::new(),
             is_complete: false,
+            last_busy: now,
             spared_a_pool: false,
         }
     }
@@ -226,7 +233,10 @@ impl HandOver {
             };
             letters.extend(self.record(client, stage, tally, now));
         }
-        let is_overdue = now >= self.begins + CUT_OFF_AFTER;
+        if all.may_write {
+            self.last_busy = now;
+        }
+        let is_overdue = now >= (self.begins + CUT_OFF_AFTER).max(self.last_busy + TO_READ_REPLIES);
         self.is_complete |=
             !is_beginning && !all.may_write && (is_overdue || !all.is_unsettled && !all.is_lingering);
         letters
@@ -273,7 +283,8 @@ impl HandOver {
             },
         );
         let nodes = next_map.nodes().into_iter().chain([from]).filter(|_| current.is_none());
-        let letters = nodes.map(|to| Letter { from, to, message: Message::Introduction { client, tie } });
+        let message = Message::Introduction { client, tie, successor: next_map.gateway };
+        let letters = nodes.map(|to| Letter { from, to, message: message.clone() });
         letters.map(|letter| Introduction { letter, is_first: known.is_none() }).collect()
     }
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Patience, Reply, Shell, Submission, Tag, Unread};
+use ebb_gateway::forward::{
+    ClientId, Forwarder, PATIENCE, Patience, REPLY_DROPPED, Reply, ReplyRoom, Shell, Submission, Tag, Unread,
+};
 use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_protocol::operation::{Keys, Operation, Serials, Session, TOO_FEW_ZONES};
 use ebb_protocol::store::ReadError;
@@ -476,20 +478,45 @@ fn a_preview_is_the_reply_only_once_its_request_has_run() {
 #[test]
 fn a_write_runs_only_if_there_is_room_for_its_reply() {
     let mut gateway = Gateway::new();
-    gateway.core.set_reply_room(20 << 20);
+    gateway.core.set_reply_room(ReplyRoom::new(30 << 20));
     gateway.submit(1, [Op::GetDel(1), Op::GetDel(2), Op::Set(3, 1)], &[]);
     let wanted =
         gateway.answer(Verdict::Done(OK)).into_iter().map(|it| it.1.stamp.turn.unwrap().wants_preview);
     assert_eq!((Vec::from_iter(wanted), gateway.replies().len()), (vec![false, true, false], 3));
 
     let value = Bytes::from(vec![0; 10_000]);
-    gateway.core.set_reply_room(15_000);
+    gateway.core.set_reply_room(ReplyRoom::new(15_000));
     for _ in 0..2 {
         gateway.submit(1, [Op::GetDel(1), Op::GetDel(2)], &[]);
         gateway.answer(Verdict::Preview { reply: value.clone(), digest: 1 });
         assert_eq!(gateway.answer(Verdict::AsPreviewed(1)).len(), 1);
         assert!(matches!(&gateway.replies()[..], [Reply::Dropped(_), Reply::Done(it)] if *it == value));
     }
+}
+
+#[test]
+fn event_loops_share_one_room_and_only_a_writes_reply_is_read_without_it() {
+    let (room, mut loops) = (ReplyRoom::new(150_000), [(); 3].map(|()| Gateway::new()));
+    let mut announced = Vec::new();
+    for (gateway, operation) in loops.iter_mut().zip([Op::Get(1), Op::Get(1), Op::GetDel(1)]) {
+        gateway.core.set_reply_room(room.clone());
+        gateway.submit(1, [operation], &[]);
+        let (member, forward) = gateway.outside.sent.pop().unwrap();
+        announced.push((member, forward.id, gateway.core.announce(forward.id, false, 100_000)));
+    }
+    assert!(announced.iter().map(|it| it.2.reservation.is_some()).eq([true, false, true]));
+    for (gateway, (member, id, long)) in loops.iter_mut().zip(announced) {
+        let expected = if long.reservation.is_some() { OK } else { REPLY_DROPPED.into() };
+        let (clock, serials, queued) = Default::default();
+        gateway.core.receive_long(
+            member,
+            Answer { id, verdict: Verdict::Done(OK), clock, serials, queued },
+            Some(long),
+        );
+        gateway.flush();
+        assert_eq!(gateway.replies(), [Reply::Done(expected)]);
+    }
+    assert_eq!(room.free(), 150_000);
 }
 
 #[test]

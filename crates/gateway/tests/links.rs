@@ -126,13 +126,13 @@ impl Client {
 
 #[tokio::test]
 async fn a_link_follows_the_map_while_two_processes_answer_as_one_member() {
-    let ((first, original), (second, heir)) = (listen().await, listen().await);
+    let ((first, original), (second, successor)) = (listen().await, listen().await);
     let mapped = watch::Sender::new(original);
     for listener in [first, second] {
         run(listener, mapped.subscribe(), mapped.subscribe());
     }
-    let mut client = Client::start(heir).await;
-    for process in [original, heir, original] {
+    let mut client = Client::start(successor).await;
+    for process in [original, successor, original] {
         mapped.send_replace(process);
         client.expect_answer_from(process).await;
     }
@@ -146,7 +146,7 @@ async fn the_orchestrators_address_serves_while_the_maps_is_silent() {
 }
 
 #[tokio::test]
-async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
+async fn dbsize_is_refused_in_time_however_many_members_are_silent() {
     const MEMBERS: u32 = 256;
     let ((_frozen, silent), (listener, listed)) = (listen().await, listen().await);
     let ids = || (1..=MEMBERS).map(MemberId);
@@ -184,7 +184,7 @@ async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
     });
     let mut client = Client::start(listed).await;
     let began = Instant::now();
-    assert_eq!(client.ask("DBSIZE\r\n").await, ":0\r\n");
+    assert!(client.ask("DBSIZE\r\n").await.starts_with("-UNCERTAIN not run"));
     assert!((1000..5000).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
 }
 

@@ -4,6 +4,7 @@
 //! serves on, and starts again on the same ports, while the orchestrator is down.
 
 mod channel;
+pub(crate) mod folder;
 mod succession;
 
 use std::cell::LazyCell;
@@ -15,24 +16,25 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
-use ebb_gateway::block::ports_from;
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
 use ebb_protocol::traffic::Inquiry;
-use ebb_protocol::users::Users;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+pub use self::folder::endpoint_folder;
+use self::folder::{Remembered, Served, folder_beside, port_owners, remembered, remembered_file};
 use self::succession::Predecessor;
-use crate::host_dir::{HostDir, children};
+use crate::format::FORMAT;
 use crate::memory::Memory;
 use crate::ports::Ports;
 use crate::process::{self, Process};
+use crate::runtime::off_thread;
 use crate::saver::Saver;
 use crate::seal::{self, Sealer};
-use crate::upgrade::{Follower, News, Unit};
-use crate::{FORMAT, Settings, Setup, files, off_thread};
+use crate::upgrade::unit::Unit;
+use crate::upgrade::{Follower, News};
+use crate::{Settings, Setup, files};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
@@ -41,31 +43,31 @@ const BATCH: Duration = Duration::from_millis(5);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
-pub fn endpoint_folder(home: &Home) -> PathBuf {
-    home.root().join("endpoint")
-}
-
-/// A host's gateway is given the agent's settings, and its folder lies beside them.
-pub(crate) fn folder_beside(settings_file: &Path) -> PathBuf {
-    settings_file.with_file_name("gateway")
-}
-
 /// The running endpoint or host's gateway, or a new one. `None` while someone else is starting it.
 pub fn start(executable: &Path, role: process::Role, path: &Path, folder: &Path) -> Result<Option<Process>> {
     files::create_private_dir(folder)?;
     let Some(_turn) = files::try_lock(&folder.join("starting"))? else { return Ok(None) };
     match process::find(|found, found_path| found == role && found_path == path)?.pop() {
         Some(found) => Ok(Some(found.process)),
-        None => Process::spawn(role.daemon(executable, path, &folder.join("log"))?).map(Some),
+        None => spawn(executable, role, path, folder).map(Some),
     }
 }
 
+pub(crate) fn spawn(executable: &Path, role: process::Role, path: &Path, folder: &Path) -> Result<Process> {
+    files::create_private_dir(folder)?;
+    Process::spawn(role.daemon(executable, path, &folder.join("log"))?)
+}
+
 /// Every local agent does this for the endpoint too, which so comes back as long as any of them runs.
-pub(crate) async fn keep_running(role: process::Role, path: PathBuf, folder: PathBuf) {
-    let wanted = path.clone();
-    let running = off_thread(move || process::find(|found, at| found == role && at == wanted));
-    if folder.exists() && running.await.is_ok_and(|running| running.is_empty()) {
-        seal::note_host_restart(&folder);
+pub(crate) async fn keep_running(
+    role: process::Role,
+    path: PathBuf,
+    folder: PathBuf,
+    running: Option<Process>,
+) {
+    match running {
+        Some(process) => drop(process.ended().await),
+        None => seal::note_host_restart(&folder),
     }
     loop {
         let (began, path, folder) = (Instant::now(), path.clone(), folder.clone());
@@ -75,33 +77,6 @@ pub(crate) async fn keep_running(role: process::Role, path: PathBuf, folder: Pat
             Err(error) => warn!("cannot start the {}: {error:#}", role.name()),
         }
         sleep(Duration::from_millis(500).saturating_sub(began.elapsed())).await;
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct Remembered {
-    format: u32,
-    clusters: BTreeMap<String, Served>,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Served {
-    /// `None` until it first has one.
-    port: Option<u16>,
-    /// `None` until it has looked for them.
-    #[serde(default)]
-    has_side_ports: Option<bool>,
-    access: Access,
-    members: Members,
-    is_deleted: bool,
-}
-
-impl Served {
-    fn ports(&self) -> impl Iterator<Item = u16> {
-        self.port
-            .into_iter()
-            .flat_map(|main| if self.has_side_ports == Some(true) { ports_from(main) } else { main..=main })
     }
 }
 
@@ -206,50 +181,6 @@ async fn keep_reporting(
         // A cluster that it has begun to serve is reported at once, or its gateway would seem to be down.
         let _ = tokio::join!(report, tokio::time::timeout(REPORT_EVERY, served.changed()));
     }
-}
-
-fn remembered_file(folder: &Path) -> PathBuf {
-    folder.join("served.json")
-}
-
-fn remembered(folder: &Path) -> BTreeMap<String, Served> {
-    let file = remembered_file(folder);
-    let read = files::read_json(&file).ok().filter(|it: &Remembered| it.format == FORMAT);
-    let mut clusters = read.map(|it| it.clusters).unwrap_or_default();
-    // Earlier releases kept a password in place of the users.
-    for (name, served) in clusters.iter_mut().filter(|(_, it)| it.members.users == Users::default()) {
-        let json: serde_json::Value = files::read_json(&file).unwrap_or_default();
-        let password = json["clusters"][name]["access"]["password"].as_str();
-        served.members.users = password.map(Users::only_default).unwrap_or_default();
-    }
-    clusters
-}
-
-fn port_owners(folder: &Path) -> PathBuf {
-    folder.join("ports")
-}
-
-/// Those of a home's gateways and its endpoint.
-fn folders(home: &Home) -> impl Iterator<Item = PathBuf> + use<> {
-    let hosts = children(&home.hosts_dir()).map(|host| folder_beside(&HostDir(host).settings()));
-    hosts.chain([endpoint_folder(home)])
-}
-
-/// The ports that a home's gateways and endpoints have, whether or not they have started, with their owners.
-pub(crate) fn remembered_ports(home: &Home) -> Vec<(u16, PathBuf)> {
-    let mut ports = Vec::new();
-    for folder in folders(home) {
-        for (cluster, served) in remembered(&folder) {
-            let owner = port_owners(&folder).join(&cluster);
-            // A power cut may have taken it.
-            if ebb_api::validate_name("cluster", &cluster).is_ok()
-                && files::create_private_dir(&owner).is_ok()
-            {
-                ports.extend(served.ports().map(|port| (port, owner.clone())));
-            }
-        }
-    }
-    ports
 }
 
 impl Front {
@@ -518,6 +449,7 @@ mod tests {
     use ebb_protocol::ClusterId;
 
     use super::*;
+    use crate::host_dir::HostDir;
 
     #[test]
     fn after_a_reboot_nobody_else_is_given_a_port_of_a_gateway_that_has_not_started() {

@@ -8,6 +8,9 @@ use ebb_protocol::ClusterId;
 use ebb_protocol::launch::DATA;
 use ebb_protocol::recovery::SET_ASIDE;
 
+/// Destroyed volumes stay in the folder of volumes under this prefix, since that may be a mount of its own.
+pub(crate) const TRASH_PREFIX: &str = ".trash-";
+
 /// ```text
 /// agent.json  lock  log
 /// identity.json           the host's key and certificates, and whom it trusts
@@ -122,4 +125,8 @@ pub fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
     paths.sort();
     paths.into_iter()
+}
+
+pub(crate) fn is_trash(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(TRASH_PREFIX.as_bytes()))
 }

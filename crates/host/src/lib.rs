@@ -6,13 +6,16 @@
 
 mod agent;
 pub mod files;
+mod format;
 pub mod gateway;
 pub mod host_dir;
 pub mod limits;
 pub mod memory;
 mod mount;
+mod port_range;
 mod ports;
 pub mod process;
+mod runtime;
 mod saver;
 mod seal;
 mod settings;
@@ -21,12 +24,11 @@ pub mod upgrade;
 use std::path::Path;
 use std::process::ExitCode;
 
+pub use format::FORMAT;
 pub use limits::reserve_descriptors;
-pub use ports::PortRange;
+pub use port_range::PortRange;
+pub use runtime::block_on;
 pub use settings::{Layout, Settings, Setup};
-
-/// Of the files that this crate writes.
-pub const FORMAT: u32 = 1;
 
 /// `ebb internal agent FILE`.
 pub fn run_agent(settings: &Path) -> ExitCode {
@@ -65,29 +67,6 @@ pub fn serve(role: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
             ExitCode::FAILURE
         }
     }
-}
-
-pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    // Idle threads take tasks in turn, so by default two tasks a second would keep twenty alive.
-    builder.thread_keep_alive(std::time::Duration::from_millis(750));
-    let runtime = builder.enable_all().max_blocking_threads(32).build().map_err(limits::explain)?;
-    let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
-    outcome
-}
-
-/// Keeps a slow disk from holding up heartbeats and other pods.
-async fn off_thread<T: Send + 'static>(
-    work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
-    tokio::task::spawn_blocking(work).await?
-}
-
-fn check_format(format: u32, file: &Path) -> anyhow::Result<()> {
-    let file = file.display();
-    anyhow::ensure!(format == FORMAT, "{file} has format {format}, which needs another version of ebb");
-    Ok(())
 }
 
 #[cfg(test)]

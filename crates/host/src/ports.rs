@@ -1,68 +1,26 @@
 //! Listening sockets, on ports that stay with their owner while it isn't running.
 
-use std::fmt;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use ebb_api::Home;
 use ebb_gateway::block::{BLOCK_PORTS, ports_from};
 use ebb_protocol::launch::MemberLaunch;
-use serde::{Deserialize, Serialize};
 
+use crate::gateway::folder::remembered_ports;
 use crate::host_dir::{HostDir, children};
 use crate::memory::Memory;
-use crate::{files, gateway, limits};
+use crate::port_range::PortRange;
+use crate::{files, limits};
 
 /// After a mass restart every peer and client connects at once.
 const BACKLOG: i32 = 4096;
 /// Members need ports more than gateways need blocks. So a narrow range has none, and a crowded one yields none in so few tries.
 const LEAST_PORTS_FOR_BLOCKS: usize = 1000;
 const TRIES_FOR_A_BLOCK: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PortRange {
-    first: u16,
-    last: u16,
-}
-
-impl Default for PortRange {
-    /// Below the ports that Linux gives to outgoing connections.
-    fn default() -> Self {
-        PortRange { first: 12000, last: 32767 }
-    }
-}
-
-impl PortRange {
-    pub fn contains(self, port: u16) -> bool {
-        (self.first..=self.last).contains(&port)
-    }
-
-    pub fn count(self) -> usize {
-        (self.first..=self.last).count()
-    }
-}
-
-impl FromStr for PortRange {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let parsed = text.split_once('-').and_then(|(a, b)| Some((a.parse().ok()?, b.parse().ok()?)));
-        match parsed {
-            Some((first, last)) if 0 < first && first <= last => Ok(PortRange { first, last }),
-            _ => Err("give the first and the last port, such as 12000-12999".into()),
-        }
-    }
-}
-
-impl fmt::Display for PortRange {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.first, self.last)
-    }
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Ports {
@@ -109,7 +67,7 @@ impl Ports {
             let pods = children(&home.hosts_dir()).flat_map(|host| HostDir(host).pods());
             let members = pods.filter_map(|pod| files::read_json::<MemberLaunch>(&pod.launch()).ok());
             let members = members.filter(|it| it.volume.starts_with(home.root()));
-            gateway::remembered_ports(home)
+            remembered_ports(home)
                 .into_iter()
                 .chain(members.map(|it| (it.address.port(), it.volume)))
                 .collect()

@@ -14,7 +14,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use crate::{files, off_thread};
+use crate::files;
+use crate::runtime::off_thread;
 
 const FORMAT: u32 = 1;
 const LOOK_EVERY: Duration = Duration::from_secs(1);

@@ -10,7 +10,8 @@ use ebb_api::{Client, ControllerList, Home, Login, validate_name};
 use ebb_tls::Keyring;
 use serde::{Deserialize, Serialize};
 
-use crate::{FORMAT, PortRange, files};
+use crate::format::FORMAT;
+use crate::{PortRange, files};
 
 const MOST_HOSTS_IN_A_ZONE: u32 = 1000;
 
@@ -75,7 +76,7 @@ impl Setup {
     pub fn read(home: &Home) -> Result<Option<Setup>> {
         let file = Setup::file(home);
         let setup: Option<Setup> = file.exists().then(|| files::read_json(&file)).transpose()?;
-        setup.iter().try_for_each(|setup| crate::check_format(setup.format, &file))?;
+        setup.iter().try_for_each(|setup| crate::format::check_format(setup.format, &file))?;
         Ok(setup)
     }
 

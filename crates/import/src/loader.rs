@@ -16,7 +16,7 @@ use crate::{Item, KEY_TOO_LONG, Value};
 const LANES: usize = 8;
 const BATCH_KEYS: usize = 1024;
 const BATCH_BYTES: usize = 1 << 20;
-/// With no key taken. It outlasts a deletion of every pod.
+/// How long an import may go without loading a key. That outlasts a deletion of every pod.
 const PATIENCE: Duration = Duration::from_secs(60);
 const MOST_NAMED: usize = 1000;
 

@@ -14,15 +14,10 @@ use ebb_host::{Setup, files};
 use ebb_tls::{Authority, Holder};
 use tokio::time::{sleep, timeout};
 
-use super::up::{Awaited, PATIENCE, POLL, take};
 use super::{Installation, UpOptions, UpReport};
+use crate::awaited::{Awaited, PATIENCE, POLL, take};
 
 const ELECTION: Duration = Duration::from_secs(2);
-
-pub(super) fn parse_count(text: &str) -> Result<usize, String> {
-    let count = text.trim().parse().ok().filter(|count| [1, 3, 5].contains(count));
-    count.ok_or_else(|| "write 1, 3 or 5; an even number survives no more failures than one fewer".into())
-}
 
 /// It can start without a word from the others. Lacking either file, it would start an installation of its own.
 fn is_prepared(home: &Home) -> bool {

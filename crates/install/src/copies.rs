@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Installation;
 use super::controllers::read_address;
-use super::up::{PATIENCE, POLL};
+use crate::awaited::{PATIENCE, POLL};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const MAY_BE_MISSING: &str = "whatever was written or asked for after the copy was made is missing from it";

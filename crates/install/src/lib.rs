@@ -3,11 +3,13 @@
 //! An [`Installation`] starts the controllers, the agents and the endpoint, and the agents start the rest. It keeps no
 //! list of them. It finds them by their command lines, so every command may be repeated after any crash.
 
+mod awaited;
 mod connect;
 mod controllers;
 mod copies;
 mod join;
 mod kubectl;
+mod options;
 mod recovery;
 mod up;
 
@@ -28,7 +30,7 @@ use rustix::process::geteuid;
 pub use self::connect::ConnectOptions;
 pub use self::join::JoinOptions;
 pub use self::kubectl::run_tunnel;
-pub use self::up::{UpOptions, UpReport};
+pub use options::{UpOptions, UpReport};
 
 /// What a reaper is told, if it is to remove the home too.
 const REMOVE_HOME: &[u8] = b"remove";

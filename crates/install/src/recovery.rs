@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Installation;
-use super::up::{Awaited, PATIENCE, POLL};
+use crate::awaited::{Awaited, PATIENCE, POLL};
 
 /// Long enough for an election among controllers that have just started, or for one on another machine to answer.
 const SEARCH: Duration = Duration::from_secs(3);

@@ -1,76 +1,23 @@
 //! `ebb up`: starts whatever is missing, and waits until it is ready.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::net::Ipv4Addr;
+use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use ebb_api::{Client, Filter, OPERATOR_POD, Objects, Watch};
 use ebb_host::host_dir::{HELD_DOWN, HostDir};
 use ebb_host::memory::Memory;
 use ebb_host::process::{Found, Process, Role};
-use ebb_host::{FORMAT, Layout, PortRange, Settings, Setup, files, gateway, limits};
+use ebb_host::{FORMAT, Layout, Settings, Setup, files, gateway, limits};
 use ebb_tls::Identity;
-use serde::Serialize;
 use tokio::time::sleep;
 
 use super::Installation;
-use super::controllers::{enlist, free_address, parse_count};
-use super::join::{parse_ip, route_to};
-
-pub(super) const PATIENCE: Duration = Duration::from_secs(60);
-pub(super) const POLL: Duration = Duration::from_millis(4);
-
-/// Each is remembered, so a later `ebb up` needs none of them.
-#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
-pub struct UpOptions {
-    /// Hosts in each zone, or `none`; adds to those the home has [default: a=3,b=3,c=3,d=3,e=3]
-    #[arg(long, value_name = "ZONE=COUNT,...")]
-    pub hosts: Option<Layout>,
-    /// Where the orchestrator listens, for agents on other machines [default: a free port on loopback]
-    #[arg(long, value_name = "IP:PORT")]
-    pub listen: Option<SocketAddr>,
-    /// The address that this machine's members, gateways and endpoints listen on [default: that of --listen]
-    #[arg(long, value_name = "ADDRESS", value_parser = parse_ip)]
-    pub advertise: Option<IpAddr>,
-    /// The ports that members, gateways and endpoints may take, one each [default: 12000-32767]
-    #[arg(long, value_name = "FIRST-LAST")]
-    pub ports: Option<PortRange>,
-    /// Replicate the orchestrator over 3 or 5 processes on this machine; never fewer than it has [default: 1]
-    #[arg(long, value_name = "COUNT", value_parser = parse_count)]
-    pub controllers: Option<usize>,
-    /// Make this machine one more controller of the installation at https://HOST:PORT
-    #[arg(long, value_name = "URL", requires = "token_file", conflicts_with = "controllers")]
-    pub join: Option<String>,
-    /// With --join, an admin's token file, such as `token` in that installation's home
-    #[arg(long, value_name = "FILE", requires = "join")]
-    pub token_file: Option<PathBuf>,
-    /// When most controllers are lost for good: go on from this one alone. Not remembered
-    #[arg(long)]
-    pub recover_controllers: bool,
-    /// Start a home whose files are a copy or a backup, without what was written since. Not remembered
-    #[arg(long)]
-    pub from_copy: bool,
-}
-
-impl UpOptions {
-    fn has_settings(&self) -> bool {
-        UpOptions { from_copy: false, ..self.clone() } != UpOptions::default()
-    }
-}
-
-#[derive(Clone, Debug, Default, Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct UpReport {
-    pub url: String,
-    /// This machine's hosts that are ready, and their zones.
-    pub hosts: usize,
-    pub zones: usize,
-    /// What was missing: `orchestrator`, and the names of hosts.
-    pub started: Vec<String>,
-    pub warnings: Vec<String>,
-}
+use super::controllers::{enlist, free_address};
+use super::join::route_to;
+use crate::awaited::{Awaited, PATIENCE, POLL, take};
+use crate::options::{UpOptions, UpReport};
 
 /// The home's setup once `options` are added to it.
 fn extend_setup(old: Option<&Setup>, options: &UpOptions) -> Result<Setup> {
@@ -93,33 +40,6 @@ fn extend_setup(old: Option<&Setup>, options: &UpOptions) -> Result<Setup> {
         controllers: options.controllers.max(old.map(|old| old.controllers)).unwrap_or(1),
         has_joined: old.map_or(options.join.is_some(), |old| old.has_joined),
     })
-}
-
-/// A process that `up` waits for.
-pub(super) struct Awaited {
-    pub name: String,
-    pub process: Process,
-    pub log: PathBuf,
-}
-
-impl Awaited {
-    pub fn check(&self, what: &str, deadline: Instant) -> Result<()> {
-        let trouble = match self.process.ends_within(Duration::ZERO) {
-            true => "stopped",
-            false if Instant::now() > deadline => "is not ready after a minute",
-            false => return Ok(()),
-        };
-        bail!("{what} {trouble}{}", last_words(&self.log));
-    }
-}
-
-fn last_words(log: &Path) -> String {
-    files::last_line(log).map(|line| format!("; {} ends with: {line}", log.display())).unwrap_or_default()
-}
-
-pub(super) fn take(running: &mut Vec<Found>, role: Role, path: &Path) -> Option<Process> {
-    let index = running.iter().position(|found| found.role == role && found.path == path)?;
-    Some(running.swap_remove(index).process)
 }
 
 impl Installation {
@@ -175,6 +95,7 @@ impl Installation {
             .any(|found| matches!(found.role, Role::Orchestrator | Role::Agent | Role::Member));
         let stamps = if is_cold {
             self.check_twin_is_stopped()?;
+            self.home.sync_found(None).map_err(limits::explain)?;
             self.check_stamps(options.from_copy)?
         } else {
             self.home_stamp()

@@ -14,9 +14,10 @@ use futures::FutureExt;
 use procfs::process::Process;
 use tokio::time::sleep;
 
+use crate::Figure;
 use crate::figure::median;
 use crate::memory_cap::Cap;
-use crate::{Figure, Run};
+use crate::run::Run;
 use ebb::demo::NAME;
 use ebb::lab::load::Load;
 use ebb::lab::{Lab, PATIENCE, timed};

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::task::spawn_blocking;
 
-use crate::{Figure, Run};
+use crate::Figure;
+use crate::run::Run;
 
 const WRITERS: usize = 8;
 const BYTES_BETWEEN_SYNCS: usize = 8 << 20;

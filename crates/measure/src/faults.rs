@@ -7,9 +7,10 @@ use ebb_api::{ClusterSpec, Status};
 use ebb_chaos::{Fault, Targets};
 use tokio::time::sleep;
 
+use crate::Figure;
 use crate::figure::median;
+use crate::run::Run;
 use crate::shrinks::{main_job_flags, options};
-use crate::{Figure, Run};
 use ebb::demo::NAME;
 use ebb::lab::load::Load;
 use ebb::lab::{Lab, leader, scale, timed};

@@ -11,6 +11,7 @@ mod memory_cap;
 mod operations;
 mod questions;
 mod rollout;
+mod run;
 mod scale;
 mod shrinks;
 mod traffic;
@@ -20,16 +21,16 @@ mod valkey;
 use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
 use serde::Serialize;
 
 use self::figure::Figure;
-use ebb::lab::{Lab, until_interrupted};
+use ebb::lab::until_interrupted;
 use ebb::output::{Format, note};
 use ebb::view::{indent, table};
+use run::Run;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -138,38 +139,7 @@ struct Outcome {
     error: Option<String>,
 }
 
-/// What the benchmarks of one run share.
-struct Run {
-    executable: PathBuf,
-    quick: bool,
-    parent: PathBuf,
-    cgroup: Option<PathBuf>,
-    depth_gb: u16,
-    clusters: Option<u8>,
-    out: Option<PathBuf>,
-    disk_mb_per_second: OnceCell<f64>,
-}
-
 impl Run {
-    fn lab(&self) -> Result<Lab> {
-        Lab::start(&self.executable, &self.parent, false)
-    }
-
-    fn sized<T>(&self, full: T, quick: T) -> T {
-        if self.quick { quick } else { full }
-    }
-
-    /// Their numbers have one width, so that they sort in order.
-    fn cluster_names(&self, quick: u8) -> Vec<String> {
-        (1..=self.clusters.unwrap_or(self.sized(40, quick)))
-            .map(|number| format!("fleet{number:03}"))
-            .collect()
-    }
-
-    fn seconds(&self, full: u64, quick: u64) -> Duration {
-        Duration::from_secs(self.sized(full, quick))
-    }
-
     async fn benchmark(&self, benchmark: Benchmark, name: &str) -> Result<Vec<Figure>> {
         match benchmark {
             Benchmark::Disk => disk::figures(self).await,

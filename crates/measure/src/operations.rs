@@ -3,10 +3,11 @@
 use anyhow::Result;
 use ebb_api::{ClusterSpec, Size};
 
+use crate::Figure;
 use crate::faults::loaded_cluster;
 use crate::figure::median;
 use crate::questions::ask;
-use crate::{Figure, Run};
+use crate::run::Run;
 use ebb::demo::NAME;
 use ebb::lab::{Lab, scale, timed};
 

@@ -13,9 +13,10 @@ use ebb_api::{
 use ebb_chaos::Fault;
 use futures::future::try_join_all;
 
+use crate::Figure;
+use crate::run::Run;
 use crate::scale::{await_fleet, check_fleet, create_fleet, idle, load_fleet, restart};
 use crate::shrinks::options;
-use crate::{Figure, Run};
 
 pub async fn rollout(run: &Run) -> Result<Vec<Figure>> {
     let job = options(run.sized(

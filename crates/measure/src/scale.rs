@@ -9,11 +9,12 @@ use ebb_check::{Counts, Workload};
 use futures::future::try_join_all;
 use jiff::Timestamp;
 
+use crate::Figure;
 use crate::figure::{median, slowest};
 use crate::operations::command_times;
+use crate::run::Run;
 use crate::shrinks::options;
 use crate::usage::{self, Usage};
-use crate::{Figure, Run};
 use ebb::demo::{NAME, Options, left_on_proof};
 use ebb::lab::load::Load;
 use ebb::lab::{Lab, PATIENCE, scale, timed};

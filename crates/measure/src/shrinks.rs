@@ -4,7 +4,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use super::questions::while_asking;
-use super::{Figure, Run, disk};
+use super::{Figure, disk};
+use crate::run::Run;
 use ebb::demo::{self, Report};
 use ebb::lab::Lab;
 use ebb::output::note;

@@ -7,7 +7,8 @@ use ebb_api::{ClusterSpec, Size};
 use ebb_check::{Endpoint, Latency, Pace, Report, Workload};
 use tokio::process::Command;
 
-use crate::{Figure, Run};
+use crate::Figure;
+use crate::run::Run;
 use ebb::demo::NAME;
 use ebb::lab::Lab;
 

@@ -15,8 +15,9 @@ use itertools::Itertools;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
+use crate::Figure;
+use crate::run::Run;
 use crate::usage::cpu_seconds;
-use crate::{Figure, Run};
 use ebb::demo::NAME;
 
 const PROCESSES: u32 = 15;

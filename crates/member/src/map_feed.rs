@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_gateway::server::view::{
-    CHECK_IN_EVERY, KeyCount, LONGEST_POLL, MemberView, News, Presence, Question, View, Welcome,
+    CHECK_IN_EVERY, KeyCount, LONGEST_POLL, MemberView, News, Presence, Question, ShardCount, View, Welcome,
 };
 use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::control::Report;
@@ -119,7 +119,7 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
                 member.map_feed.checked_in.notify_one();
                 let is_slow =
                     member.node.borrow().sidelined().is_some_and(|it| it.slowness.part == SlowPart::Answers);
-                writer.send(&Welcome { keys: led_keys(member), is_slow }).await?;
+                writer.send(&Welcome { is_slow }).await?;
             }
             Question::Keys => {
                 count_old_receipts(member).await;
@@ -149,19 +149,21 @@ fn view(member: &Member) -> Option<View> {
     })
 }
 
-fn led_keys(member: &Member) -> KeyCount {
+fn led_keys(member: &Member) -> Vec<ShardCount> {
     let (node, old_receipts) = (member.node.borrow(), member.map_feed.old_receipts.borrow());
     let led = node.store().shards().into_iter().filter(|&shard| node.is_serving(shard));
     let hidden = |shard| old_receipts.get(&shard).copied().unwrap_or(0);
     let count = |shard| {
         let usage = node.store().usage(shard);
-        KeyCount {
+        let (first_slot, last_slot) = node.routing().sharding().slots(shard).into_inner();
+        let count = KeyCount {
             keys: usage.keys.saturating_sub(hidden(shard).into()),
             expiring: usage.expiring_keys,
             bytes: usage.bytes,
-        }
+        };
+        ShardCount { first_slot, last_slot, count }
     };
-    led.map(count).sum()
+    led.map(count).collect()
 }
 
 /// Goes on from the last one found, so it usually takes one lookup for each shard.

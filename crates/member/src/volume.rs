@@ -1,5 +1,5 @@
-//! A member's hold on its volume: it finds out whether the data is a copy, keeps the [`Stamp`] in step with the log,
-//! and stops if another folder takes the volume's place, as when a disk is mounted over it.
+//! A member's hold on its volume: it syncs what it finds there, finds out whether that is a copy, keeps the [`Stamp`]
+//! in step with the log, and stops if another folder takes the volume's place, as when a disk is mounted over it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -7,12 +7,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ebb_files::Readers;
 use ebb_files::stamp::{Origin, Progress, Stamp};
-use ebb_protocol::launch::DATA;
+use ebb_protocol::launch::{DATA, MIRROR};
 use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore, Stamper};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{error, warn};
@@ -44,6 +45,8 @@ pub struct Volume {
     opened: File,
     stamp: Mutex<TimedStamp>,
     pub origin: Origin,
+    /// Of the files that were found. It runs while the log is read.
+    syncing: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Volume {
@@ -69,11 +72,15 @@ impl Volume {
             Origin::Copy => [Path::new("."), data].into_iter().try_for_each(ebb_storage::unshare)?,
         }
         let stamp = Mutex::new(TimedStamp { stamp, advanced: Instant::now() });
-        Ok(Volume { _lock: lock, data: path.join(DATA), opened, stamp, origin })
+        let sync = || ebb_files::sync_found(Path::new("."), |file| file.extension() == Some(MIRROR.as_ref()));
+        let syncing = Some(std::thread::Builder::new().name("ebb-sync".into()).spawn(sync)?);
+        Ok(Volume { _lock: lock, data: path.join(DATA), opened, stamp, origin, syncing })
     }
 
-    /// Goes on for as long as the process lives. The store is open, so a copy has its new disk id.
-    pub fn keep(self, store: &DiskStore) -> io::Result<()> {
+    /// Goes on for as long as the process lives. The store is open, so a copy has its new disk id. The member and its
+    /// coordinator may say nothing before this returns.
+    pub fn keep(mut self, store: &DiskStore) -> io::Result<()> {
+        self.syncing.take().map_or(Ok(()), |thread| thread.join().expect("syncing doesn't panic"))?;
         let progress = store.progress();
         let mounts = File::open("/proc/self/mountinfo")?;
         self.stop_if_replaced();

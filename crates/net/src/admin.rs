@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::error::NetError;
 use crate::leader::{Heard, LeaderLine, find_leader, listen};
 use crate::lineage::Highest;
 use crate::search::Whereabouts;
-use crate::{Channel, Endpoint, NetError, OPERATOR};
+use crate::{Channel, Endpoint, OPERATOR};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps a member that greets as the leader and then hangs up from being asked in a tight loop.

@@ -21,7 +21,7 @@ const RECHECK: Duration = Duration::from_millis(200);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cuts {
     pub format: u32,
-    pub cuts: Vec<Cut>,
+    pub cuts: Vec<Partition>,
     #[serde(default)]
     pub drags: BTreeMap<MemberId, Drag>,
 }
@@ -49,7 +49,7 @@ impl Drag {
 
 /// Nothing that one of `from` sends reaches one of `to`. [`OPERATOR`](crate::OPERATOR) may be in either.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cut {
+pub struct Partition {
     pub from: BTreeSet<MemberId>,
     pub to: BTreeSet<MemberId>,
 }
@@ -96,7 +96,7 @@ pub struct Gate {
 
 impl Gate {
     pub fn is_open(&self) -> bool {
-        let is_between = |cut: &Cut| cut.from.contains(&self.from) && cut.to.contains(&self.to);
+        let is_between = |cut: &Partition| cut.from.contains(&self.from) && cut.to.contains(&self.to);
         !self.consult(|file| file.cuts.iter().any(is_between))
     }
 

@@ -13,9 +13,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 
 use crate::cuts::CutsFile;
+use crate::error::NetError;
 use crate::hello::{Hello, Party};
 use crate::link::connect_locally;
-use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, NetError, Socket, Stream};
+use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, Socket, Stream};
 
 /// The first byte of a peer's connection, before TLS. No client begins with it.
 pub const MAGIC: u8 = 0xEB;

@@ -12,7 +12,7 @@ use crate::{Gate, NetError};
 /// can hold fits, since an earlier release wrote some of hundreds of megabytes.
 pub const MAX_FRAME_BYTES: usize = u32::MAX as usize - 1;
 
-const LENGTH_BYTES: usize = 4;
+pub const LENGTH_BYTES: usize = 4;
 const SMALLEST_READ: usize = 2 << 10;
 const LARGEST_READ: usize = 256 << 10;
 /// An emptied buffer larger than this is freed, so that idle connections stay small.

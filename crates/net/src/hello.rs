@@ -6,7 +6,8 @@ use ring::hmac;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{FrameError, NetError, Stream};
+use crate::error::NetError;
+use crate::{FrameError, Stream};
 
 const VERSION: u8 = 6;
 

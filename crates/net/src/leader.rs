@@ -8,14 +8,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::error::NetError;
 use crate::lineage::Highest;
+pub use crate::search::SUSPICION;
 use crate::search::{Contact, Search, Whereabouts};
-use crate::{Channel, Endpoint, FrameReader, FrameWriter, NetError, Stream};
+use crate::{Channel, Endpoint, FrameReader, FrameWriter, Stream};
 
 /// A leader is never quiet for longer toward a session, or toward a request that it is working on.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(250);
-/// After this much quiet, look for a newer leader while still listening to the old one.
-pub const SUSPICION: Duration = Duration::from_millis(700);
 /// A line on which nothing was said for this long may be dead without our knowing.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 

@@ -6,6 +6,7 @@
 pub mod admin;
 pub mod cuts;
 mod endpoint;
+mod error;
 pub mod frame;
 mod hello;
 mod keepalive;
@@ -21,6 +22,7 @@ mod unauthenticated;
 
 pub use cuts::Gate;
 pub use endpoint::{Endpoint, GATEWAY, MAGIC, OPERATOR};
+pub use error::NetError;
 pub use frame::{FrameError, FrameReader, FrameWriter};
 pub use hello::{Channel, Handshake};
 pub use keepalive::keep_alive;
@@ -29,26 +31,6 @@ pub use occupants::{Occupants, open_file_limit};
 pub use socket::{Socket, Stream, acknowledge_now};
 pub use stopwatch::Stopwatch;
 pub use unauthenticated::{Place, Unauthenticated};
-
-#[derive(Debug, thiserror::Error)]
-pub enum NetError {
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
-    #[error(transparent)]
-    Frame(#[from] FrameError),
-    #[error("the peer closed the connection")]
-    Closed,
-    #[error("the peer didn't answer in time")]
-    TimedOut,
-    #[error(
-        "the peer hung up in the handshake: it may be another member or version, or this host was forgotten"
-    )]
-    Declined,
-    #[error("handshake refused: {0}")]
-    Refused(&'static str),
-    #[error(transparent)]
-    Distrusted(#[from] ebb_tls::Refusal),
-}
 
 #[cfg(test)]
 ebb_pins::pin! {

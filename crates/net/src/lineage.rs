@@ -7,8 +7,9 @@ use ebb_protocol::{Lineage, MemberId};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::error::NetError;
 use crate::search::Contact;
-use crate::{Channel, Endpoint, NetError, Stream};
+use crate::{Channel, Endpoint, Stream};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 

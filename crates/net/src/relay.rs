@@ -9,7 +9,8 @@ use ebb_protocol::MemberId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 
 use crate::endpoint::in_time;
-use crate::{Channel, Endpoint, NetError, Socket, Stream};
+use crate::error::NetError;
+use crate::{Channel, Endpoint, Socket, Stream};
 
 /// A link to `target`, by way of the member `relay` at this address.
 pub async fn dial(

@@ -12,7 +12,8 @@ use ebb_protocol::launch::Directory;
 use ebb_protocol::{Lineage, MemberId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::leader::SUSPICION;
+/// After this much quiet, look for a newer leader while still listening to the old one.
+pub const SUSPICION: Duration = Duration::from_millis(700);
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const RETRY_PER_MEMBER: Duration = Duration::from_micros(100);

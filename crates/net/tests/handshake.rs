@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use ebb_net::cuts::{Cut, Cuts};
+use ebb_net::cuts::{Cuts, Partition};
 use ebb_net::{Channel, Endpoint, Handshake, MAGIC, NetError, Stream};
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use ebb_tls::{Authority, Keyring};
@@ -106,7 +106,8 @@ async fn a_cut_holds_one_direction_of_a_connection_until_it_heals() {
     let acceptor = endpoint(7, ACCEPTOR, "key").with_cuts_beside(&directory);
     let (mut far_reader, mut far_writer) = acceptor.framed(DIALLER, accepted.unwrap().1);
 
-    let cuts = Cuts { cuts: vec![Cut { from: [DIALLER].into(), to: [ACCEPTOR].into() }], ..Cuts::default() };
+    let cuts =
+        Cuts { cuts: vec![Partition { from: [DIALLER].into(), to: [ACCEPTOR].into() }], ..Cuts::default() };
     std::fs::write(Cuts::path_beside(&directory), serde_json::to_vec(&cuts).unwrap()).unwrap();
     while dialler.gate(ACCEPTOR).is_open() {
         tokio::time::sleep(Duration::from_millis(10)).await;

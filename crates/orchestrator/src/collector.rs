@@ -145,7 +145,7 @@ impl Collector {
             .collect()
     }
 
-    /// Of the same gateways.
+    /// The version of the cluster's users at each gateway that has reported lately.
     pub fn users_versions(&self, cluster: &str) -> Vec<(GatewayName, u64)> {
         let gateways = lock(&self.gateways);
         let heard = gateways.iter().filter(|(_, (at, _))| at.elapsed() < GATEWAY_SILENCE);

@@ -71,7 +71,7 @@ pub fn is_attended(objects: &Objects, pod: &Pod) -> bool {
     objects.hosts.get(&pod.host).is_some_and(|host| host.ready)
 }
 
-/// So that `db-2` comes before `db-10`.
+/// Sorts by members' numbers, so that `db-2` comes before `db-10`.
 pub fn in_member_order<T>(objects: &BTreeMap<String, T>) -> impl Iterator<Item = &T> {
     let mut named: Vec<_> = objects.iter().collect();
     named.sort_by_cached_key(|(name, _)| ebb_api::split_member_name(name));

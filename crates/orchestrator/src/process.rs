@@ -50,6 +50,7 @@ fn settings_from_environment() -> Result<Settings> {
 pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output = Result<()>> + use<>> {
     home.create().with_context(|| format!("cannot create {}", home.root().display()))?;
     let lock = lock(home).await?;
+    home.sync_found(Some(&home.orchestrator_dir()))?;
     ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
     let alone = (!is_replicated(home)).then(|| open_store(home)).transpose()?;
     let port = Port::bind(home)?;

@@ -16,7 +16,7 @@ use crate::{
 
 /// For keepers whose disks are slow, or that are about to be replaced.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// For keepers that don't report.
+/// How long a request waits for a keeper that doesn't report.
 const SILENCE: Duration = Duration::from_secs(3);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 

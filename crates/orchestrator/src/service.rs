@@ -176,7 +176,7 @@ impl Service {
         Ok(outcome)
     }
 
-    /// Those that answer in time.
+    /// Observes these clusters, and leaves out any that doesn't answer in time.
     pub async fn observe_all(&self, clusters: BTreeSet<String>, deadline: Instant) -> Observations {
         let observe = async |name: String| {
             let observation = timeout_at(deadline, self.observer.observe(&name)).await.ok()??;
@@ -496,7 +496,7 @@ impl Service {
     }
 }
 
-/// Those that have coordinators to tell.
+/// The command's clusters that have coordinators to tell.
 fn clusters_to_pause(objects: &Objects, command: &Command) -> BTreeSet<String> {
     let names = match command.inner() {
         Command::Pause { cluster, paused: true } => vec![cluster.clone()],

@@ -17,7 +17,7 @@ const FORMAT: u32 = 2;
 /// Enough for a whole fleet, since the kernel keeps no copy of what is written.
 const CACHE_BYTES: usize = 32 << 20;
 
-/// With less, it would only fail again.
+/// The free space that a full store waits for. With less, it would only fail again.
 const ROOM_TO_GO_ON: u64 = 1 << 20;
 
 /// redb's errors don't give the system's as their source.

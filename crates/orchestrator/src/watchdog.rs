@@ -15,7 +15,7 @@ use crate::service::Service;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// So that an operator whose machines are all overloaded gets the time that it needs.
 const MOST_DOUBLINGS: u32 = 4;
-/// Of the clusters that a report names.
+/// At most this many of the clusters that a report names are asked.
 const MOST_ASKED: usize = 4;
 /// The operator's next report waits for this, and a cluster that takes longer says nothing of the operator.
 const ANSWER_WITHIN: Duration = Duration::from_millis(900);

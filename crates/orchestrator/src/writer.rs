@@ -50,7 +50,7 @@ struct Job {
     answer: Answer,
 }
 
-struct Decision {
+struct Decided {
     entries: Vec<Entry>,
     /// Due once the entries, and all that were promised before, are on disk.
     reply: Option<(Answer, Result<(Reply, u64)>)>,
@@ -94,7 +94,7 @@ impl Writer {
 
 /// Nobody hears of a decision before it is stored, except those that promise nothing: a dry run, a tick, a ticket,
 /// which outlives no restart, and an agent's report, which it repeats when it joins a restarted orchestrator.
-fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: &mpsc::Sender<Decision>) {
+fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: &mpsc::Sender<Decided>) {
     let mut next_tick = Instant::now();
     loop {
         let decision = match queue.recv_timeout(next_tick.saturating_duration_since(Instant::now())) {
@@ -113,16 +113,16 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
                     Err(error) => (Err(error), Vec::new()),
                 };
                 if is_promise {
-                    Some(Decision { entries, reply: Some((answer, result)) })
+                    Some(Decided { entries, reply: Some((answer, result)) })
                 } else {
                     let _ = answer.send(result);
-                    (!entries.is_empty()).then_some(Decision { entries, reply: None })
+                    (!entries.is_empty()).then_some(Decided { entries, reply: None })
                 }
             }
         };
         let tick = (Instant::now() >= next_tick).then(|| {
             next_tick = Instant::now() + TICK;
-            Decision { entries: core.tick(clock.now()), reply: None }
+            Decided { entries: core.tick(clock.now()), reply: None }
         });
         if decision.into_iter().chain(tick).any(|decision| decisions.send(decision).is_err()) {
             return;
@@ -130,7 +130,7 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
     }
 }
 
-fn persist(save: &Save, feed: &Feed, decisions: &mpsc::Receiver<Decision>) -> anyhow::Result<()> {
+fn persist(save: &Save, feed: &Feed, decisions: &mpsc::Receiver<Decided>) -> anyhow::Result<()> {
     let (mut unsaved, mut save_by) = (BTreeMap::new(), Instant::now());
     while let Ok(first) = decisions.recv() {
         let (mut entries, mut replies, mut is_promised) = (Vec::new(), Vec::new(), false);
@@ -165,7 +165,7 @@ fn persist(save: &Save, feed: &Feed, decisions: &mpsc::Receiver<Decision>) -> an
 fn refuse_for_a_while(
     error: &anyhow::Error,
     waiting: impl Iterator<Item = Answer>,
-    decisions: &mpsc::Receiver<Decision>,
+    decisions: &mpsc::Receiver<Decided>,
 ) {
     let message = format!(
         "the orchestrator cannot write its store: {error:#}; check its disk, then run `ebb up` and see \

@@ -10,7 +10,7 @@ use ebb_protocol::{MemberId, ShardId};
 
 use crate::drain;
 use crate::names::name_members;
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 
 /// A member or an operator that is away for less may just be restarting.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use ebb_api::{Canary, Config, Kills, Suspicion};
 use ebb_protocol::MemberId;
 
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 
 /// This many kills in a row are no accident.
@@ -123,7 +123,7 @@ fn candidate(world: &World) -> Option<MemberId> {
     victims(world).into_iter().map(|(victim, _)| victim.id).find(|id| !uncured.contains(id))
 }
 
-/// Unless its present process has outlived them.
+/// The member's recent kills, unless its present process has outlived them.
 fn kills(world: &World, member: &Member) -> Option<Kills> {
     let status = &member.pod?.status;
     let since = world.since(status.last_exit.as_ref()?.at);

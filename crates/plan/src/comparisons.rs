@@ -7,7 +7,7 @@ use ebb_api::{ComparisonStatus, Harm, Mismatch};
 use ebb_protocol::admin::{Change, Observation};
 use jiff::Timestamp;
 
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::World;
 
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;

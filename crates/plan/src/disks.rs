@@ -11,7 +11,7 @@ use crate::capacity::{Forecast, Goal};
 use crate::membership::{Membership, hosts_in};
 use crate::removal::Seen;
 use crate::target::Target;
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 use crate::zones;
 

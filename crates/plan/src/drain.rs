@@ -9,9 +9,9 @@ use ebb_api::{Drain, Milestone, Operation};
 use ebb_protocol::admin::{Hindrance, Observation, Standing};
 use ebb_protocol::copy::USUAL_STREAMS;
 
+use crate::hindsight::Hindsight;
 use crate::membership::Membership;
 use crate::removal::Seen;
-use crate::status::Hindsight;
 use crate::world::{Member, World};
 
 /// What one receiver is taken to copy in a second, until a drain of the cluster has been measured.

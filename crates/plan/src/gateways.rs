@@ -5,7 +5,7 @@ use std::time::Duration;
 use ebb_api::Host;
 use ebb_api::words::list;
 
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::World;
 
 /// A gateway that began a seal, and has not finished after this long, may have lost its disk or its host.

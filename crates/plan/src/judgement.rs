@@ -17,9 +17,10 @@ use ebb_api::{Harm, Rollback, Safety, State, StepStage};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{COPIES, MemberId};
 
+use crate::hindsight::Hindsight;
 use crate::membership::Membership;
-use crate::status::Hindsight;
-use crate::waits::{self, Wait};
+use crate::wait::Wait;
+use crate::waits;
 use crate::world::World;
 use crate::{blockers, outage};
 

@@ -9,7 +9,7 @@ use ebb_protocol::lease::Weights;
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
 
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 
 /// Judges a snapshot in which hosts have just been put in maintenance. Nothing is rebuilt for them, so with all of

@@ -8,7 +8,7 @@ use ebb_protocol::MemberId;
 use ebb_protocol::admin::Abstention;
 
 use crate::blockers::revive;
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 
 /// The members that know no leader, each with why it can't vote for one, if it can't.
@@ -87,6 +87,11 @@ fn dead_end(world: &World, leaderless: &Leaderless) -> Option<String> {
         0 => !sought.is_empty() && !sought.iter().any(|id| may_vote(&id)),
         seats => voters.iter().filter(may_vote).count() < seats.div_ceil(2) || are_most_gone(world),
     };
+    let logs = voters.iter().filter(|id| !lost.contains(id) && !is_gone(world, id)).count();
+    let hope = match 2 * logs > voters.len() {
+        true => ", though they may go on by themselves in their first 20 s",
+        false => "",
+    };
     is_hopeless.then(|| match () {
         _ if 2 * lost.len() > voters.len() => {
             format!("most of its coordinators' logs are lost, old or damaged ({})", world.list(lost))
@@ -95,7 +100,7 @@ fn dead_end(world: &World, leaderless: &Leaderless) -> Option<String> {
             format!("too many of its coordinators ({}) are gone for good, or have lost their logs", world.list(voters))
         }
         _ => format!(
-            "after a reboot, too few of its coordinators ({}) have their logs to prove that none is out of date",
+            "after a reboot, too few of its coordinators ({}) have their logs to prove that none is out of date{hope}",
             world.list(voters)
         ),
     })

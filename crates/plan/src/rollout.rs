@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::RestartPhase::{HandingOff, Lingering, Starting};
-use ebb_api::{Cluster, ClusterSpec, Config, Pod, PodStatus, Restart, Write};
+use ebb_api::{ClusterSpec, Config, Pod, PodStatus, Restart, Write};
 use ebb_protocol::{COPIES, MemberId};
 
-use crate::step::Draft;
-use crate::world::{Member, SHORT_STALL, World, ids};
+use crate::draft::Draft;
+use crate::world::{Member, SHORT_STALL, World, config_at_origin, ids};
 use crate::{canary, gate};
 
 /// Lets clients follow the redirects to the new primaries before the old ones hang up.
@@ -75,12 +75,6 @@ fn roll_back(world: &World, draft: &mut Draft, config: Config, reason: String) {
     draft.writes.push(Write::RollBack { spec, layout, reason });
 }
 
-/// What the cluster ran before the change that is under way. Labels from earlier releases have only this.
-pub fn config_at_origin(cluster: &Cluster) -> Option<Config> {
-    let has_run = cluster.state.initialised && !cluster.state.presumed;
-    cluster.requests.origin.as_ref().filter(|_| has_run).map(|origin| origin.spec.config)
-}
-
 fn cannot_start(world: &World, member: &Member) -> bool {
     let keeps_failing = member.pod.is_some_and(|pod| pod.status.restarts >= FAILED_STARTS)
         && member.exit().is_some_and(|exit| exit.code.is_some_and(|code| code != 0));
@@ -119,7 +113,7 @@ fn was_just_restarted(world: &World, member: &Member) -> bool {
     batch.is_some_and(|batch| batch.phase == Starting && batch.members.contains(&member.id))
 }
 
-/// By its agent's word alone.
+/// Goes by the agent's word alone.
 fn is_in_a_crash_loop(world: &World, member: &Member) -> bool {
     member.pod.is_some_and(|pod| pod.status.crash_loop().is_some()) && has_just_ended(world, member)
 }

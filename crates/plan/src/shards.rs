@@ -8,7 +8,7 @@ use ebb_protocol::COPIES;
 use ebb_protocol::admin::{Change, Observation, default_shard_count};
 use ebb_protocol::sharding::Sharding;
 
-use crate::waits::Wait;
+use crate::wait::Wait;
 use crate::world::World;
 
 /// A split holds a shard's requests for one epoch change, so one step splits at most one shard in this many.
@@ -22,7 +22,7 @@ fn first_sharding(world: &World) -> Sharding {
     Sharding::even(world.cluster.layout.shards as usize)
 }
 
-/// As far as is known.
+/// The number of shards, as far as it is known.
 pub fn present(world: &World) -> usize {
     let total = world.observation.map_or(world.state.shards, |seen| seen.shards.total);
     first_sharding(world).with_count(total).count()

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::{Config, Operation, OperatorState, ProofSummary, Snapshot, Stage, Volume, Write};
+use ebb_api::{Operation, OperatorState, ProofSummary, Snapshot, Stage, Volume, Write};
 use ebb_protocol::admin::{Change, Hindrance, MemberSpec, MemberView, Observation, Policy, Proof, Standing};
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
 
+use crate::draft::{Draft, OPERATOR, Orders, Step};
 use crate::membership::{Cause, Membership};
 use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
@@ -19,37 +20,6 @@ use crate::{drain, gate, quorum, rests, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
-const OPERATOR: &str = "the operator";
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Step {
-    /// One transaction, on condition that the cluster has not changed.
-    Write(Vec<Write>),
-    /// Starts the coordinators on the seed, and if that works, writes that it did.
-    Bootstrap {
-        seed: MemberSpec,
-        /// Each of these must first say that it holds no coordinator's log.
-        if_blank: BTreeSet<MemberId>,
-        then: Vec<Write>,
-    },
-    Order(Orders),
-    /// Nothing can be done until something changes.
-    Wait,
-    /// Nothing needs doing.
-    Rest,
-}
-
-/// For the coordinators, in this order.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Orders {
-    pub changes: Vec<Change>,
-    /// To prove, and then record with [`record_verified`].
-    pub verify: BTreeSet<MemberId>,
-    /// To prove and retire. They have no volume, and so no place in the ledger.
-    pub retire: BTreeSet<MemberId>,
-    /// To take a ticket for, prove again and delete. Some may be tombstones whose proof has lapsed.
-    pub destroy: BTreeSet<MemberId>,
-}
 
 /// `lease` is the operator's lease number.
 pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: u64, now: Timestamp) -> Step {
@@ -98,30 +68,6 @@ pub fn urgent_policy(snapshot: &Snapshot, seen: &Observation, now: Timestamp) ->
 pub fn request_note(snapshot: &Snapshot, seen: &Observation) -> Option<Change> {
     let request = snapshot.cluster.requests.number();
     (request > seen.request).then_some(Change::NoteRequest(request))
-}
-
-/// Writes that are being gathered into one batch.
-pub struct Draft {
-    pub state: OperatorState,
-    pub writes: Vec<Write>,
-}
-
-impl Draft {
-    pub fn event(&mut self, reason: &str, message: String) {
-        self.writes.push(Write::Event { warning: false, reason: reason.into(), message });
-    }
-
-    pub fn restart_pod(&mut self, member: MemberId, config: Config) {
-        self.state.configs.insert(member, config);
-        self.writes.extend([Write::DeletePod { member }, Write::CreatePod { member, config }]);
-    }
-
-    fn finish(mut self, world: &World) -> Vec<Write> {
-        if self.state != *world.state {
-            self.writes.insert(0, Write::SetState(Box::new(self.state)));
-        }
-        self.writes
-    }
 }
 
 /// The seed is recorded before it is bootstrapped, so that no crash can lead to two of them.

@@ -2,53 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use ebb_api::Stage;
 use ebb_api::words::{bytes, count};
-use ebb_api::{Harm, Stage};
+use ebb_protocol::COPIES;
 use ebb_protocol::admin::{Observation, Standing};
-use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::membership::Membership;
+use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 use crate::{blockers, disks, quorum, rollout};
-
-pub struct Wait {
-    pub text: String,
-    pub members: BTreeSet<MemberId>,
-    pub shards: Vec<ShardId>,
-    /// A command that would help, if time alone may not.
-    pub help: Option<String>,
-    pub harm: Harm,
-}
-
-impl Wait {
-    pub fn on(text: impl Into<String>) -> Wait {
-        Wait {
-            text: text.into(),
-            members: BTreeSet::new(),
-            shards: Vec::new(),
-            help: None,
-            harm: Harm::Delay,
-        }
-    }
-
-    /// `None` if there are no members. `text` is given their names.
-    pub fn about(
-        world: &World,
-        members: BTreeSet<MemberId>,
-        text: impl FnOnce(String) -> String,
-    ) -> Option<Wait> {
-        (!members.is_empty())
-            .then(|| Wait { members: members.clone(), ..Wait::on(text(world.list(members))) })
-    }
-
-    pub fn helped_by(self, command: impl Into<String>) -> Wait {
-        Wait { help: Some(command.into()), ..self }
-    }
-
-    pub fn harming(self, harm: Harm) -> Wait {
-        Wait { harm, ..self }
-    }
-}
 
 /// What the spec asks for and the cluster doesn't have.
 pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {

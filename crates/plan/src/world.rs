@@ -199,7 +199,7 @@ pub fn assigned_config(snapshot: &Snapshot, member: MemberId) -> Config {
     let state = &snapshot.cluster.state;
     let running = || snapshot.pods.get(&member)?.config();
     let recorded = state.configs.get(&member).copied().or_else(running);
-    let settled = state.settled_config.or_else(|| crate::rollout::config_at_origin(&snapshot.cluster));
+    let settled = state.settled_config.or_else(|| config_at_origin(&snapshot.cluster));
     recorded.or(settled).unwrap_or(snapshot.cluster.spec.config)
 }
 
@@ -273,4 +273,10 @@ pub fn down_for(view: &MemberView) -> Duration {
 
 pub fn ids<'a, 'b: 'a>(members: impl IntoIterator<Item = &'a Member<'b>>) -> BTreeSet<MemberId> {
     members.into_iter().map(|member| member.id).collect()
+}
+
+/// What the cluster ran before the change that is under way. Labels from earlier releases have only this.
+pub fn config_at_origin(cluster: &Cluster) -> Option<Config> {
+    let has_run = cluster.state.initialised && !cluster.state.presumed;
+    cluster.requests.origin.as_ref().filter(|_| has_run).map(|origin| origin.spec.config)
 }

@@ -102,7 +102,7 @@ pub struct Heartbeat {
     pub sizes: Vec<ReplicaSize>,
     /// Entries that it knows to be committed, and that the session hasn't heard of.
     pub commits: Vec<(ShardId, EntryId)>,
-    /// As in the registration.
+    /// Means what it does in the registration.
     pub commits_lag: bool,
     /// The digest of the [weights](crate::lease::Weights) that it goes by.
     pub weights: u64,

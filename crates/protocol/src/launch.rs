@@ -13,6 +13,8 @@ pub const LAUNCH_FORMAT: u32 = 1;
 /// A volume's folders for its shards, and for its coordinator's log.
 pub const DATA: &str = "data";
 pub const COORDINATOR: &str = "coordinator";
+/// The extension of the log's second copies in [`DATA`], which are never synced.
+pub const MIRROR: &str = "mirror";
 
 /// While a volume has this file, its member may still be running on another machine, from the disk that this one was
 /// copied from. The host makes the file, and the member removes it.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EpochNumber, MemberId, ShardId};
 
-/// From when it was asked for.
+/// How long a lease lasts, from when it was asked for.
 pub const LEASE: Duration = Duration::from_secs(20);
 /// By then a lease has ended even on a clock that is an eighth slower.
 pub const LEASE_ENDS_WITHIN: Duration = Duration::from_secs(23);
@@ -82,7 +82,7 @@ impl Weights {
 pub struct Revoked {
     /// Every shard's epochs below this one.
     pub below: EpochNumber,
-    /// These shards' epochs up to these.
+    /// For each of these shards, every epoch up to this one is revoked.
     pub shards: BTreeMap<ShardId, EpochNumber>,
 }
 

@@ -28,7 +28,7 @@ pub fn count_of(number: u64) -> Count {
     number / ONE
 }
 
-/// Those that its epochs can have.
+/// The counts that this lineage's epochs can have.
 pub fn counts_in(lineage: Lineage) -> Range<Count> {
     count_of(lineage)..count_of(lineage) + LEAST_STEP
 }

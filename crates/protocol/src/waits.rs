@@ -86,7 +86,7 @@ impl Samples {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SlowPart {
     Disk,
-    /// Its network, or the process itself.
+    /// Its answers to other members: either its network is slow, or the process itself.
     Answers,
 }
 

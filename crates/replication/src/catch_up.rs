@@ -19,7 +19,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct Indexes {
     pub last: u64,
     pub committed: u64,
-    /// At the learner.
+    /// The last index that the learner has synced.
     pub synced: u64,
 }
 

@@ -55,19 +55,19 @@ pub(crate) struct ShardClock {
 
 /// The shard's clock as it was read for one request.
 #[derive(Clone, Copy)]
-pub(crate) struct Instant {
+pub(crate) struct RequestTime {
     time: Micros,
     confirmed: Micros,
     /// How far `time`, which never goes back, is ahead of the machines' count.
     lead: Bounds,
     offset_millis: i64,
-    /// Since when, and by how many milliseconds.
+    /// Since when the machines' time has jumped, and by how many milliseconds.
     jump: Option<(Micros, i64)>,
     /// Otherwise a later primary could make more of the last record, and so cut a deadline short.
     follows_from_record: bool,
 }
 
-impl Instant {
+impl RequestTime {
     pub fn confirmed_millis(self) -> u64 {
         self.confirmed as u64 / 1000
     }
@@ -99,7 +99,11 @@ impl ShardClock {
     }
 
     /// `None` until the other machines have said what their clocks show.
-    pub fn read<S: Store, R>(&mut self, local: &mut Local<S, R>, replicas: &[Replica]) -> Option<Instant> {
+    pub fn read<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        replicas: &[Replica],
+    ) -> Option<RequestTime> {
         let members = || replicas.iter().map(|replica| replica.member);
         let recorded = || self.record.iter().flat_map(|record| &record.uptimes).map(|then| then.member);
         ask_for_readings(local, members().chain(recorded()));
@@ -114,7 +118,7 @@ impl ShardClock {
         let own_unix = readings.of(local.me, now)?.unix.least;
         let unix = agreed(Some(own_unix), unix_times).unwrap_or(own_unix);
         let Some(record) = &self.record else {
-            return Some(Instant {
+            return Some(RequestTime {
                 time: unix.max(0),
                 confirmed: 0,
                 lead: Bounds::default(),
@@ -150,7 +154,7 @@ impl ShardClock {
         let is_in_doubt =
             elapsed.is_some() && skew_millis.abs() > LARGE_JUMP_MILLIS && time - since < JUMP_IS_DOUBTED_FOR;
         let correction = if is_in_doubt || skew_millis.abs() <= DRIFT_MILLIS { 0 } else { skew_millis };
-        Some(Instant {
+        Some(RequestTime {
             time,
             confirmed: record.confirmed.max(shown),
             lead: Bounds { least: lead_over(counted), most: lead_over(surely_counted) },
@@ -164,11 +168,11 @@ impl ShardClock {
     }
 
     /// Whether an entry that gives a key a deadline must follow a new record.
-    pub fn is_record_due(&self, instant: Instant) -> bool {
+    pub fn is_record_due(&self, instant: RequestTime) -> bool {
         self.is_older_than(BUSY_RECORD_GAP, instant)
     }
 
-    fn is_older_than(&self, gap: Micros, instant: Instant) -> bool {
+    fn is_older_than(&self, gap: Micros, instant: RequestTime) -> bool {
         !instant.follows_from_record || self.record.as_ref().is_none_or(|it| instant.time - it.time >= gap)
     }
 
@@ -177,7 +181,7 @@ impl ShardClock {
         &mut self,
         local: &Local<S, R>,
         (shard, replicas): (ShardId, &[Replica]),
-        instant: Instant,
+        instant: RequestTime,
     ) -> Effect {
         let time = instant.time.max(self.record.as_ref().map_or(0, |last| last.time + 1));
         let (oldest, is_first) =

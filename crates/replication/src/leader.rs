@@ -277,7 +277,7 @@ impl Leader {
         if local.value_bytes_read > BURST_BYTES
             || (request.operation.may_write() && self.overlay.is_stalled(local.now))
         {
-            local.reply(request.ticket, Outcome::TryAgain(BUSY));
+            local.reply(request.cookie, Outcome::TryAgain(BUSY));
             return None;
         }
         self.overlay.tokens.window = local.once_window;
@@ -297,7 +297,7 @@ impl Leader {
             reply => reply.ok(),
         };
         if let Some(reason) = view.lacks_the_time {
-            local.reply(request.ticket, Outcome::ClusterDown(reason));
+            local.reply(request.cookie, Outcome::ClusterDown(reason));
             return None;
         }
         if reply.is_none() && have_holes_lasted {
@@ -306,11 +306,11 @@ impl Leader {
             reply = request.operation.give_up(&mut view);
         }
         let Some(reply) = reply else {
-            local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
+            local.reply(request.cookie, Outcome::TryAgain(DAMAGED));
             return None;
         };
         if O::is_refusal(&reply) {
-            local.reply(request.ticket, Outcome::Done(reply));
+            local.reply(request.cookie, Outcome::Done(reply));
             return None;
         }
         let has_scanned = view.has_scanned;
@@ -335,8 +335,8 @@ impl Leader {
         local: &mut Local<S, O::Reply>,
         request: Request<O>,
     ) -> Deferred<O> {
-        let Request { ticket, operation, .. } = request;
-        Deferred { ticket, reads: self.read_ahead(local, &operation), operation }
+        let Request { cookie, operation, .. } = request;
+        Deferred { cookie, reads: self.read_ahead(local, &operation), operation }
     }
 
     /// All that an operation is likely to need from the disk, so that it can be read at once.
@@ -550,7 +550,9 @@ impl Leader {
 
     /// Those whom a commit or a confirming round waits for.
     fn voices(&self) -> impl Iterator<Item = &Progress> {
-        self.others.iter().filter(|other| !other.is_learner())
+        self.others.iter().filter(|other| {
+            !other.is_learner() && (Guard::EscortsTakePart.holds() || other.part != Part::Escort)
+        })
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, lost: Time) {

@@ -57,7 +57,7 @@ mod witnesses;
 pub use commits::{Commits, Unsaved};
 pub use copying::CopyRequest;
 pub use expiry::MachineClock;
-pub use local::{CopyStream, Output, Ticket};
+pub use local::{Cookie, CopyStream, Output};
 pub use message::Message;
 pub use node::{KEPT_OUTPUTS, Node};
 pub use progress::WINDOW;

@@ -27,13 +27,13 @@ use crate::split;
 use crate::stopwatch::Stopwatch;
 use crate::watches::Watches;
 
-/// The caller's name for a request.
-pub type Ticket = u64;
+/// A number that the caller gives each request, and gets back with its reply.
+pub type Cookie = u64;
 
 #[derive(Debug)]
 pub enum Output<Reply> {
     /// Exactly one for each request.
-    Reply(Ticket, Outcome<Reply>),
+    Reply(Cookie, Outcome<Reply>),
     Send(MemberId, Message),
     Report(Report),
     /// Fetch a shard's files, and pass the result, failure too, to [`crate::Node::copy_finished`].
@@ -173,8 +173,8 @@ impl<S: Store, Reply> Local<S, Reply> {
         self.outputs.push(Output::Report(Report::Shard { shard, epoch, news }));
     }
 
-    pub fn reply(&mut self, ticket: Ticket, outcome: Outcome<Reply>) {
-        self.outputs.push(Output::Reply(ticket, outcome));
+    pub fn reply(&mut self, cookie: Cookie, outcome: Outcome<Reply>) {
+        self.outputs.push(Output::Reply(cookie, outcome));
     }
 
     pub fn seal(&mut self, member: MemberId, term: Term, old_boot: Option<BootId>) {

@@ -67,7 +67,7 @@ pub(crate) struct Asking {
     last: Option<(Place, Time)>,
     /// Of the members that the record doesn't name.
     turn: usize,
-    /// Those that have answered with rows.
+    /// The members that have answered with rows.
     pub givers: BTreeSet<MemberId>,
 }
 

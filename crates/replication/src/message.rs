@@ -6,12 +6,11 @@ use ebb_protocol::map::Activation;
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::{Layer, Place, RowPage};
-use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
+use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::expiry::ClockMessage;
 use crate::lease::LeaseMessage;
-use crate::round_trips::Ping;
 
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
 pub const BATCH_BYTES: usize = 128 << 10;
@@ -243,4 +242,11 @@ impl Testimony {
     pub fn has_no_data(&self) -> bool {
         self.log.last() == Position::default()
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ping {
+    /// The process whose clock this is.
+    pub boot: BootId,
+    pub at: Time,
 }

@@ -22,7 +22,7 @@ use crate::commits::Commits;
 use crate::copying::CopyRequest;
 use crate::expiry::MachineClock;
 use crate::lease::{Lease, LeaseMessage};
-use crate::local::{Local, Output, Term, Ticket};
+use crate::local::{Cookie, Local, Output, Term};
 use crate::message::{Body, Message};
 use crate::receipts::Budget;
 use crate::requests::{Deferred, Request};
@@ -187,10 +187,10 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     /// Returns the bytes of values that it read at once, which stay in memory until it is answered.
-    pub fn request(&mut self, ticket: Ticket, operation: O) -> usize {
+    pub fn request(&mut self, cookie: Cookie, operation: O) -> usize {
         self.requests += 1;
         self.local.value_bytes_read = 0;
-        self.route(Request { ticket, sequence: self.requests, arrived: self.local.now, operation });
+        self.route(Request { cookie, sequence: self.requests, arrived: self.local.now, operation });
         self.local.waits.load.bytes += self.local.value_bytes_read as u64;
         self.local.value_bytes_read
     }
@@ -497,7 +497,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         if self.unrouted.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
             self.unrouted
                 .drain(..)
-                .for_each(|request| local.reply(request.ticket, Outcome::ClusterDown(NO_MAP)));
+                .for_each(|request| local.reply(request.cookie, Outcome::ClusterDown(NO_MAP)));
         }
         self.report_copies();
     }

@@ -19,7 +19,7 @@ use ebb_protocol::value::Value;
 use ebb_protocol::{ShardId, Time};
 
 use self::fences::Fences;
-use crate::expiry::{self, Instant, ShardClock};
+use crate::expiry::{self, RequestTime, ShardClock};
 use crate::local::Local;
 use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
@@ -44,7 +44,7 @@ pub(crate) struct Overlay {
 }
 
 impl Overlay {
-    /// For a primary that begins to serve.
+    /// The overlay with which a primary begins to serve.
     pub fn of_uncommitted(store: &mut impl Store, shard: ShardId, tokens: Tokens) -> Result<Self, ReadError> {
         let mut overlay =
             Self { tokens, clock: ShardClock::new(store.clock(shard).cloned()), ..Self::default() };
@@ -103,7 +103,7 @@ pub(crate) struct View<'a, S, R> {
     pub has_scanned: bool,
     /// Each key is looked up, but counts as absent, so that the operation goes on to its others. Nothing of it is kept.
     pub is_rehearsal: bool,
-    instant: Option<Instant>,
+    instant: Option<RequestTime>,
     needs_record: bool,
     has_met_fence: bool,
     /// Why the operation failed, if that was for want of the time, and not for damage.
@@ -258,7 +258,7 @@ impl<S: Store, R> Keys for View<'_, S, R> {
 
     fn now(&mut self) -> Result<Now, ReadError> {
         self.instant = self.instant.or_else(|| self.overlay.clock.read(self.local, &self.epoch.replicas));
-        self.instant.map(Instant::now).ok_or_else(|| self.fail(NO_CLOCKS))
+        self.instant.map(RequestTime::now).ok_or_else(|| self.fail(NO_CLOCKS))
     }
 
     fn watch(&mut self, key: &[u8]) -> u64 {

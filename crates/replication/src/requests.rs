@@ -9,13 +9,13 @@ use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::{PendingRead, Store};
 use ebb_protocol::{EpochNumber, ShardId, Time};
 
-use crate::local::{Local, Ticket};
+use crate::local::{Cookie, Local};
 use crate::timing;
 
 pub(crate) const NOT_CONFIRMED: &str = "the shard's replicas did not confirm the read in time";
 
 pub(crate) struct Request<O> {
-    pub ticket: Ticket,
+    pub cookie: Cookie,
     /// Arrival order on this member.
     pub sequence: u64,
     pub arrived: Time,
@@ -25,7 +25,7 @@ pub(crate) struct Request<O> {
 /// A request that is handed back unanswered, because it needs the disk, or follows one on its slot that does. It is to be
 /// made again once the reads are done, and they are to be held until then.
 pub struct Deferred<O> {
-    pub ticket: Ticket,
+    pub cookie: Cookie,
     pub operation: O,
     pub reads: Vec<PendingRead>,
 }
@@ -50,7 +50,7 @@ impl<O: Operation> Waiter<O> {
     }
 
     fn finish<S: Store>(self, local: &mut Local<S, O::Reply>) {
-        local.reply(self.request.ticket, Outcome::Done(self.reply));
+        local.reply(self.request.cookie, Outcome::Done(self.reply));
     }
 }
 
@@ -94,7 +94,7 @@ impl<O: Operation> Waiters<O> {
     pub fn give_up_scans<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
         for waiters in [&mut self.writes, &mut self.reads] {
             for scan in take_from(waiters, |waiter| waiter.has_scanned) {
-                local.reply(scan.request.ticket, Self::unanswerable(&scan));
+                local.reply(scan.request.cookie, Self::unanswerable(&scan));
             }
         }
     }
@@ -150,7 +150,7 @@ impl<O: Operation> Waiters<O> {
             if has_all_copies {
                 waiter.finish(local);
             } else {
-                local.reply(waiter.request.ticket, Self::unanswerable(&waiter));
+                local.reply(waiter.request.cookie, Self::unanswerable(&waiter));
             }
         }
         discarded.into_iter().map(|waiter| waiter.request).collect()
@@ -165,7 +165,7 @@ impl<O: Operation> Waiters<O> {
 
     fn give_up<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
         for waiter in self.writes.drain(..).chain(self.reads.drain(..)) {
-            local.reply(waiter.request.ticket, Self::unanswerable(&waiter));
+            local.reply(waiter.request.cookie, Self::unanswerable(&waiter));
         }
     }
 

@@ -8,23 +8,15 @@ use std::time::Duration;
 
 use ebb_protocol::control::{OVERDUE, Report};
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, COPIES, MemberId, Time};
-use serde::{Deserialize, Serialize};
+use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::local::{Local, Output};
-use crate::message::{Body, Message};
+use crate::message::{Body, Message, Ping};
 use crate::timing;
 
 const LONG_WAIT: Duration = Duration::from_millis(100);
 /// After the last long wait.
 const PING_FOR: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Ping {
-    /// The process whose clock this is.
-    boot: BootId,
-    at: Time,
-}
 
 #[derive(Default)]
 pub(crate) struct RoundTrips {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::control::ShardNews;
+use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{LogShape, Position};
@@ -65,7 +65,7 @@ pub(crate) struct Shard<O: Operation> {
     waiters: Waiters<O>,
     /// For the node to hand back.
     pub deferred: Vec<Deferred<O>>,
-    /// They wait for the disk.
+    /// Questions whose answers wait for the disk.
     unanswered: Vec<(MemberId, Term, Ask)>,
     reported: Vec<(Term, ShardNews)>,
     reported_at: Time,
@@ -564,7 +564,7 @@ impl<O: Operation> Shard<O> {
             for _ in 0..runnable.unwrap_or(self.held.len()) {
                 let request = self.held.pop_front().expect("they were counted");
                 if is_refused(&request) {
-                    local.reply(request.ticket, Outcome::ClusterDown(TOO_FEW_ZONES));
+                    local.reply(request.cookie, Outcome::ClusterDown(TOO_FEW_ZONES));
                 } else if let Some(waiting) = leader.run(
                     local,
                     &mut self.waiters,
@@ -584,7 +584,7 @@ impl<O: Operation> Shard<O> {
             primary.and_then(|primary| primary.address).filter(|_| !will_lead && self.waiters.is_empty())
         {
             for request in self.held.drain(..) {
-                local.reply(request.ticket, Outcome::Moved { slot: request.operation.slot(), to });
+                local.reply(request.cookie, Outcome::Moved { slot: request.operation.slot(), to });
             }
         }
     }
@@ -647,7 +647,7 @@ impl<O: Operation> Shard<O> {
         if self.held.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
             let why = if self.is_serving() && !local.lease.holds(local.now) { NO_LEASE } else { NO_PRIMARY };
             for request in self.held.drain(..) {
-                local.reply(request.ticket, Outcome::ClusterDown(why));
+                local.reply(request.cookie, Outcome::ClusterDown(why));
             }
         }
         if local.since(self.reported_at) > timing::RESEND {
@@ -669,6 +669,10 @@ impl<O: Operation> Shard<O> {
         self.was_damaged |= news
             .iter()
             .any(|(_, it)| matches!(it, ShardNews::Damaged | ShardNews::HasHoles | ShardNews::Unreadable));
+        // The members that noted the lag may all be replaced while the shard waits.
+        local.commits.suspects_lag |= Guard::WaitingShardsKeepTheDoubt.holds()
+            && news.iter().any(|(_, it)| matches!(it, ShardNews::Stuck(Obstacle::NoWitness { .. })))
+            && local.commits.may_lag.contains(&self.id);
         self.reported = news;
     }
 

@@ -34,7 +34,7 @@ pub(crate) struct Context {
     pub best_log: Position,
     /// The old epoch's latest entry that is known to be committed.
     pub committed: Option<Position>,
-    /// That may be of any age.
+    /// `committed` may be of any age.
     pub commits_lag: bool,
 }
 

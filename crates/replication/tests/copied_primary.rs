@@ -12,9 +12,9 @@ use support::{Cluster, Op, SHARD};
 fn write_at_both(cluster: &mut Cluster) -> bool {
     assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(1)));
     cluster.swap_process(1, &mut Cluster::new());
-    let tickets = [Op::Bulk(1), Op::Bulk(2), Op::Read].map(|op| cluster.send(1, op));
+    let cookies = [Op::Bulk(1), Op::Bulk(2), Op::Read].map(|op| cluster.send(1, op));
     cluster.wait_seconds(2);
-    tickets.iter().any(|ticket| matches!(cluster.reply(*ticket), Some(Outcome::Done(_))))
+    cookies.iter().any(|cookie| matches!(cluster.reply(*cookie), Some(Outcome::Done(_))))
 }
 
 #[test]
@@ -62,16 +62,16 @@ fn diverge_unseen(cluster: &mut Cluster) -> u64 {
     assert_eq!(cluster.ask(1, Op::Increment), Some(Outcome::Done(1)));
     cluster.swap_process(1, &mut Cluster::new());
     cluster.cut_links.extend([(1, 2), (1, 3)]);
-    let ticket = cluster.send(1, Op::Bulk(1));
+    let cookie = cluster.send(1, Op::Bulk(1));
     cluster.cut_links.clear();
-    ticket
+    cookie
 }
 
 #[test]
 fn a_copy_that_nobody_saw_diverge_is_found_out_at_the_next_epoch() {
     for first in [[1, 2, 3], [2, 1, 3], [2, 3, 4], [1, 4, 5]] {
         let mut cluster = Cluster::new();
-        let ticket = diverge_unseen(&mut cluster);
+        let cookie = diverge_unseen(&mut cluster);
         cluster.restart_process(3);
         for members in [first, [2, 1, 3], [1, 2, 3]] {
             if cluster.change_epoch(&members) {
@@ -83,7 +83,7 @@ fn a_copy_that_nobody_saw_diverge_is_found_out_at_the_next_epoch() {
             }
         }
         assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
-        assert!(!matches!(cluster.reply(ticket), Some(Outcome::Done(_))), "{first:?}");
+        assert!(!matches!(cluster.reply(cookie), Some(Outcome::Done(_))), "{first:?}");
     }
 }
 
@@ -111,7 +111,7 @@ fn it_takes_a_copy_if_the_followers_have_trimmed_the_entry() {
     }
     cluster.swap_process(1, &mut Cluster::new());
     cluster.cut_links.extend([(1, 2), (1, 3)]);
-    let ticket = cluster.send(1, Op::Bulk(1));
+    let cookie = cluster.send(1, Op::Bulk(1));
     cluster.cut_links.clear();
     assert!(!cluster.change_epoch(&[1, 2, 3]) && !cluster.change_epoch(&[2, 1, 3]));
     assert!(cluster.change_epoch(&[2, 3, 4]));
@@ -119,7 +119,7 @@ fn it_takes_a_copy_if_the_followers_have_trimmed_the_entry() {
     cluster.wait_seconds(2);
     assert!(cluster.change_epoch(&[1, 2, 3]));
     assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(1)));
-    assert_eq!(cluster.reply(ticket), Some(Outcome::Uncertain));
+    assert_eq!(cluster.reply(cookie), Some(Outcome::Uncertain));
 }
 
 #[test]
@@ -176,10 +176,10 @@ fn it_is_found_out_by_a_stand_in_whose_log_is_all_in_files() {
     cluster.store(4).spill_committed_entries();
     cluster.swap_process(1, &mut copy);
     cluster.cut_links.extend([(1, 2), (1, 4)]);
-    let ticket = cluster.send(1, Op::Bulk(1));
+    let cookie = cluster.send(1, Op::Bulk(1));
     cluster.cut_links.clear();
     cluster.cut_off.insert(2);
     assert!(cluster.change_epoch(&[1, 4, 5]));
     assert_eq!(cluster.ask(1, Op::Read), Some(Outcome::Done(2)), "the increment is lost");
-    assert!(!matches!(cluster.reply(ticket), Some(Outcome::Done(_))));
+    assert!(!matches!(cluster.reply(cookie), Some(Outcome::Done(_))));
 }

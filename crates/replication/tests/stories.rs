@@ -555,11 +555,11 @@ fn a_seal_that_overtakes_the_news_of_a_split_need_not_be_sent_again() {
 fn a_scan_that_is_open_at_a_split_is_not_answered_on_the_word_of_one_half() {
     let mut cluster = Cluster::new();
     cluster.hung_disks.insert(3);
-    let tickets = [Increment, Scan, Increment].map(|op| cluster.send(1, op));
+    let cookies = [Increment, Scan, Increment].map(|op| cluster.send(1, op));
     cluster.hung_disks.clear();
     cluster.split(&[1, 2, 3]);
     assert!(cluster.activate());
-    let replies = tickets.map(|ticket| cluster.reply(ticket));
+    let replies = cookies.map(|cookie| cluster.reply(cookie));
     assert!(matches!(replies, [Some(Done(1)), Some(TryAgain(_)), Some(Done(2))]), "{replies:?}");
 }
 

@@ -103,6 +103,7 @@ impl Join {
             }
             Kind::Values(parts) => {
                 let mut joined = BytesMut::from(format!("*{}\r\n", parts.len()).as_bytes());
+                joined.reserve(self.bytes);
                 for &part in parts {
                     let line = take_line(&mut replies[part]);
                     let rest = usize::try_from(number(&line)).map_or(0, |length| length + 2);

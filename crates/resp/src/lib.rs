@@ -41,7 +41,7 @@ pub use parser::Skimmer;
 pub use readiness::Readiness;
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
-pub use session::{Session, Step};
+pub use session::{Role, Session, Step};
 pub use topology::{SlotRange, Topology};
 
 /// What a session needs to know about the server that it runs in.

@@ -34,6 +34,12 @@ pub enum Step {
     Close(Bytes),
 }
 
+/// What a client takes the node for, as it says with `READONLY` and `READWRITE`.
+pub enum Role {
+    Replica,
+    Primary,
+}
+
 /// A gateway passes it to its successor, so its fields' names and meanings are part of the format.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -53,7 +59,11 @@ pub struct Session {
     has_asked_for_notices: bool,
     has_no_timeout: bool,
     logs_in_in_lower_case: bool,
+    /// It sent a bare `info` right after it had logged in.
+    checks_readiness: bool,
     has_run_a_request: bool,
+    #[serde(skip)]
+    role_change: Option<Role>,
     #[serde(skip)]
     last_command: Option<&'static str>,
 }
@@ -93,6 +103,10 @@ impl Session {
         self.has_no_timeout
     }
 
+    pub fn take_role_change(&mut self) -> Option<Role> {
+        self.role_change.take()
+    }
+
     pub fn speaks_resp3(&self) -> bool {
         self.protocol == Protocol::Resp3
     }
@@ -100,6 +114,13 @@ impl Session {
     /// Whether it wrote `auth` or `hello` so, as ioredis does.
     pub fn logs_in_in_lower_case(&self) -> bool {
         self.logs_in_in_lower_case
+    }
+
+    /// One that gives no name is known by its greeting, or by what it calls the connections on which it loads maps.
+    pub fn seems_to_be_ioredis(&self) -> bool {
+        let library = self.library().filter(|name| !name.is_empty());
+        library.or(self.name()).is_some_and(|name| name.starts_with(b"ioredis"))
+            || library.is_none() && !self.is_proxied && self.logs_in_in_lower_case && self.checks_readiness
     }
 
     /// Whether it is in the middle of neither a request nor a transaction.
@@ -201,7 +222,9 @@ impl Session {
         let size = Size::of(&arguments);
         let name = arguments.remove(0);
         let spec = table::look_up(&name, &arguments)?;
-        self.last_command = Some(spec.name);
+        let previous = self.last_command.replace(spec.name);
+        self.checks_readiness |=
+            arguments.is_empty() && name == "info" && matches!(previous, Some("auth" | "hello"));
         if let Some(login) = &self.login {
             let users = server.users();
             if std::mem::replace(&mut self.users_version, users.version) < users.version
@@ -229,6 +252,10 @@ impl Session {
             transaction.cover(spec.name, &arguments);
         }
         let call = match spec.kind {
+            Kind::Query(Query::Nothing) if matches!(spec.name, "readonly" | "readwrite") => {
+                self.role_change = Some(if spec.name == "readonly" { Role::Replica } else { Role::Primary });
+                Command::Answered(OK.to_bytes(self.protocol)).into()
+            }
             Kind::Data(data) => Command::parse(data, arguments)?.into(),
             Kind::Once => self.once(arguments)?,
             Kind::Unwatch => {

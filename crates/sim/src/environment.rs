@@ -90,7 +90,7 @@ fn bit(member: MemberId) -> u128 {
 
 /// Nothing passes from one side to the other, unless both sides hold both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cut {
+pub struct Partition {
     pub from: Side,
     pub to: Side,
     /// Messages arrive once it heals, as on a TCP connection that survived. Otherwise they are lost.
@@ -126,7 +126,7 @@ pub struct Environment {
     events: Vec<Option<Event>>,
     vacant: Vec<usize>,
     last_id: u64,
-    cuts: Vec<Cut>,
+    cuts: Vec<Partition>,
     held: Vec<Parcel>,
     last_arrivals: BTreeMap<Stream, Time>,
 }
@@ -264,8 +264,8 @@ impl Environment {
         }
     }
 
-    fn cut_between(&self, from: Site, to: Site) -> Option<Cut> {
-        let parts = |cut: &Cut, from, to| self.is_on(cut.from, from) && self.is_on(cut.to, to);
+    fn cut_between(&self, from: Site, to: Site) -> Option<Partition> {
+        let parts = |cut: &Partition, from, to| self.is_on(cut.from, from) && self.is_on(cut.to, to);
         self.cuts.iter().copied().find(|cut| parts(cut, from, to) && !parts(cut, to, from))
     }
 
@@ -277,11 +277,11 @@ impl Environment {
         self.reaches(one, other) && self.reaches(other, one)
     }
 
-    pub fn cut(&mut self, cut: Cut) {
+    pub fn cut(&mut self, cut: Partition) {
         self.cuts.push(cut);
     }
 
-    pub fn heal(&mut self, healed: Cut) {
+    pub fn heal(&mut self, healed: Partition) {
         self.cuts.retain(|cut| *cut != healed);
         std::mem::take(&mut self.held).into_iter().for_each(|parcel| self.carry(parcel));
     }

@@ -9,9 +9,9 @@ use crate::faults::{DiskFault, Fault, GatewayFault, Reach, Scheme, SplitFault, U
 use crate::scenario::{Plot, Scenario};
 use crate::{Broken, Summary, fleet, salvage};
 
-/// These take faults that random runs would hardly ever line up. The tests of `replication`, `director` and `orchestrator` do,
+/// These take faults that random runs would hardly ever line up. Their own crates' tests and the director's model do,
 /// with each guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 17] = [
+pub const STAGED_ELSEWHERE: [Guard; 19] = [
     Guard::ProposalsMayHaveServed,
     Guard::ShortEpochsAreNoted,
     Guard::NewMembersAreNoted,
@@ -26,6 +26,8 @@ pub const STAGED_ELSEWHERE: [Guard; 17] = [
     Guard::WitnessesReachKnownCommit,
     Guard::LearnerAwaitsReplicas,
     Guard::LaggingRecordNeedsThree,
+    Guard::WaitingShardsKeepTheDoubt,
+    Guard::LineagesAreClaimed,
     Guard::UnrecordedCommitsAreKnown,
     Guard::MostMembersAreHeard,
     Guard::ChecksumsAgree,
@@ -61,7 +63,15 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         Guard::SealAtPipelinesEnd
         | Guard::RedirectAfterAllSeals
         | Guard::SuccessorWaits
-        | Guard::OnlyPilotsAreRedirected => {
+        | Guard::OnlyPilotsAreRedirected
+        | Guard::PilotsHaveTheirOwnPort
+        | Guard::EqualPilotsTakeTurns
+        | Guard::StopoverCarriesOnePilot
+        | Guard::StopoverEndsWithAMap
+        | Guard::MainPortWaits
+        | Guard::SecondStopIsRefused
+        | Guard::LatePilotsAreRefused
+        | Guard::LeftWatchesAreReported => {
             return crate::connections::run(seed);
         }
         Guard::LaterRequestWins
@@ -162,7 +172,15 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::SealAtPipelinesEnd
         | Guard::RedirectAfterAllSeals
         | Guard::SuccessorWaits
-        | Guard::OnlyPilotsAreRedirected => {
+        | Guard::OnlyPilotsAreRedirected
+        | Guard::PilotsHaveTheirOwnPort
+        | Guard::EqualPilotsTakeTurns
+        | Guard::StopoverCarriesOnePilot
+        | Guard::StopoverEndsWithAMap
+        | Guard::MainPortWaits
+        | Guard::SecondStopIsRefused
+        | Guard::LatePilotsAreRefused
+        | Guard::LeftWatchesAreReported => {
             unreachable!("connections run alone")
         }
         Guard::RedirectFence => vec![Fault::Gateway(GatewayFault::Flapping)],
@@ -177,6 +195,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::ActivationBeforeServing
         | Guard::FilesMeetLog
         | Guard::AllThreeCopies
+        | Guard::EscortsTakePart
         | Guard::SyncBeforeAck => {
             vec![Fault::Crash(Reach::Member), Fault::Partition(Reach::Member)]
         }
@@ -247,6 +266,8 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::EveryReplicaVouches
         | Guard::VouchersHaveStayed
         | Guard::LaggingRecordNeedsThree
+        | Guard::WaitingShardsKeepTheDoubt
+        | Guard::LineagesAreClaimed
         | Guard::UnrecordedCommitsAreKnown
         | Guard::MostMembersAreHeard
         | Guard::ChecksumsAgree => unreachable!("they are staged elsewhere"),

@@ -11,7 +11,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{Lineage, MemberId, Time};
 use tracing::info;
 
-use crate::environment::{Cut, HostId, Side, millis};
+use crate::environment::{HostId, Partition, Side, millis};
 use crate::faults::Fault;
 use crate::member::End;
 use crate::operator::Caller;
@@ -48,7 +48,7 @@ struct OldQuorum {
     restarts: u32,
     stage: Stage,
     due: Time,
-    cuts: Vec<Cut>,
+    cuts: Vec<Partition>,
     hosts: BTreeSet<HostId>,
     /// Of the latest restart.
     lineage: Lineage,
@@ -127,7 +127,7 @@ impl OldQuorum {
     fn cut_off(&mut self, world: &mut World, members: &[MemberId]) {
         let side = Side::of(members);
         for (from, to) in [(side, Side::Everyone), (Side::Everyone, side)] {
-            let cut = Cut { from, to, holds: false };
+            let cut = Partition { from, to, holds: false };
             world.env.cut(cut);
             self.cuts.push(cut);
         }

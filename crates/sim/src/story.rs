@@ -9,7 +9,7 @@ use ebb_coordinator::quorum::{Coordinator, Integrity, NodeId, member_of};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::{MemberId, ShardId, Time};
-use ebb_replication::Ticket;
+use ebb_replication::Cookie;
 use tracing::info;
 
 use crate::clients::Kind;
@@ -55,7 +55,7 @@ pub struct Story {
     pub retired_in: BTreeSet<Zone>,
     pub had_no_log: bool,
     pub person: Person,
-    last_writes: BTreeMap<Bytes, Ticket>,
+    last_writes: BTreeMap<Bytes, Cookie>,
     steady_since: Time,
     /// `None` unless they are being counted.
     effects: Option<Vec<Effect>>,
@@ -387,13 +387,13 @@ impl World {
                 .story
                 .last_writes
                 .get(&key)
-                .is_some_and(|ticket| self.checks.history.is_finished(*ticket))
+                .is_some_and(|cookie| self.checks.history.is_finished(*cookie))
             {
                 self.story.steady_since = now;
                 if let Some(primary) = self.env.pick(self.would_serve(shard)).filter(|_| is_quiet) {
                     let kind = if self.env.chance(0.5) { Kind::Write } else { Kind::Delete };
-                    let ticket = self.send_request(primary, (shard, key.clone()), kind);
-                    self.story.last_writes.insert(key, ticket);
+                    let cookie = self.send_request(primary, (shard, key.clone()), kind);
+                    self.story.last_writes.insert(key, cookie);
                 }
             }
         }

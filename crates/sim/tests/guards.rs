@@ -12,8 +12,9 @@ const SHARED_SEEDS: usize = 16;
 #[test]
 fn the_loss_of_any_guard_is_noticed() {
     let wanted = std::env::var("EBB_GUARDS").unwrap_or_default();
-    let is_wanted =
-        |guard: &Guard| format!("{guard:?}").contains(&wanted) && !STAGED_ELSEWHERE.contains(guard);
+    let is_wanted = |guard: &Guard| {
+        wanted.split(',').any(|part| format!("{guard:?}").contains(part)) && !STAGED_ELSEWHERE.contains(guard)
+    };
     let unnoticed: Vec<_> = Guard::ALL
         .into_par_iter()
         .with_max_len(1)

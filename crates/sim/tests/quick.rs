@@ -56,15 +56,47 @@ fn the_quorum_is_not_restarted_just_after_its_third_voter_has_returned() {
 }
 
 #[test]
-#[ignore = "an open bug: journal/bugs/gaps-in-the-unaided-restart.md"]
 fn a_host_that_dies_as_a_shrink_to_three_members_ends_is_replaced() {
     assert_eq!(ebb_sim::run(7109376).err(), None);
 }
 
 #[test]
-#[ignore = "an open bug: docs/known-issues.md"]
-fn a_shard_goes_on_after_emptied_disks_and_paused_zones() {
+fn destroyed_members_that_a_recovered_map_names_as_noters_pass_their_proof() {
+    assert_eq!(ebb_sim::run(8001132).err(), None);
+}
+
+#[test]
+fn a_recovered_shard_with_no_room_for_its_third_replica_says_so() {
+    assert_eq!(ebb_sim::both_sides(8000180).err(), None);
+}
+
+#[test]
+fn a_doubt_outlasts_the_only_member_that_noted_it() {
     assert_eq!(ebb_sim::run(7235290).err(), None);
+}
+
+#[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn a_shard_is_mended_from_a_verified_leaver_whose_pod_was_deleted() {
+    assert_eq!(ebb_sim::run(9020712).err(), None);
+}
+
+#[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn a_copy_soon_gives_up_on_a_source_that_has_left_the_shard() {
+    assert_eq!(ebb_sim::slow_survivor(9000143).err(), None);
+}
+
+#[test]
+#[ignore = "an open bug: README.md"]
+fn two_old_disks_wait_for_a_third_on_a_live_host_while_the_orchestrator_is_down() {
+    assert_eq!(ebb_sim::run(9071289).err(), None);
+}
+
+#[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn a_voter_whose_process_returns_just_before_an_unaided_restart_stops_it() {
+    assert_eq!(ebb_sim::run(9099561).err(), None);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! disk id, so that replication no longer counts it as a witness. After a failed sync the process exits.
 //!
 //! Both stores change a replica's state by the same `rules`, and a test compares them call by call. `disk` says how
-//! the log and the trees fit together, and `docs/internals/storage.md` gives the formats.
+//! the log and the trees fit together, and `docs/internals/storage.md` has an outline.
 
 mod digest;
 mod disk;

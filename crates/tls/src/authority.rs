@@ -11,16 +11,18 @@ use std::time::Duration;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType, SignatureAlgorithm, date_time_ymd,
+    PKCS_ECDSA_P256_SHA256, SanType, date_time_ymd,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    API_NAME, Certificates, DAY, FORMAT, Holder, Identity, Key, Keyring, OLD_API_NAME, PEER_NAME, Seconds,
-    Trust, invalid,
-};
+use crate::error::invalid;
+use crate::identity::Application;
+use crate::json_file::FORMAT;
+use crate::names::{API_NAME, OLD_API_NAME, PEER_NAME};
+use crate::time::{DAY, Seconds};
+use crate::{Certificates, Holder, Identity, Key, Keyring, Trust};
 
 const LIFETIME: Seconds = 7 * DAY;
 /// In both directions. It bounds how long clients can connect with no orchestrator, or with a wrong clock.
@@ -35,25 +37,6 @@ pub fn installation_of(certificate: &str) -> Option<u64> {
     let certificate = CertificateDer::from_pem_slice(certificate.as_bytes()).ok()?;
     let subject = webpki::anchor_from_trusted_cert(&certificate).ok()?.subject;
     u64::from_str_radix(String::from_utf8_lossy(&subject).split_once(NAME_PREFIX)?.1.get(..16)?, 16).ok()
-}
-
-/// What a machine asks to have certified.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Application {
-    /// A point of P-256.
-    pub(crate) public_key: Vec<u8>,
-    pub ip: IpAddr,
-}
-
-impl PublicKeyData for Application {
-    fn der_bytes(&self) -> &[u8] {
-        &self.public_key
-    }
-
-    fn algorithm(&self) -> &'static SignatureAlgorithm {
-        &PKCS_ECDSA_P256_SHA256
-    }
 }
 
 /// Keys and certificates are in PEM.
@@ -98,7 +81,7 @@ impl Authority {
     }
 
     pub fn read(file: &Path) -> io::Result<Self> {
-        crate::read_json(file)
+        crate::json_file::read_json(file)
     }
 
     pub fn write(&self, file: &Path) -> io::Result<()> {
@@ -191,7 +174,7 @@ impl Authority {
         identity.and_then(Keyring::fixed).expect("the authority is sound")
     }
 
-    /// For whoever has the authority at hand.
+    /// Makes a key and certifies it in one step, for a caller that has the authority at hand.
     pub fn identity(&self, holder: Holder, ip: IpAddr, trust: Trust, clock: Seconds) -> io::Result<Identity> {
         let (key, application) = Key::generate(ip);
         Ok(Identity::new(key, self.issue(holder, &application, &trust, clock)?, trust))

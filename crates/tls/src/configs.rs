@@ -17,7 +17,10 @@ use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
-use crate::{DAY, Holder, Identity, OLD_API_NAME, Refusal, Seconds, invalid, timeless};
+use crate::error::invalid;
+use crate::names::OLD_API_NAME;
+use crate::time::{DAY, Seconds};
+use crate::{Holder, Identity, Refusal, timeless};
 
 /// No certificate for peers begins after this, or ends before it.
 const BEFORE_ANY_EXPIRY: Seconds = 10 * 365 * DAY;
@@ -85,7 +88,7 @@ impl Configs {
         Ok(server(At(BEFORE_ANY_EXPIRY), callers, Arc::new(ApiCertificates { old, new })))
     }
 
-    /// For a chain that is valid.
+    /// Whether the newest key signed this chain, which must already have been verified.
     pub fn is_by_newest_key(&self, chain: &[CertificateDer]) -> bool {
         let own = chain.first().and_then(|own| webpki::EndEntityCert::try_from(own).ok());
         own.is_some_and(|own| own.issuer() == &*self.roots.roots[0].subject)

@@ -8,8 +8,10 @@ use rustls::server::Acceptor;
 use rustls::{ClientConfig, ClientConnection, Connection, KeyLog, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::error::invalid;
+use crate::names::PEER_NAME;
 use crate::record::{Secret, size_of_first};
-use crate::{Configs, Holder, PEER_NAME, Session, invalid};
+use crate::{Configs, Holder, Session};
 
 const READ_BYTES: usize = 2 << 10;
 const LABELS: [&str; 2] = ["CLIENT_TRAFFIC_SECRET_0", "SERVER_TRAFFIC_SECRET_0"];

@@ -5,11 +5,12 @@ use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData};
+use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData, SignatureAlgorithm};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use crate::{Application, DAY, FORMAT, Seconds};
+use crate::json_file::FORMAT;
+use crate::time::{DAY, Seconds};
 
 const RENEW_AFTER: Seconds = DAY;
 
@@ -146,7 +147,7 @@ impl Identity {
     }
 
     pub fn read(folder: &Path) -> io::Result<Self> {
-        crate::read_json(&Self::file_in(folder))
+        crate::json_file::read_json(&Self::file_in(folder))
     }
 
     pub fn write(&self, folder: &Path) -> io::Result<()> {
@@ -157,5 +158,24 @@ impl Identity {
     pub fn is_due(&self, issuer: u64, ip: IpAddr, clock: Seconds) -> bool {
         let own = &self.certificates;
         (own.issuer, own.ip) != (issuer, ip) || own.issued.abs_diff(clock.max(self.trust.time)) >= RENEW_AFTER
+    }
+}
+
+/// What a machine asks to have certified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Application {
+    /// A point of P-256.
+    pub(crate) public_key: Vec<u8>,
+    pub ip: IpAddr,
+}
+
+impl PublicKeyData for Application {
+    fn der_bytes(&self) -> &[u8] {
+        &self.public_key
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &PKCS_ECDSA_P256_SHA256
     }
 }

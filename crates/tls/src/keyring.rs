@@ -139,7 +139,7 @@ impl State {
                 .expect("this identity was taken before")
                 .into();
         }
-        let take = |path: &Path| Configs::new(crate::read_json(path)?, self.supplied.clone());
+        let take = |path: &Path| Configs::new(crate::json_file::read_json(path)?, self.supplied.clone());
         let Some(configs) = is_renewed.then(|| identity.read(take)).flatten() else { return };
         for (_, socket) in
             self.connections.extract_if(.., |(peer, _)| configs.identity.trust.check(peer).is_err())

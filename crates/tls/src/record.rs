@@ -8,9 +8,9 @@ use std::io;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, KeyType, Prk};
 
-use crate::invalid;
+use crate::error::invalid;
 
-/// Of plain text.
+/// The most plain text that one record holds.
 pub const MOST_RECORD_BYTES: usize = 1 << 14;
 pub const HEADER_BYTES: usize = 5;
 const TAG_BYTES: usize = 16;

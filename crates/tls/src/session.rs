@@ -16,10 +16,11 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use serde::{Deserialize, Serialize};
 
+use crate::Holder;
+use crate::error::invalid;
 use crate::record::{
     ALERT, DATA, Direction, HANDSHAKE, HEADER_BYTES, MOST_RECORD_BYTES, OVERHEAD_BYTES, Secret, size_of_first,
 };
-use crate::{Holder, invalid};
 
 /// For one system call. It stays in the processor's cache between the cipher and the copy.
 const BATCH_BYTES: usize = 128 << 10;
@@ -149,7 +150,7 @@ impl Session {
         !lock(&self.reader).kept.is_empty()
     }
 
-    /// On the wire, by this process.
+    /// The bytes that this process has received, as they were on the wire.
     pub fn received_bytes(&self) -> u64 {
         lock(&self.reader).received_bytes
     }

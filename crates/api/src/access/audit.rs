@@ -25,7 +25,7 @@ pub enum AuditOutcome {
     Allowed,
     /// The token may not do that.
     Denied,
-    /// As unsafe or impossible.
+    /// The request was allowed, but was unsafe or impossible.
     Refused,
     Failed,
 }

@@ -6,6 +6,7 @@ mod clock;
 mod identity;
 mod leader;
 mod link;
+mod login;
 mod programs;
 mod transport;
 mod watch;
@@ -19,7 +20,6 @@ use std::{
 
 use ebb_protocol::ClusterId;
 use ebb_protocol::traffic::{Findings, Grouping, Inquiry};
-pub use identity::Login;
 pub use link::Link;
 use link::Location;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,7 @@ use tokio::net::TcpStream;
 use transport::{Repeat, Transport};
 pub use watch::{Touched, Watch};
 
+pub use self::login::Login;
 use crate::*;
 
 const TIMEOUT: Duration = LONG_POLL.saturating_mul(2);
@@ -322,7 +323,7 @@ impl Client {
         self.call(ControllerCall::Forget(name.into())).await
     }
 
-    /// That of the controller at [`url`](Self::url).
+    /// The state of the log of the controller at [`url`](Self::url).
     pub async fn controller_log(&self) -> Result<ControllerLog> {
         self.transport.post_here(CONTROLLER_PATH, &ControllerCall::Inspect, TIMEOUT).await
     }
@@ -369,11 +370,11 @@ impl Client {
 
 /// For the operator. Once a newer one holds the lease, these fail with [`ErrorKind::Fenced`].
 impl Client {
-    pub async fn acquire_lease(&self, pod: Option<Uid>, floor: u64) -> Result<Lease> {
+    pub async fn acquire_lease(&self, pod: Option<Uid>, floor: u64) -> Result<OperatorLease> {
         expect!(Reply::Lease, self.request(Request::AcquireLease { pod, floor }).await?)
     }
 
-    pub async fn raise_lease(&self, lease: u64, floor: u64) -> Result<Lease> {
+    pub async fn raise_lease(&self, lease: u64, floor: u64) -> Result<OperatorLease> {
         expect!(Reply::Lease, self.request(Request::RaiseLease { lease, floor }).await?)
     }
 

@@ -34,7 +34,7 @@ impl VolumeLabel {
         self.hosts.iter().cloned().chain([RequestRecord { serial: self.serial, subject }])
     }
 
-    /// On which it was written. The first release didn't say.
+    /// The machine on which the label was written. The first release didn't say.
     pub fn machine(&self) -> Option<&Machine> {
         self.hosts.iter().find_map(|record| match &record.subject {
             Subject::Machine(_, machine) => machine.as_ref(),

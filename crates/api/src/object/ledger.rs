@@ -102,7 +102,7 @@ impl Ledger {
         self.first_index + self.records.len()
     }
 
-    /// With its index.
+    /// The member's newest record, and its index.
     pub fn newest(&self, member: MemberId) -> Option<(usize, &Record)> {
         self.places.get(&member)?.last().map(|&index| (index, &self.records[index - self.first_index]))
     }

@@ -71,7 +71,7 @@ impl Metadata {
 
 /// The right to act as the operator. Its number fences writes here and at the coordinators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lease {
+pub struct OperatorLease {
     pub number: u64,
     pub since: Timestamp,
 }

@@ -23,7 +23,7 @@ pub struct Rollout {
     pub steps: Vec<RolloutStep>,
     /// While this is set, no step starts.
     pub halt: Option<Halt>,
-    /// By a person. No step starts or ends.
+    /// A person has paused it, so no step starts or ends.
     #[serde(default)]
     pub paused: bool,
 }
@@ -158,7 +158,7 @@ pub struct StepRow {
 
 /// A cluster's place in a rollout that has yet to finish with it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Turn {
+pub struct RolloutTurn {
     #[serde(flatten)]
     pub rollout: RolloutSummary,
     pub stage: StepStage,
@@ -199,8 +199,8 @@ impl StepStage {
 }
 
 impl RolloutStep {
-    pub fn turn(&self, rollout: RolloutSummary) -> Turn {
-        Turn { rollout, stage: self.stage, leaves: self.change.leaves().to_vec() }
+    pub fn turn(&self, rollout: RolloutSummary) -> RolloutTurn {
+        RolloutTurn { rollout, stage: self.stage, leaves: self.change.leaves().to_vec() }
     }
 }
 

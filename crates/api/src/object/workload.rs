@@ -24,7 +24,7 @@ pub struct Host {
     pub ip: IpAddr,
     /// The agent's pid when it last joined.
     pub pid: u32,
-    /// Of that agent's program.
+    /// The version of the agent's program.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
     /// The folder that holds its volumes.
@@ -288,7 +288,7 @@ pub struct PodStatus {
     pub streak: Option<Streak>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kills: Option<Kills>,
-    /// Of its latest process.
+    /// The version of the pod's latest process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
 }

@@ -23,7 +23,7 @@ impl Keepers {
     /// Any number of keepers up to [`Self::PER_ZONE`] divides it.
     const ZONE_WEIGHT: usize = 6;
 
-    /// With their zones. A host may come twice.
+    /// Each keeper and its zone. A host may come twice.
     pub fn hosts(&self) -> impl Iterator<Item = (&str, &str)> {
         let zones = self.current.iter().chain(&self.former);
         zones.flat_map(|(zone, hosts)| hosts.iter().map(move |host| (host.as_str(), zone.as_str())))

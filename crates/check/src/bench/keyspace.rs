@@ -4,11 +4,10 @@ use ebb_protocol::slots::{SLOTS, slot_of};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
-use super::workload::Workload;
+use super::workload::{NEW_KEYS, Workload};
 use crate::oracle::{ABSENT, Version};
 
 const MAX_GROUP_BYTES: usize = 1 << 20;
-pub(super) const NEW_KEYS: u64 = 1 << 24;
 /// Inserts go round this many groups at a time, so that they spread over the slots and still fill their groups.
 const OPEN_GROUPS: u64 = 1 << 12;
 

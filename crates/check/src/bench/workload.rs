@@ -7,6 +7,8 @@ use anyhow::{Context, bail, ensure};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 use serde::{Deserialize, Serialize};
 
+pub(super) const NEW_KEYS: u64 = 1 << 24;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Workload {
     /// Rounded up to whole groups of keys that share a slot.
@@ -76,7 +78,7 @@ impl Workload {
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
-        let most = u64::from(u32::MAX) - super::keyspace::NEW_KEYS;
+        let most = u64::from(u32::MAX) - NEW_KEYS;
         ensure!((1..=most).contains(&self.keys), "the number of keys must be from 1 to {most}");
         let memory = usize::try_from(self.keys * CHECKER_BYTES_PER_KEY)?;
         let can_have = std::hint::black_box(&mut Vec::<u8>::new()).try_reserve_exact(memory).is_ok();

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_api::{Record, Stage};
 use serde::Serialize;
 
-use super::Options;
-use super::story::{Evidence, SwitchOff};
+use super::evidence::{Evidence, SwitchOff};
+use super::options::Options;
 use crate::view::units::{count, some_of};
 
 const STAGES: [Stage; 5] =

@@ -4,11 +4,11 @@ use ebb_api::{DrainRate, Status};
 use ebb_check::{Counts, Interval, ReadBack};
 use serde::Serialize;
 
-use super::Options;
 use super::checks::{self, Check};
 use super::costs::Costs;
+use super::evidence::{Evidence, Sample};
+use super::options::Options;
 use super::steps::{self, Step};
-use super::story::{Evidence, Sample};
 use crate::lab::leader;
 use crate::view::units::{bytes, seconds};
 use crate::view::{self, Facts, indent, table};

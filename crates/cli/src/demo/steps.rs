@@ -3,7 +3,7 @@
 use ebb_api::Stage;
 use serde::Serialize;
 
-use super::story::{Evidence, Sample};
+use super::evidence::{Evidence, Sample};
 
 #[derive(Serialize)]
 pub struct Step {

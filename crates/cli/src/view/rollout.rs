@@ -1,6 +1,6 @@
 //! Rollouts: how far each has come, how long it will take, and why it stands still.
 
-use ebb_api::{Outcome, RolloutPreview, RolloutRow, RolloutState, RolloutSummary, StepStage, Turn};
+use ebb_api::{Outcome, RolloutPreview, RolloutRow, RolloutState, RolloutSummary, RolloutTurn, StepStage};
 
 use super::units::{bytes, count, estimate, or_dash, some_of};
 use super::{Facts, indent, table};
@@ -43,7 +43,7 @@ pub fn line(rollout: &RolloutSummary) -> String {
     text
 }
 
-pub fn turn(turn: &Turn) -> Vec<String> {
+pub fn turn(turn: &RolloutTurn) -> Vec<String> {
     let place = match turn.stage {
         StepStage::Waiting => "this cluster waits for its turn",
         StepStage::Soaking => "this cluster is being watched before the next one starts",

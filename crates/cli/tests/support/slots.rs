@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
-const CORES_PER_INSTALLATION: usize = 4;
+const CORES_PER_INSTALLATION: usize = 3;
 
 pub struct Slot(File);
 

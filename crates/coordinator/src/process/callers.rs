@@ -8,8 +8,8 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
-use super::Task;
 use super::service::{Event, Events};
+use super::shared::Task;
 use crate::quorum::Input;
 
 /// Pulses go out in up to this many groups, so that the leader wakes for a group and not for each.

@@ -11,7 +11,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::directory::DirectoryFile;
 use super::lineage::LineageFile;
-use super::{LinkEvent, Shared};
+use super::shared::{LinkEvent, Shared};
 
 struct Link {
     shared: Arc<Shared>,

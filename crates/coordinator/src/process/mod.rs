@@ -7,85 +7,28 @@ mod lineage;
 mod link;
 mod peers;
 mod service;
+mod shared;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use ebb_net::leader::Greeting;
 use ebb_net::lineage::Highest;
-use ebb_net::search::{Contact, Whereabouts};
 use ebb_net::{Channel, Endpoint, Handshake, NetError, Stream};
-use ebb_protocol::control::{Order, Report};
+use ebb_protocol::control::Report;
 use ebb_protocol::launch::{Directory, MemberLaunch};
-use ebb_protocol::{BootId, DiskId, Lineage, MemberId};
+use ebb_protocol::{BootId, DiskId, MemberId};
 use ebb_tls::Keyring;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, watch};
 
+pub use self::shared::LinkEvent;
+use self::shared::{Shared, log_path};
 pub use directory::DirectoryFile;
 use lineage::LineageFile;
 use service::ServiceThread;
-
-#[derive(Debug)]
-pub enum LinkEvent {
-    /// Answer with [`Report::Register`]. Reports before that one are dropped.
-    SessionOpened,
-    Order(Order),
-    /// The leader is awake and expects heartbeats. One sent now costs neither side a wake-up of its own.
-    Pulse,
-    SessionLost,
-    /// The highest that this member has heard of has risen. It comes between sessions.
-    Lineage(Lineage),
-}
-
-/// What the link and the coordinator's thread have found out.
-#[derive(Clone, Default, PartialEq)]
-struct Belief {
-    known: Whereabouts,
-    /// This member leads, and takes sessions.
-    serving: bool,
-    /// The link has a session, so `known` came from a leader.
-    linked: bool,
-    /// Whom this member's own coordinator follows, if it runs one.
-    followed: Option<Contact>,
-}
-
-impl Belief {
-    /// The leader of a session that has ended is worth a try, but others would take its name for a sign of life.
-    fn for_others(self, lineage: Lineage) -> Whereabouts {
-        let leader = if self.linked { self.known.leader } else { self.followed };
-        Whereabouts { leader, lineage, ..self.known }
-    }
-}
-
-struct Shared {
-    launch: MemberLaunch,
-    disk: DiskId,
-    endpoint: Endpoint,
-    belief: watch::Sender<Belief>,
-    highest: Highest,
-    /// When a leader that serves this member last spoke to it.
-    heard: Mutex<Option<Instant>>,
-    holds_shards: AtomicBool,
-    map_version: AtomicU64,
-}
-
-impl Shared {
-    fn heard(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.heard.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn believe(&self, change: impl FnOnce(&mut Belief)) {
-        self.belief.send_if_modified(|belief| {
-            let before = belief.clone();
-            change(belief);
-            *belief != before
-        });
-    }
-}
 
 /// Cheap to clone. Dropping the last clone ends the link and the coordinator.
 #[derive(Clone)]
@@ -209,29 +152,4 @@ impl ControlPlane {
             .get_or_insert_with(|| ServiceThread::spawn(self.shared.clone()))
             .pass((peer, stream.into_socket()));
     }
-}
-
-fn log_path(launch: &MemberLaunch) -> PathBuf {
-    launch.volume.join("coordinator").join("log")
-}
-
-/// A task that ends when this is dropped.
-struct Task(tokio::task::AbortHandle);
-
-impl Task {
-    fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> Self {
-        Self(tokio::spawn(work).abort_handle())
-    }
-}
-
-impl Drop for Task {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
-/// A coordinator that can't keep its promises must not limp on. The pod is restarted.
-fn stop_process(cause: impl std::fmt::Display) -> ! {
-    tracing::error!("the coordinator stops this member: {cause}");
-    std::process::exit(1)
 }

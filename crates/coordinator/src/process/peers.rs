@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::directory::DirectoryFile;
 use super::service::{Event, Events};
-use super::{Shared, Task};
+use super::shared::{Shared, Task};
 use crate::quorum::{Input, PeerMessage, RaftInput};
 
 /// Raft sends again what is dropped beyond this.

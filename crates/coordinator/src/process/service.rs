@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::callers::{CallerId, Callers};
 use super::peers::Peers;
-use super::{Shared, log_path, stop_process};
+use super::shared::{Shared, log_path, stop_process};
 use crate::quorum::{Coordinator, Input, Output, RaftInput, RaftOutput, Settings, Write};
 
 /// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.

@@ -4,6 +4,7 @@
 //! chooses their sources. Receivers report on them, from which `transfers` finds those that have stopped, and `speeds`
 //! how fast each end is. `reassign` then moves the copies that would end last. None of it is committed but the orders.
 
+pub(crate) mod backlog;
 mod queue;
 mod reassign;
 mod schedule;

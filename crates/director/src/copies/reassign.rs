@@ -8,7 +8,7 @@
 //!
 //! A receiver that stays far behind, with nobody to take its copies within that balance, may pass them on beyond it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_protocol::copy::CopyStage;
@@ -16,60 +16,17 @@ use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use super::Copies;
+use super::backlog::{Backlog, Backlogs, GAIN_IF_BEGUN, LEAST_GAIN_SECONDS, Pending};
 use crate::facts::View;
-use crate::planning::{Planner, Planning};
-use crate::proposer::Proposer;
 
 /// No copy starts while a new plan is being committed, so changes are gathered.
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A round goes through every shard.
 const LEAST_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
-/// How many times as long a copy must take where it is, to be moved before it has begun, and after.
-const GAIN_IF_WAITING: f64 = 1.1;
-const GAIN_IF_BEGUN: f64 = 1.4;
 /// A copy at the end of a drain is taken to be this many times as quick as the usual one, which shares its machines.
 const SPEED_UP_WHEN_ALONE: f64 = 1.25;
-/// Rates aren't known well enough to go after less.
-const LEAST_GAIN_SECONDS: f64 = 0.5;
 /// A receiver is far behind once it has been late for this long, and by this much.
 const FAR_BEHIND_SECONDS: f64 = 2.0;
-/// Only so many of the latest receivers, and of the earliest, are looked at in one round.
-const EXTREMES: usize = 32;
-/// Each move weighs all of a receiver's copies. With thousands of them, a round ends after this many, or the leader
-/// would be silent for long enough to be replaced.
-const MOST_WEIGHED: usize = 50_000;
-
-struct Backlog {
-    bytes: f64,
-    bytes_per_second: f64,
-    best_bytes_per_second: f64,
-    is_far_behind: bool,
-    /// Those that could go elsewhere.
-    copies: Vec<Pending>,
-}
-
-#[derive(Clone, Copy)]
-struct Pending {
-    shard: ShardId,
-    bytes: f64,
-    bytes_left: f64,
-    has_begun: bool,
-    /// Any other move is for its receiver's sake, and would do no good to a member that has its share.
-    is_from_leaver: bool,
-}
-
-impl Backlog {
-    fn seconds(&self) -> f64 {
-        self.bytes / self.bytes_per_second
-    }
-}
-
-/// What each receiver has yet to take.
-pub(crate) struct Backlogs {
-    by_receiver: BTreeMap<MemberId, Backlog>,
-    /// Of a copy between machines that have little else to do, in bytes a second.
-    lone_speed: f64,
-}
 
 /// Since when each receiver, or the one copy into it that is named, has been late without a break.
 #[derive(Default)]
@@ -205,64 +162,5 @@ impl Copies {
             is_late.then_some((shard, order, seconds))
         };
         self.queue.running().filter_map(if_late).collect()
-    }
-}
-
-impl Planning {
-    pub fn change_receivers(&mut self, planner: Planner, backlogs: Backlogs, proposer: &mut Proposer) {
-        let (view, Backlogs { by_receiver: mut backlogs, lone_speed }) = (planner.view, backlogs);
-        if view.holds_moves() || self.left_some_unplaced() {
-            return;
-        }
-        let candidates = planner.present_candidates();
-        backlogs.retain(|member, _| candidates.index.contains_key(member));
-        let mut layout = planner.as_planned(&candidates);
-        let (mut settled, mut has_changed, mut weighed) = (BTreeSet::new(), false, 0);
-        while settled.len() < EXTREMES && weighed < MOST_WEIGHED {
-            let mut members: Vec<MemberId> = backlogs.keys().copied().collect();
-            members.sort_by(|first, second| backlogs[first].seconds().total_cmp(&backlogs[second].seconds()));
-            let Some(&from) = members.iter().rfind(|member| !settled.contains(*member)) else { break };
-            let tries = |is_in_need| members.iter().take(EXTREMES).map(move |to| (*to, is_in_need));
-            let mut tries = tries(false).chain(tries(true).filter(|_| backlogs[&from].is_far_behind));
-            let moved = tries.find_map(|(to, is_in_need)| {
-                let (late, early) = (&backlogs[&from], &backlogs[&to]);
-                // Members of one machine differ only in their sources, which is no reason to leave them uneven.
-                let shares_machine = Copies::machine_of(view, from) == Copies::machine_of(view, to);
-                let is_gain = |copy: &&Pending| {
-                    let seconds =
-                        ((early.bytes + copy.bytes) / early.bytes_per_second).max(copy.bytes / lone_speed);
-                    let gain = if copy.has_begun || is_in_need { GAIN_IF_BEGUN } else { GAIN_IF_WAITING };
-                    late.seconds() > seconds * gain + LEAST_GAIN_SECONDS
-                        && (copy.is_from_leaver || (early.bytes > 0.0 && !shares_machine))
-                };
-                let mut copies: Vec<Pending> = late.copies.iter().filter(is_gain).copied().collect();
-                let (from_site, to_site) = (candidates.index[&from], candidates.index[&to]);
-                if !copies.is_empty() {
-                    weighed += copies.len();
-                    let new_peers = layout.new_peers(from_site, to_site);
-                    let cost = |it: &Pending| {
-                        (it.has_begun, (it.bytes - it.bytes_left) as u64, new_peers(it.shard.0.into()))
-                    };
-                    copies.sort_by_cached_key(cost);
-                }
-                let copy = copies
-                    .into_iter()
-                    .find(|it| layout.try_move(it.shard.0.into(), from_site, to_site, is_in_need))?;
-                Some((to, copy))
-            });
-            let Some((to, copy)) = moved else {
-                settled.insert(from);
-                continue;
-            };
-            has_changed = true;
-            backlogs.entry(to).and_modify(|early| early.bytes += copy.bytes);
-            backlogs.entry(from).and_modify(|late| {
-                late.bytes -= copy.bytes_left;
-                late.copies.retain(|other| other.shard != copy.shard);
-            });
-        }
-        if has_changed {
-            self.propose_homes(planner, &candidates, view.map.plan_basis, layout.finish(), proposer);
-        }
     }
 }

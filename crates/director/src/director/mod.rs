@@ -48,10 +48,8 @@ use crate::read_back::ReadBacks;
 use crate::recorder::Recorder;
 use crate::room::Rooms;
 use crate::roster::Liveness;
-use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings, recover};
+use crate::{Action, ClusterMap, Event, RequestId, SWEEP_INTERVAL, SessionId, Settings, recover};
 
-/// How often timeouts are checked. Nothing that an event can start waits for this.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
 /// Most shards of a drain only wait their turn to be copied, and are swept once in this many times.
 const SWEEPS_WHILE_QUEUED: u16 = 16;
 /// Other shards that take writes and only wait, as for a member to return, take turns once they are more than this.
@@ -67,7 +65,7 @@ pub struct Director {
     look_at_overdue: Option<Time>,
     sweeps: u16,
     rests_counted_at: Time,
-    /// Of the leader, at the last sweep.
+    /// Whether the leader was the only slow voter at the last sweep.
     is_only_slow_voter: bool,
     /// The map's version when this leader began, unless it had no shards to lose track of.
     inherited_version: Option<u64>,

@@ -9,10 +9,10 @@ use std::collections::BTreeSet;
 use ebb_protocol::control::Order;
 use ebb_protocol::guard::Guard;
 
-use super::{Director, SWEEP_INTERVAL};
+use super::Director;
 use crate::command::Step;
 use crate::proposer::COMMANDS_IN_FLIGHT;
-use crate::{Action, ClusterMap};
+use crate::{Action, ClusterMap, SWEEP_INTERVAL};
 
 pub(super) struct Notes {
     /// An earlier leader's log may end in commands that were never committed, and so reach any version below this.

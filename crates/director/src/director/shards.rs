@@ -235,7 +235,7 @@ impl Director {
         let culprit = if is_slow_link {
             let (health, roster) = (&self.facts.health, &self.facts.roster);
             let [end, other] = health.slow_end_first(now, primary, accused);
-            let is_quick = |heir| roster.is(other, |other| !health.is_slow_to(heir, other.zone));
+            let is_quick = |successor| roster.is(other, |other| !health.is_slow_to(successor, other.zone));
             if !situation.heirs_of(end).any(is_quick) {
                 return;
             }

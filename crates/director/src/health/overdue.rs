@@ -7,7 +7,8 @@ use ebb_protocol::control::{HEARTBEAT_INTERVAL, OVERDUE};
 use ebb_protocol::waits::{SlowPart, Slowness};
 use ebb_protocol::{MemberId, Time};
 
-use super::{Health, PATIENCE_FACTOR};
+use super::Health;
+use super::thresholds::PATIENCE_FACTOR;
 use crate::roster::Roster;
 
 /// A little over the longest gap between a sound member's heartbeats.

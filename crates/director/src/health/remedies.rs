@@ -21,15 +21,15 @@ use ebb_protocol::control::{OVERDUE, STALL};
 use ebb_protocol::waits::{Sidelined, SlowPart, Slowness};
 use ebb_protocol::{MemberId, Time};
 
+use super::Health;
 use super::evidence::Evidence;
-use super::{
-    BUDGET_ZONES, HOLD_DOWN, Health, LONGEST_MOVE, MEMORY, MOVE_BYTES_PER_SECOND, PEAK_MEMORY, QUICK_FOR,
-    RECALL, SCORE_MARGIN, STANDS_OUT_BY, SUSPECT_SCORE, fits_budget,
+use super::thresholds::{
+    BUDGET_ZONES, HOLD_DOWN, LONGEST_MOVE, MEMORY, MOVE_BYTES_PER_SECOND, PEAK_MEMORY, QUICK_FOR, RECALL,
+    SCORE_MARGIN, STANDS_OUT_BY, SUSPECT_SCORE, fits_budget,
 };
-use crate::blockages::blockage;
 use crate::map::named;
-use crate::observe::list_members;
 use crate::roster::{Presence, Roster};
+use crate::wording::{blockage, list_members};
 
 /// What the judge needs to know of shards and placement. It asks only while some member is slow.
 pub(crate) trait Surroundings {
@@ -86,7 +86,7 @@ struct Case {
     is_provisional: bool,
     /// After a relapse, its score is given until then to do so.
     provisional_until: Time,
-    /// From when its grace is counted.
+    /// The time from which the member's grace is counted.
     slow_since: Time,
     /// When it was last slow, or couldn't show that it is quick.
     unproven_at: Time,

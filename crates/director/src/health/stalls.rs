@@ -6,10 +6,10 @@ use std::time::Duration;
 use ebb_protocol::control::{HUNG_DISK, STALL};
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
 
+use super::Health;
 use super::evidence::Evidence;
-use super::{
-    Health, LONGEST_PATIENCE, LONGEST_SILENCE_FACTOR, MEMORY, PATIENCE_FACTOR, PEAK_MEMORY, faded,
-    fits_budget,
+use super::thresholds::{
+    LONGEST_PATIENCE, LONGEST_SILENCE_FACTOR, MEMORY, PATIENCE_FACTOR, PEAK_MEMORY, faded, fits_budget,
 };
 use crate::roster::Roster;
 

@@ -8,7 +8,9 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
-use super::{ClusterMap, Member, Shard, named};
+use super::member::Member;
+use super::shards::Shard;
+use super::{ClusterMap, named};
 use crate::command::Outcome;
 
 impl ClusterMap {
@@ -59,7 +61,7 @@ impl ClusterMap {
                 Ok(())
             }
             Change::MarkProved(leavers) => {
-                leavers.iter().try_for_each(|leaver| self.check_drained(*leaver))?;
+                leavers.iter().try_for_each(|leaver| self.check_unneeded(*leaver))?;
                 self.proved.extend(leavers.iter().filter(|leaver| self.members.contains_key(leaver)));
                 Ok(())
             }
@@ -194,6 +196,14 @@ impl ClusterMap {
         self.check_drained(id).is_ok() && held.all(|shard| !self.shard(*shard).record.former.contains(&id))
     }
 
+    fn check_unneeded(&self, id: MemberId) -> Result<(), Refusal> {
+        self.check_drained(id)?;
+        if self.is_needed_as_noter(id) {
+            return Err(Refusal::Waiting(format!("too few members have noted that {} leaves", named(id))));
+        }
+        Ok(())
+    }
+
     /// It has passed a proof, and `ebb recover` has not called on it since.
     pub(crate) fn is_proved(&self, id: MemberId) -> bool {
         self.proved.contains(&id) && self.is_drained(id)
@@ -229,7 +239,7 @@ impl ClusterMap {
 
     fn retire(&mut self, leavers: &BTreeSet<MemberId>, outcome: &mut Outcome) -> Result<(), Refusal> {
         for &leaver in leavers {
-            self.check_drained(leaver)?;
+            self.check_unneeded(leaver)?;
             let short = self.shards_held(leaver).into_iter().find(|shard| !self.is_whole(*shard));
             if let Some(shard) = short.filter(|_| Guard::FreshProof.holds()) {
                 return Err(Refusal::Waiting(format!("shard {shard} lost a full replica during the proof")));

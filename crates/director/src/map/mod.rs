@@ -2,6 +2,7 @@
 //! so every rule that safety rests on is checked again here, in log order.
 
 mod changes;
+pub(crate) mod member;
 mod noters;
 mod passed_over;
 mod recovery;
@@ -25,6 +26,8 @@ use ebb_protocol::store::Ranks;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use self::member::Member;
+use self::shards::Shard;
 use crate::command::{Command, Outcome, Start, Step};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -93,26 +96,6 @@ pub struct ClusterMap {
     pub(crate) comparisons: Comparisons,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Member {
-    pub spec: MemberSpec,
-    pub standing: Standing,
-    pub start: Option<Start>,
-    /// Away for longer than the grace period. Registering clears it.
-    pub lost: bool,
-    /// Every shard that ever named it. A proof covers them all.
-    pub held: BTreeSet<ShardId>,
-    /// How much of its present boot's copying `copied_bytes` includes.
-    pub copied_bytes: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Shard {
-    pub record: ShardRecord,
-    /// Where placement wants its replicas, the primary first.
-    pub home: Vec<MemberId>,
-}
-
 /// A recovered shard that has yet to take a write.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Unwritten {
@@ -122,25 +105,6 @@ pub(crate) struct Unwritten {
     pub from: EpochNumber,
     /// Members were left out on a person's word that they were off, so they may have gone on serving.
     pub is_unfenced: bool,
-}
-
-impl Member {
-    fn new(spec: MemberSpec) -> Self {
-        Self {
-            spec,
-            standing: Standing::Active,
-            start: None,
-            lost: false,
-            held: BTreeSet::new(),
-            copied_bytes: 0,
-        }
-    }
-}
-
-impl Shard {
-    fn new(id: ShardId) -> Self {
-        Self { record: ShardRecord { id, ..ShardRecord::default() }, home: Vec::new() }
-    }
 }
 
 impl ClusterMap {

@@ -2,16 +2,19 @@
 //!
 //! Such a restart asks only those that its own map knows. So the set changes in two steps, as Raft's voters do: the next
 //! one takes over once the present one has noted the version that names it. Until then a newcomer joins no epoch, since a
-//! map that lacks it wouldn't wait to hear what it holds.
+//! map that lacks it wouldn't wait to hear what it holds. And a leaver passes no proof, since the rest might be too few
+//! to take that step.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ebb_protocol::admin::Standing;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::lease::Weights;
 use ebb_protocol::{COPIES, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterMap;
+use super::member::Member;
 use crate::command::Outcome;
 
 /// Members, with their zones.
@@ -37,8 +40,29 @@ fn are_enough(set: &Set, test: impl Fn(MemberId) -> bool) -> bool {
 }
 
 impl ClusterMap {
+    /// Leavers go at once, so that no proof waits. But beside a zone of one noter a restart may need a person, so there
+    /// they stay until they are drained.
     fn fit_noters(&self) -> impl Iterator<Item = MemberId> {
-        self.member_ids().filter(|id| self.may_have_weight(*id) && !self.proved.contains(id))
+        let mut stayers = BTreeMap::<&str, usize>::new();
+        for id in self.active_members().filter(|id| self.may_have_weight(*id)) {
+            *stayers.entry(&self.members[&id].spec.zone).or_default() += 1;
+        }
+        let can_go = move |id: MemberId| {
+            let Member { spec, standing, .. } = &self.members[&id];
+            *standing != Standing::Active
+                && !self.is_newcomer(id)
+                && (stayers.get(spec.zone.as_str()) > Some(&1) || self.is_drained(id))
+        };
+        self.member_ids()
+            .filter(move |id| self.may_have_weight(*id) && !self.proved.contains(id) && !can_go(*id))
+    }
+
+    /// Whether a change of noters may yet need this leaver's word. One that is lost has none to give, and is awaited until its proof.
+    pub(crate) fn is_needed_as_noter(&self, leaver: MemberId) -> bool {
+        let Some(Noters { present, next, .. }) = &self.noters else { return false };
+        self.may_have_weight(leaver)
+            && !self.proved.contains(&leaver)
+            && (present.contains_key(&leaver) || next.iter().any(|(_, set)| set.contains_key(&leaver)))
     }
 
     fn new_noters(&self) -> Set {

@@ -17,7 +17,9 @@ use ebb_protocol::recovery::{Decision, next_era};
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{EpochNumber, Lineage, MemberId, ShardId, lineage};
 
-use super::{ClusterMap, Member, Shard, Unwritten, shards};
+use super::member::Member;
+use super::shards::Shard;
+use super::{ClusterMap, Unwritten, shards};
 use crate::command::{ForcedEpoch, Outcome};
 
 /// More than the commits, or a shard's epochs, that a lost log can have held.

@@ -4,8 +4,9 @@ use ebb_protocol::admin::{Refusal, Standing};
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::{Activation, ActiveEpoch, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
+use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, Shard};
+use super::ClusterMap;
 use crate::command::ShardStep;
 
 impl ClusterMap {
@@ -179,4 +180,17 @@ fn activate(
 
 fn require(condition: bool, otherwise: &str) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(Refusal::Invalid(otherwise.into())) }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Shard {
+    pub record: ShardRecord,
+    /// Where placement wants its replicas, the primary first.
+    pub home: Vec<MemberId>,
+}
+
+impl Shard {
+    pub(super) fn new(id: ShardId) -> Self {
+        Self { record: ShardRecord { id, ..ShardRecord::default() }, home: Vec::new() }
+    }
 }

@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 
 use ebb_protocol::COPIES;
 
+use super::input::{Item, Tie};
 use super::level::TOLERATED_PERCENT;
-use super::{Item, Layout, SLACK_PERCENT, Tie, percent};
+use super::{Layout, SLACK_PERCENT, percent};
 use crate::scramble;
 
 /// A run comes from the same three sources, and one pair of machines carries far less than a machine can take. So a

@@ -7,7 +7,8 @@ use std::ops::RangeInclusive;
 
 use ebb_protocol::COPIES;
 
-use super::{Item, Layout, Load, Rebalance, SLACK_PERCENT, Tie};
+use super::input::{Item, Rebalance, Tie};
+use super::{Layout, Load, SLACK_PERCENT};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
 pub(super) const TOLERATED_PERCENT: RangeInclusive<i64> = 60..=115;

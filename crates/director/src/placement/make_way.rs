@@ -7,7 +7,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Layout, Tie};
+use super::Layout;
+use super::input::Tie;
 
 /// Of those from which something can move. The emptiest are the likeliest to work.
 const SITES_TRIED: usize = 16;

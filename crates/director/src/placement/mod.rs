@@ -5,6 +5,7 @@
 //! their replicas are placed together, which keeps each member's set of peers small.
 
 mod fill;
+mod input;
 mod level;
 mod make_way;
 mod primaries;
@@ -15,10 +16,11 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ebb_protocol::ShardId;
 use ebb_protocol::capacity::{DiskSpace, Limit};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::{COPIES, ShardId};
 
+pub(crate) use input::{Goals, Item, Rebalance, Site, Slot, Tie};
 pub(crate) use primaries::is_idle;
 pub(crate) use reassign::Reassignment;
 
@@ -28,70 +30,6 @@ const EMPTY_CLUSTER_WEIGHT: u64 = 64 << 20;
 
 /// How far past its quota a site may be filled, to keep a run of shards together.
 const SLACK_PERCENT: i64 = 3;
-
-/// A member, to placement. Sites and zones are known by their index.
-#[derive(Clone, Debug)]
-pub(crate) struct Site {
-    pub zone: usize,
-    pub volume_size: u64,
-    /// The most shard bytes that repairs may leave it with.
-    pub repair_limit: u64,
-    /// `None` until it has reported, and then the disk is no limit.
-    pub disk: Option<DiskSpace>,
-    /// Whether it may be given more than it holds.
-    pub takes: bool,
-}
-
-/// A shard, to placement.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Item {
-    pub bytes: u64,
-    pub base_weight: u64,
-    /// Over the same recent time for every item.
-    pub requests: u64,
-    /// The replicas that may stay, in distinct zones.
-    pub slots: Vec<Slot>,
-    /// Whether it is short of live copies.
-    pub needs_repair: bool,
-    /// The zones of its live copies, leavers' too.
-    pub live_zones: Vec<usize>,
-    /// The primaries that would cost no change, best first.
-    pub incumbents: Vec<usize>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Slot {
-    pub site: usize,
-    pub tie: Tie,
-}
-
-/// What it costs to change one's mind about a replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Tie {
-    /// Nothing: no byte has moved yet.
-    Planned,
-    /// A copy.
-    Held,
-    /// A copy is under way, and is left to finish.
-    Pinned,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Goals {
-    /// With how many others a site should share shards.
-    pub scatter_width: usize,
-    pub rebalance: Rebalance,
-}
-
-/// When replicas that are in place move to even out bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Rebalance {
-    Never,
-    /// The members or the shards have changed.
-    IfUneven,
-    /// Only sizes have, which rise and fall with every merge. A layout that was even enough must stay so.
-    IfFarFromEven,
-}
 
 /// What the shard weighs when empty. Its halves weigh the same together, so a split changes no site's load.
 pub(crate) fn base_weight(sharding: Sharding, shard: ShardId) -> u64 {
@@ -119,7 +57,7 @@ pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<u
 struct Layout<'a> {
     sites: &'a [Site],
     items: Vec<Item>,
-    /// For all but repairs.
+    /// How full a site may get, except by repairs.
     limit: Limit,
     /// Each site's items with their weights, the lightest first.
     contents: Vec<BTreeSet<(i64, usize)>>,
@@ -146,37 +84,6 @@ struct Load {
 
 fn percent(excess: i64, quota: i64) -> i64 {
     100 + (100.0 * excess as f64 / quota.max(1) as f64) as i64
-}
-
-impl Item {
-    fn weight(&self) -> i64 {
-        (self.bytes + self.base_weight) as i64
-    }
-
-    fn lacks_a_zone(&self) -> bool {
-        self.needs_repair && self.live_zones.len() < COPIES
-    }
-
-    /// Whether a replica there would be one more live copy.
-    fn is_repaired_in(&self, zone: usize) -> bool {
-        self.lacks_a_zone() && !self.live_zones.contains(&zone)
-    }
-
-    fn vacancies(&self) -> usize {
-        COPIES - self.slots.len()
-    }
-
-    fn tie_to(&self, site: usize) -> Option<Tie> {
-        self.slots.iter().find(|slot| slot.site == site).map(|slot| slot.tie)
-    }
-
-    /// Equal for shards that share their replicas.
-    fn copyset(&self) -> [usize; COPIES] {
-        let mut sites =
-            std::array::from_fn(|index| self.slots.get(index).map_or(usize::MAX, |slot| slot.site));
-        sites.sort_unstable();
-        sites
-    }
 }
 
 impl<'a> Layout<'a> {

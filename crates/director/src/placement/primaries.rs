@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use super::{Item, Site};
+use super::input::{Item, Site};
 use crate::scramble;
 
 /// With fewer requests for each site than this, their counts say little, and every shard weighs the same.

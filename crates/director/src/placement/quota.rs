@@ -3,7 +3,8 @@
 use ebb_protocol::COPIES;
 use ebb_protocol::capacity::{Holder, spread, weight};
 
-use super::{Layout, Site};
+use super::Layout;
+use super::input::Site;
 
 impl Layout<'_> {
     /// Shares all copies out by capacity, so that unequal disks fill evenly. No zone can hold more than one copy of

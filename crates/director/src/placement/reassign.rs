@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use super::{Item, Layout, Site, primaries};
+use super::input::{Item, Site};
+use super::{Layout, primaries};
 
 /// A site's load afterwards, in percent. It is inside what `level` tolerates, so that nothing moves back.
 const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;

@@ -1,5 +1,6 @@
 //! Placement on disks of finite size.
 
+use ebb_protocol::COPIES;
 use ebb_protocol::capacity::{Grain, Holder, LOG_RESERVE_BYTES, Usage, spread};
 
 use super::*;

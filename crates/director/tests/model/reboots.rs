@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_director::{ClusterMap, Command};
 use ebb_protocol::MemberId;
 use ebb_protocol::ShardId;
-use ebb_protocol::admin::Change;
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 
@@ -195,7 +195,7 @@ fn commits_are_recorded_within_two_seconds() {
 }
 
 /// A write is taken while there is no leader for 30 s, and the power fails this long after that began.
-fn serves_on_two_old_disks_after_an_outage(power_fails_after: Duration, old: usize) -> bool {
+fn after_an_outage(power_fails_after: Duration, old: usize) -> Cluster {
     let mut cluster = Cluster::new(&[2; 5], 1, MIB);
     let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
     cluster.run_for(seconds(2));
@@ -210,7 +210,32 @@ fn serves_on_two_old_disks_after_an_outage(power_fails_after: Duration, old: usi
     }
     cluster.ids().into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(90));
+    cluster
+}
+
+fn serves_on_two_old_disks_after_an_outage(power_fails_after: Duration, old: usize) -> bool {
+    after_an_outage(power_fails_after, old).is_readable()
+}
+
+/// While the shard waits, each member that noted the outage gets an empty disk. Then the leader changes.
+fn forgets_an_outage() -> bool {
+    let mut cluster = after_an_outage(seconds(25), 2);
+    let epoch = cluster.epochs().next().unwrap().clone();
+    for member in cluster.ids().into_iter().filter(|it| epoch.replica(*it).is_none()) {
+        cluster.wipe(member);
+        cluster.start(member);
+        cluster.run_for(seconds(5));
+    }
+    cluster.change_leader();
+    cluster.run_for(seconds(60));
     cluster.is_readable()
+}
+
+#[test]
+fn two_old_disks_still_wait_once_all_who_noted_the_outage_are_gone() {
+    assert!(!forgets_an_outage());
+    Guard::switch_off(Some(Guard::WaitingShardsKeepTheDoubt));
+    assert!(forgets_an_outage());
 }
 
 #[test]
@@ -430,6 +455,24 @@ fn three_zones_are_enough_to_let_newcomers_in_though_most_members_are_down() {
     cluster.run_for(seconds(1));
     cluster.kill(epoch.replicas[2].member);
     assert!(cluster.run_until(Cluster::is_writable) < seconds(1));
+}
+
+#[test]
+fn no_leaver_passes_a_proof_until_the_rest_can_let_a_newcomer_in() {
+    let mut cluster = Cluster::new(&[2, 2, 1], 1, MIB);
+    cluster.run_for(seconds(3));
+    let epoch = cluster.epochs().next().unwrap().clone();
+    let leavers = BTreeSet::from_iter(cluster.ids().into_iter().filter(|it| epoch.replica(*it).is_none()));
+    cluster.exclude(&leavers);
+    cluster.kill(cluster.in_zone('c')[0]);
+    let prove = AdminRequest::Prove { fence: cluster.observe().fence, leavers: leavers.clone() };
+    assert!(matches!(cluster.request(prove), AdminReply::Proved(_)));
+    leavers.into_iter().for_each(|member| cluster.kill(member));
+    cluster.grow(&[0, 0, 1]);
+    assert!(
+        cluster.run_until(|it| it.epochs().all(|it| it.takes_writes() && it.number > epoch.number))
+            < seconds(5)
+    );
 }
 
 /// As `forgets_a_read_only_epoch`, but the dead one's zone mates are down, and lost commits take their weight away.

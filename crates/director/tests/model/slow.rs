@@ -687,3 +687,17 @@ fn a_slow_zone_stays_out_when_load_slows_the_other_disks_too() {
     timing(&mut cluster).disks.extend(zone.iter().map(|member| (*member, millis(30))));
     assert!(cluster.run_until(|cluster| zone.iter().all(|member| serves(cluster, *member))) <= seconds(5));
 }
+
+#[test]
+fn disks_that_take_three_times_as_long_as_busy_others_are_sidelined_only_as_a_zone() {
+    for is_a_zone in [true, false] {
+        let mut cluster = loaded(&[3; 5], 10 * GIB);
+        let scattered = ['c', 'd', 'e'].map(|zone| cluster.in_zone(zone).into_iter().next().unwrap());
+        let slow = if is_a_zone { cluster.in_zone('e') } else { scattered.into() };
+        for member in cluster.ids() {
+            timing(&mut cluster).disks.insert(member, millis(if slow.contains(&member) { 210 } else { 70 }));
+        }
+        watch(&mut cluster, seconds(4), |_| true);
+        watch(&mut cluster, seconds(20), |cluster| slow.iter().all(|it| serves(cluster, *it) != is_a_zone));
+    }
+}

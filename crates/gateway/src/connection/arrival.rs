@@ -33,10 +33,14 @@ pub(super) struct Arrival {
 struct Wait {
     /// The barrier that it waits at, and how many of its bytes had been read before.
     asked: Option<(u64, u64)>,
+    /// This gateway's own, for the stopovers. It follows the others, since one may begin until those are passed.
+    asked_here: Option<u64>,
     cleared_bytes: u64,
     pilot: Option<PilotRun>,
     /// A request has started that wasn't part of a pilot.
     is_past_pilots: bool,
+    /// Another request came before its pilot was answered.
+    has_outrun_its_pilot: bool,
 }
 
 pub(super) enum Standing {
@@ -44,8 +48,10 @@ pub(super) enum Standing {
     Behind,
     /// Another gateway waits for it to run.
     Pilot,
-    /// It is a pilot that later requests may have overtaken.
+    /// It is, or may be, a pilot that later requests may have overtaken.
     Overdue,
+    /// Its client has requests at the main port too, which may be earlier or later.
+    Unordered,
     Clear,
 }
 
@@ -80,23 +86,35 @@ impl<S> Connection<S> {
                 let source = backend.source();
                 *in_use = Some((backend.moves(|moves, now| moves.note_use(source, now)), now));
                 self.arrival.wait.get_or_insert_default().is_past_pilots = false;
+                self.stopover.series.take_if(|_| self.stopover.open.is_none());
             }
+        }
+        let may_stop_over = self.may_be_stopping_over();
+        if may_stop_over {
+            self.arrival.wait.get_or_insert_default();
         }
         let Some(mut wait) = self.arrival.wait.take() else { return Standing::Clear };
         let (caller, parsed_bytes) = (self.caller(backend.source()), self.parsed_bytes());
         let Library { is_pooled, patience, .. } = self.current_library();
         let has_time = now + TO_RUN < self.hold.since.unwrap_or(self.last_read) + patience.usual;
+        let mut series = self.stopover.series;
         let (standing, is_over) = backend.moves(|moves, now| {
             let mut sources = moves.sources(caller.source, !self.has_run_requests(), now);
             // A pool's connection is free again only once it has all its replies.
             sources.retain(|_, tie| Guard::SuccessorWaits.holds() && (!is_pooled || *tie == Tie::Notifying));
             if !wait.is_past_pilots {
-                match moves.pilots.look_up(caller, || digest(request), wait.pilot.as_ref()) {
-                    Match::None => {}
+                let carried = may_stop_over.then_some(&mut series);
+                match moves.pilots.look_up(caller, || digest(request), wait.pilot.as_ref(), carried) {
+                    Match::None => {
+                        wait.has_outrun_its_pilot |= wait.pilot.is_some() && self.has_requests_under_way()
+                    }
                     Match::Early => return (Standing::Behind, false),
-                    Match::Next(run) => {
-                        (wait.pilot, wait.asked) = (Some(run), None);
-                        return (Standing::Pilot, false);
+                    Match::Next { run, is_late } => {
+                        (wait.pilot, wait.asked, wait.asked_here) = (Some(run), None, None);
+                        let has_used_the_main_port = self.stopover.came_from_the_main_port
+                            || self.side_port.is_none() && self.has_run_requests();
+                        let may_be_overtaken = is_late && has_used_the_main_port;
+                        return (if may_be_overtaken { Standing::Overdue } else { Standing::Pilot }, false);
                     }
                 }
             }
@@ -108,6 +126,12 @@ impl<S> Connection<S> {
             {
                 return (Standing::Behind, false);
             }
+            // A gateway that is done passes no barriers, but its pilots may still be on their way.
+            let is_done = |from: &_| moves.predecessors(caller.source, now).get(from) == Some(&Tie::Done);
+            if !is_pooled && moves.pilots.is_any_awaited(caller, is_done) {
+                wait.asked_here = None;
+                return (Standing::Behind, false);
+            }
             if parsed_bytes > wait.cleared_bytes {
                 let (number, bytes) =
                     *wait.asked.get_or_insert((moves.barriers.next_number(), self.bytes_read));
@@ -115,33 +139,63 @@ impl<S> Connection<S> {
                 if open.count() > 0 {
                     return (Standing::Behind, false);
                 }
-                (wait.asked, wait.cleared_bytes) = (None, bytes);
-            }
-            // A gateway that is done passes no barriers, but its pilots may still be on their way.
-            let mut done =
-                moves.predecessors(caller.source, now).into_iter().filter(|(_, tie)| *tie == Tie::Done);
-            if !is_pooled && done.any(|(from, _)| moves.pilots.is_any_awaited(caller, from)) {
-                return (Standing::Behind, false);
+                let is_behind_stopovers =
+                    !may_stop_over && self.stopover.open.is_none() && Guard::MainPortWaits.holds();
+                let one_may_begin = !wait.is_past_pilots && moves.pilots.is_any_overdue(caller, now);
+                if is_behind_stopovers && (one_may_begin || moves.stopovers.is_any_here(caller)) {
+                    let number = *wait.asked_here.get_or_insert(moves.barriers.next_number());
+                    if !moves.barriers.has_passed(caller, moves.myself, number, now) {
+                        return (Standing::Behind, false);
+                    }
+                }
+                (wait.asked, wait.asked_here, wait.cleared_bytes) = (None, None, bytes);
             }
             (wait.pilot, wait.is_past_pilots) = (None, true);
+            let twins = || moves.pilots.twins(caller, wait.has_outrun_its_pilot);
+            let may_be_a_twin = twins().next().is_some() && self.may_have_its_pilot_mistaken();
+            // Nothing depends on when a lone `WATCH` ran.
+            if may_be_a_twin && !request.is_watch() && twins().any(|it| it.contains(&digest(request))) {
+                return (Standing::Overdue, false);
+            }
             if !is_pooled && moves.pilots.is_any_overdue(caller, now) {
-                let is_overdue = moves.pilots.take_overdue(caller, digest(request));
+                let carried = may_stop_over.then_some(&mut series);
+                let is_overdue = moves.pilots.take_overdue(caller, digest(request), carried);
                 return (if is_overdue { Standing::Overdue } else { Standing::Clear }, false);
             }
-            (Standing::Clear, sources.values().all(|tie| *tie == Tie::Serving))
+            (Standing::Clear, !may_be_a_twin && sources.values().all(|tie| *tie == Tie::Serving))
         });
+        self.stopover.series = series;
+        if may_stop_over && series.is_some() && self.stopover.open.is_none() {
+            self.stopover.open = Some((backend.moves(|moves, _| moves.stopovers.begin(caller)), now));
+        }
         self.arrival.wait = (!is_over).then_some(wait);
-        standing
+        match standing {
+            Standing::Clear
+                if self.is_stopping_over()
+                    && self.stopover.came_from_the_main_port
+                    && Guard::SecondStopIsRefused.holds() =>
+            {
+                Standing::Unordered
+            }
+            standing => standing,
+        }
     }
 
     /// The request that waited is refused, so the next needs a barrier of its own.
     pub(super) fn stop_waiting(&mut self) {
-        self.arrival.wait.iter_mut().for_each(|wait| wait.asked = None);
+        self.arrival.wait.iter_mut().for_each(|wait| (wait.asked, wait.asked_here) = (None, None));
     }
 
     /// Returns whether the barrier concerns it. It then keeps that until the requests that have arrived have ended.
     pub fn put_behind(&mut self, barrier: &Barrier, source: Source) -> bool {
-        let is_concerned = self.is_a_cluster_library() && self.caller(source) == barrier.caller;
+        let is_callers = self.is_a_cluster_library() && self.caller(source) == barrier.caller;
+        let is_concerned = match barrier.is_for_stopovers {
+            true => {
+                is_callers && self.stopover.open.is_some()
+                    || source == barrier.caller.source && self.may_bring_a_pilot()
+            }
+            false => is_callers,
+        };
         if is_concerned {
             self.arrival.barriers.push((barrier.clone(), None));
             // Only a read shows that nothing more has arrived.
@@ -154,24 +208,27 @@ impl<S> Connection<S> {
     pub(super) fn review_arrival(&mut self, now: Time) -> Option<Time> {
         let is_at_work = self.has_requests_under_way();
         if !self.arrival.barriers.is_empty() {
-            self.review_barriers();
+            self.review_barriers(now);
         }
         if is_at_work {
             return None;
         }
+        self.end_stopover();
         self.arrival.wait.iter_mut().for_each(|wait| wait.pilot = None);
         self.arrival.in_use.take_if(|(_, at)| now >= *at + UNUSED_AFTER);
         // On a fixed beat, so that a busy connection sets few alarms.
         let beat = Time::from_secs((now.as_secs() + 1).next_multiple_of(UNUSED_AFTER.as_secs()));
-        self.arrival.in_use.as_ref().map(|_| beat)
+        self.stopovers_end(now).or(self.arrival.in_use.as_ref().map(|_| beat))
     }
 
-    fn review_barriers(&mut self) {
+    fn review_barriers(&mut self, now: Time) {
         let is_parsed =
             self.input.is_empty() && self.session.is_between_requests() && self.deferred.is_none();
         let has_started_all = is_parsed && (!self.is_readable || self.is_ending) || self.is_shut();
         let is_waiting = self.arrival.wait.as_ref().is_some_and(|wait| wait.asked.is_some());
+        let may_get_more = self.stopovers_end(now).is_some() && Guard::StopoverEndsWithAMap.holds();
         self.arrival.barriers.retain_mut(|(barrier, last)| {
+            let has_started_all = has_started_all && !(barrier.is_for_stopovers && may_get_more);
             if last.is_none() && (has_started_all || barrier.skips_waiters && is_waiting) {
                 let Some(tag) = self.last_run else { return false };
                 *last = Some(tag);

@@ -7,11 +7,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
 
-use super::gate::SHORT_PILOT;
 use super::gathering::LONGEST_QUIET;
+use super::orders::{Order, Outstanding, Stage};
 use super::{Connection, Socket};
 
 /// A client that was told of its successor, and has sent nothing for this long, has gone there.
@@ -24,6 +25,8 @@ const TO_LOAD_A_MAP: Duration = Duration::from_millis(500);
 const TO_LOAD_A_SURE_MAP: Duration = Duration::from_millis(1500);
 /// The rest of a longer pause doesn't count towards those, since the client or the gateway may have stood still.
 const LONGEST_COUNTED_PAUSE: Duration = Duration::from_millis(50);
+/// The network seldom cuts a pipeline between two requests, and hardly ever after so few.
+pub const SHORT_PILOT: usize = 64;
 /// Less than any segment, so the network has not cut it from something longer.
 pub const WHOLE_SEND_BYTES: usize = 512;
 /// A notice ends some clients' scans, so it waits this long for one to finish.
@@ -40,67 +43,11 @@ const TO_SHORT_SEND: Duration = Duration::from_millis(200);
 const ALL_KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_KEPT_BYTES: usize = 128 << 10;
 /// For a client to read its last replies. It may close the connection once another of its own is redirected.
-const TO_READ_REPLIES: Duration = Duration::from_millis(100);
+pub const TO_READ_REPLIES: Duration = Duration::from_millis(100);
 /// A sealed connection is closed after this long unused. Left open, it would hang once the machine is off.
 const KEPT_IDLE: Duration = Duration::from_secs(1);
 const MAY_STAND_STILL: Duration = Duration::from_secs(3);
 const KEPT_FOR_A_SCAN: Duration = Duration::from_secs(5);
-
-/// How far the hand-over of one client address has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Stage {
-    /// Those who asked for notices are told of the successor. All are served.
-    Notify,
-    /// Each connection is sealed at the end of its pipeline, and its later requests wait.
-    Drain,
-    /// Sealed connections answer `MOVED`.
-    Redirect,
-    /// And the others refuse what is left of their pipelines.
-    CutOff,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Order {
-    /// Of the hand-over. A client acts once on each.
-    pub number: u32,
-    pub stage: Stage,
-    pub from: SocketAddr,
-    /// `None` while no successor is known.
-    pub to: Option<SocketAddr>,
-    /// For the pilot of a client whose connection to its successor may be dead.
-    pub detour: Option<SocketAddr>,
-    /// The gateway is being sealed, and so its machine may go off.
-    pub is_seal: bool,
-    /// The next page of a scan may come over any connection of a pool, and isn't asked for again if that fails.
-    pub spares_pools: bool,
-}
-
-/// What a hand-over may still have to wait for, of one connection or of any among several.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Outstanding {
-    /// It was told of its successor, and may still send requests here.
-    pub is_following: bool,
-    /// It was told, so it may send requests there that must not overtake those here.
-    pub may_be_overtaken: bool,
-    /// A request of it has started and not ended, or another may yet start.
-    pub may_write: bool,
-    /// Closing it could make its client send a request again that has run.
-    pub is_unsettled: bool,
-    /// It is still scanning or following a redirect, or it has had none and may not know that the gateway is going.
-    pub is_lingering: bool,
-    pub has_just_scanned: bool,
-}
-
-impl Outstanding {
-    pub fn add(&mut self, other: Self) {
-        self.is_following |= other.is_following;
-        self.may_be_overtaken |= other.may_be_overtaken;
-        self.may_write |= other.may_write;
-        self.is_unsettled |= other.is_unsettled;
-        self.is_lingering |= other.is_lingering;
-        self.has_just_scanned |= other.has_just_scanned;
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
@@ -129,6 +76,17 @@ pub(super) struct Pilot {
     pub is_growing: bool,
     /// Its number, and when it was announced.
     pub sent: Option<(u64, Time)>,
+    /// If it goes to the unlisted port.
+    pub series: Option<u64>,
+    /// It goes to the main port, where its client will stay. Another call may pass for it there, so nothing runs behind it.
+    pub is_a_lone_watch: bool,
+    /// Its number and its successor, if it comes after the cut-off.
+    pub late: Option<(u64, SocketAddr)>,
+    pub is_expected_late: bool,
+    /// More had been sent before it was redirected.
+    pub has_followers: bool,
+    /// It went to the main port, and may not have run, so what was sent behind it is refused.
+    pub is_in_doubt: bool,
     pub is_before_a_short_send: bool,
     /// It never came, and its client may await the replies that follow, so the rest is redirected too.
     pub began_a_pipeline: bool,
@@ -153,6 +111,9 @@ pub(super) struct Departure {
     pub ordered_at: Time,
     keeps_all_replies: bool,
     notified_at: Option<Time>,
+    /// A pool's notice waits here for a request. redis-py would read it as it takes the connection, which is in the middle
+    /// of routing a pipeline, and send the rest of that ahead to the successor.
+    held_notice: Option<Bytes>,
     /// When the socket took the last reply to a request that ran.
     delivered_at: Option<Time>,
     /// When the hand-over ended, and the gateway went on serving.
@@ -190,6 +151,7 @@ impl<S: Socket> Connection<S> {
                     ordered_at: now,
                     keeps_all_replies: true,
                     notified_at: None,
+                    held_notice: None,
                     delivered_at: None,
                     lifted_at: None,
                 }));
@@ -205,11 +167,13 @@ impl<S: Socket> Connection<S> {
             self.replies.open_scan = Some((page, now));
         }
         let mut departure = self.departure.take()?;
+        departure.has_sent_redirects |= departure.unpiloted > 0 && !self.is_readable && self.has_no_backlog();
         if let Some(lifted_at) = departure.lifted_at {
             // The rest of a pipeline must not run ahead of the part that was sent away.
             let end = (self.last_read + self.pauses.closing_silence()).min(lifted_at + STREAM_AFTER);
+            departure.is_redirected |= departure.order.stage == Stage::CutOff && self.deferred.is_some();
             let is_turned_away = departure.is_redirected || departure.state == State::Refusing;
-            if !is_turned_away || end <= now && self.has_no_backlog() {
+            if !is_turned_away || end <= now && self.has_no_backlog() && !self.is_readable {
                 self.replies.release_refusal();
                 self.replies.fails_scans = false;
             } else {
@@ -233,7 +197,6 @@ impl<S: Socket> Connection<S> {
             State::Piloting if stage == Stage::CutOff => State::Refusing,
             state => state,
         };
-        departure.has_sent_redirects |= departure.unpiloted > 0 && !self.is_readable && self.has_no_backlog();
         let alarm = self.seal_at_pipelines_end(&mut departure, now);
         if let State::Draining(since) = departure.state {
             departure.keeps_all_replies = now < since + ALL_KEPT_FOR;
@@ -319,8 +282,23 @@ impl<S> Connection<S> {
         let Order { number, from, to: Some(to), .. } = departure.order else { return };
         if departure.notified_at.is_none() && self.takes_notices() {
             let from = self.side_port.map_or(from, |side| side.at(from));
-            self.replies.push_unasked(&ebb_resp::migration_notice(number, from, to));
+            let notice = ebb_resp::migration_notice(number, from, to);
+            // redis-py asks for notices before it gives its name.
+            let may_be_pooled = self.current_library().is_pooled
+                || self.session.library().is_none() && !self.has_run_requests();
+            if self.has_requests_under_way() || !may_be_pooled {
+                self.replies.push_unasked(&notice);
+            } else {
+                departure.held_notice = Some(notice);
+            }
             departure.notified_at = Some(now);
+        }
+    }
+
+    /// Due when a request has come, ahead of its reply.
+    pub(super) fn send_held_notice(&mut self) {
+        if let Some(notice) = self.departure.as_mut().and_then(|departure| departure.held_notice.take()) {
+            self.replies.push_unasked(&notice);
         }
     }
 
@@ -342,13 +320,13 @@ impl<S> Connection<S> {
         let needs_one = self.is_a_cluster_library()
             && !self.library.is_pooled
             && notified_at.is_none()
-            && self.side_port.is_none();
+            && (self.side_port.is_none() || self.library.stops_over);
         is_in_time && needs_one && Guard::OnlyPilotsAreRedirected.holds()
     }
 
     /// The libraries that never time out share one connection to a node, so a redirect makes them close no other.
     pub(super) fn is_its_clients_only(&self) -> bool {
-        self.session.library().is_some() && !self.library.times_out
+        self.session.library().is_some() && !self.library.times_out || self.library.stops_over
     }
 
     fn loads_no_map(&self, departure: &Departure) -> bool {
@@ -358,10 +336,13 @@ impl<S> Connection<S> {
 
     /// Its next request may go to the successor at any moment, and would overtake one that is redirected now.
     pub(super) fn is_loading_a_map(&self, departure: &Departure) -> bool {
-        let Pilot { sent, began_a_pipeline, .. } = departure.pilot;
+        let Pilot { sent, began_a_pipeline, is_in_doubt, .. } = departure.pilot;
         let awaits_no_rest = departure.unpiloted <= SHORT_PILOT || self.may_be_a_stream();
         let has_been_told = sent.is_some() || departure.has_sent_redirects && awaits_no_rest;
-        self.is_its_clients_only() && has_been_told && !began_a_pipeline && !self.loads_no_map(departure)
+        (self.is_its_clients_only() || is_in_doubt)
+            && has_been_told
+            && !began_a_pipeline
+            && !self.loads_no_map(departure)
     }
 
     /// Due before `count` bytes are added to those that have been read.
@@ -419,7 +400,6 @@ impl<S> Connection<S> {
             State::Sealed
                 if departure.unpiloted > 0
                     && !departure.has_sent_redirects
-                    && departure.lifted_at.is_none()
                     && self.is_its_clients_only()
                     && all <= MOST_KEPT_BYTES
                     && !(self.session.is_in_a_transaction() && self.needs_bytes) =>

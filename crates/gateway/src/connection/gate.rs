@@ -10,41 +10,24 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
 use super::arrival::{Standing, digest};
-use super::departure::{Departure, Order, Pilot, STREAM_AFTER, Stage, State, WHOLE_SEND_BYTES};
+use super::departure::{Departure, STREAM_AFTER, State, WHOLE_SEND_BYTES};
+use super::orders::Stage;
+use super::verdict::{Gate, redirect};
 use super::{Backend, Connection};
 use crate::block::SidePort;
-use crate::moves::{PilotIs, TO_FOLLOW_SURELY};
 
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
-const NO_SUCCESSOR: &[u8] =
-    b"-UNCERTAIN not run: this gateway's host is retired or in maintenance, or its network is failing; `ebb endpoint` names another\r\n";
 const OUT_OF_TURN: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: another gateway may still have earlier requests from this client\r\n";
 const TOO_LATE: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: the gateway was sealed before this client had loaded its next map\r\n";
 /// At this, redis-py loads a map and begins again.
-const OLD_MAP: &[u8] =
+pub const OLD_MAP: &[u8] =
     b"-CLUSTERDOWN this client has been moved to another gateway; load a new map before a scan\r\n";
-/// The network seldom cuts a pipeline between two requests, and hardly ever after so few.
-pub const SHORT_PILOT: usize = 64;
-/// For one letter. A longer send is several pilots in a row.
-const LONGEST_PILOT: usize = 1 << 16;
-/// A lone pilot that hasn't been sent again by then is part of a pipeline.
-const TO_RESEND: Duration = Duration::from_millis(300);
-/// A client that hasn't sent its pilot again by then may follow no redirects, or await more replies first.
-const TO_FOLLOW: Duration = Duration::from_secs(1);
 const LOOKS: std::ops::Range<Duration> = Duration::from_millis(1)..Duration::from_millis(10);
 /// The end of a client's patience, which is kept for a reply to reach it.
 const TO_REPLY: Duration = Duration::from_millis(300);
-
-pub enum Gate {
-    Open,
-    Wait,
-    Refuse,
-    Close,
-    SendAway(Bytes),
-}
 
 /// A request that was parsed and must wait. Nothing after it is parsed meanwhile.
 pub struct Deferred {
@@ -64,16 +47,19 @@ impl<S> Connection<S> {
         since: Time,
         now: Time,
     ) -> Gate {
+        self.send_held_notice();
         // It changes nothing, and clients don't follow its redirect.
         if request.is_scan() {
             return self.gate_scan(request);
         }
-        let may_wait = |this: &Self| now + TO_REPLY < since + this.current_library().patience.usual;
+        let may_wait = |this: &Self| now + TO_REPLY < since + this.current_library().longest_wait_in_a_move();
         let is_being_sealed = self.departure.as_ref().is_some_and(|it| it.order.is_seal);
         match if is_being_sealed { Standing::Clear } else { self.standing(request, backend, now) } {
             Standing::Pilot => Gate::Open,
             Standing::Behind if may_wait(self) => Gate::Wait,
-            Standing::Behind | Standing::Overdue => {
+            // Only that makes it try for a map again.
+            Standing::Unordered if self.stopovers_end(now).is_none() => Gate::Close,
+            Standing::Behind | Standing::Overdue | Standing::Unordered => {
                 self.stop_waiting();
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OUT_OF_TURN))
@@ -86,6 +72,7 @@ impl<S> Connection<S> {
                     self.send_notice(&mut departure, now);
                 }
                 self.departure = Some(departure);
+                self.send_held_notice();
                 gate
             }
         }
@@ -118,6 +105,17 @@ impl<S> Connection<S> {
             if may_wait && !is_due || sends_a_pilot && !self.replies.awaits_none() {
                 return Gate::Wait;
             } else if sends_a_pilot {
+                let stops_over = self.is_to_stop_over(departure.order, backend);
+                departure.pilot.is_a_lone_watch =
+                    stops_over && request.is_watch() && self.has_no_backlog() && !departure.is_a_stream;
+                if stops_over && !departure.pilot.is_a_lone_watch {
+                    let caller = self.caller(backend.source());
+                    departure.pilot.series =
+                        backend.moves(|moves, now| moves.pilots.begin_series(caller, digest(request), now));
+                    if departure.pilot.series.is_none() {
+                        return Gate::Wait;
+                    }
+                }
                 departure.state = State::Piloting;
             }
             departure.is_redirected = true;
@@ -138,10 +136,15 @@ impl<S> Connection<S> {
                 Gate::Refuse
             }
             State::Piloting | State::Sealed => {
+                if !self.is_late_pilot_expected(departure, request, backend) {
+                    backend.metrics().cluster_down += u64::from(!may_wait);
+                    return if may_wait { Gate::Wait } else { Gate::SendAway(Bytes::from_static(TOO_LATE)) };
+                }
                 departure.unpiloted += 1;
                 match departure.order.to.filter(|_| self.follows_redirects()) {
                     Some(to) if self.is_redis_py() => self.redirect_redis_py(request, to, backend),
-                    to => redirect(request, to, backend),
+                    // The rest of a pipeline must get the same redirect as its pilot.
+                    to => redirect(request, to.map(|to| departure.pilot.port_at(to)), backend),
                 }
             }
         }
@@ -169,7 +172,8 @@ impl<S> Connection<S> {
         // Its next map may lack this gateway, or it may have both this and its successor for a moment.
         let is_moving =
             self.takes_notices() && self.departure.as_ref().is_some_and(|it| it.has_another_map());
-        let has_a_mixed_map = is_moving && self.is_redis_py() || self.side_port == Some(SidePort::UNLISTED);
+        let has_a_mixed_map = self.is_redis_py() && (is_moving || self.side_port == Some(SidePort::UNLISTED))
+            || self.is_stopping_over();
         // Until it has loaded a map, ioredis lists a redirect's node as a second master. redis-rs scans only one.
         let has_two_masters = self.is_a_cluster_library()
             && !(self.library.times_out || self.library.resends_in_any_order)
@@ -178,82 +182,6 @@ impl<S> Connection<S> {
             true => Gate::SendAway(Bytes::from_static(OLD_MAP)),
             false => Gate::Open,
         }
-    }
-
-    /// `None` once the pilot's fate is known.
-    fn gate_behind_pilot(
-        &self,
-        departure: &mut Departure,
-        request: &Request,
-        backend: &mut impl Backend,
-        now: Time,
-    ) -> Option<Gate> {
-        let Departure { pilot, order, state, is_a_stream, .. } = departure;
-        let is_whole = *is_a_stream || pilot.digests.len() <= SHORT_PILOT || pilot.is_before_a_short_send;
-        let may_have_a_rest = !is_whole || pilot.digests.len() >= LONGEST_PILOT;
-        let may_grow = self.is_its_clients_only();
-        if let Some((number, sent_at)) = pilot.sent.filter(|_| !pilot.is_open) {
-            match backend.moves(|moves, _| moves.pilots.state(number)) {
-                PilotIs::Awaited if pilot.is_cut_short && now >= sent_at + TO_RESEND => {}
-                // Its client awaits the rest's replies, or stands still. Either way the rest joins the pilot.
-                PilotIs::Awaited
-                    if may_grow && (pilot.is_growing || may_have_a_rest && now >= sent_at + TO_FOLLOW) =>
-                {
-                    pilot.is_growing = true;
-                }
-                PilotIs::Awaited | PilotIs::Running => return Some(Gate::Wait),
-                fate => {
-                    // A client that has closed the connection sends the rest again too.
-                    let has_come = fate == PilotIs::Ended && !self.has_hung_up;
-                    pilot.began_a_pipeline = !has_come && may_have_a_rest;
-                    *state = if has_come { State::Following } else { State::Sealed };
-                    return None;
-                }
-            }
-        }
-        if pilot.digests.len() >= LONGEST_PILOT {
-            (pilot.digests, pilot.sent) = (Vec::new(), None);
-        }
-        pilot.digests.push(digest(request));
-        let is_alone = self.library.resends_in_any_order && pilot.digests.len() == 1 && !pilot.is_growing;
-        let parsed = Some(self.parsed_bytes());
-        if parsed > pilot.end {
-            (pilot.end, pilot.is_before_a_short_send) = (Some(self.bytes_read), false);
-        }
-        (pilot.is_open, pilot.is_cut_short) = (true, is_alone && parsed < pilot.end);
-        let to = self.pilots_goal(*order);
-        if is_alone || parsed == pilot.end || pilot.digests.len() >= LONGEST_PILOT {
-            self.announce(departure, backend, now);
-        }
-        Some(redirect(request, to, backend))
-    }
-
-    /// Due after requests have been parsed. A pilot's send may end with a command that has no keys.
-    pub(super) fn end_pilot(&mut self, backend: &mut impl Backend, now: Time) {
-        let is_whole = self.has_no_backlog();
-        if let Some(mut departure) = self.departure.take_if(|it| it.pilot.is_open && is_whole) {
-            self.announce(&mut departure, backend, now);
-            self.departure = Some(departure);
-        }
-    }
-
-    fn pilots_goal(&self, order: Order) -> Option<SocketAddr> {
-        if self.library.resends_in_any_order { order.detour } else { order.to }
-    }
-
-    fn announce(
-        &self,
-        Departure { pilot, order, .. }: &mut Departure,
-        backend: &mut impl Backend,
-        now: Time,
-    ) {
-        let Pilot { digests, sent, is_open, .. } = pilot;
-        let (caller, shorter) = (self.caller(backend.source()), sent.map(|(number, _)| number));
-        let to = self.pilots_goal(*order).unwrap_or(order.from);
-        let patience = if self.is_its_clients_only() { TO_FOLLOW_SURELY } else { TO_FOLLOW };
-        let number = backend
-            .moves(|moves, now| moves.pilots.send(shorter, caller, digests.clone(), to, patience, now));
-        (*sent, *is_open) = (Some((number, now)), false);
     }
 
     pub(super) fn defer(&mut self, request: Request, since: Time, now: Time) {
@@ -268,13 +196,4 @@ impl<S> Connection<S> {
         deferred.until.take_if(|until| *until <= now);
         deferred.until
     }
-}
-
-fn redirect(request: &Request, to: Option<SocketAddr>, backend: &mut impl Backend) -> Gate {
-    let Some(to) = to else {
-        backend.metrics().cluster_down += 1;
-        return Gate::SendAway(Bytes::from_static(NO_SUCCESSOR));
-    };
-    backend.metrics().moved += 1;
-    Gate::SendAway(format!("-MOVED {} {}:{}\r\n", request.slot(), to.ip(), to.port()).into())
 }

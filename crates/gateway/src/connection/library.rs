@@ -29,6 +29,8 @@ pub struct Library {
     /// It opens a connection for each redirected request, and puts one back in its queue if a connection that it had
     /// turns out to be dead. So its pilot is one request, and goes to a gateway that it doesn't know.
     pub resends_in_any_order: bool,
+    /// It moves all its slots at one redirect, and so makes a [stopover](super::stopover).
+    pub stops_over: bool,
     /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
     /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
     pub is_redirected: bool,
@@ -45,6 +47,7 @@ const PATIENT: Library = Library {
     is_read_ahead: false,
     may_block_on_its_send: false,
     resends_in_any_order: false,
+    stops_over: false,
     is_redirected: false,
     heeds_notices: false,
 };
@@ -76,12 +79,26 @@ const KNOWN: [(&str, Library); 6] = [
     ("jedis", Library { patience: Patience::of(LEAST_PATIENCE), ..UNKNOWN }),
 ];
 
+pub fn stops_over(session: &Session) -> bool {
+    session.seems_to_be_ioredis()
+}
+
 impl Library {
     /// For `redis-cli`, and for the libraries that pass for it: Jedis 4, go-redis 8 and redis-rb 4.
     pub const NAMELESS: Self =
         Self { patience: Patience::of(LEAST_PATIENCE), is_redirected: true, ..PATIENT };
 
     pub fn of(session: &Session, greeting: &Greeting, ignores_redirects: bool) -> Self {
+        // A guess gets no more patience, since a client that was mistaken for ioredis would time out and resend.
+        Self { stops_over: stops_over(session), ..Self::named(session, greeting, ignores_redirects) }
+    }
+
+    /// It must outlast a stopover. ioredis 5 doesn't mark the end of one if its map comes while it is logging in.
+    pub fn longest_wait_in_a_move(self) -> Duration {
+        if self.stops_over { self.patience.usual.max(PATIENCE) } else { self.patience.usual }
+    }
+
+    fn named(session: &Session, greeting: &Greeting, ignores_redirects: bool) -> Self {
         let Some(name) = session.library() else {
             let is_redirected = !session.is_proxied();
             let patience = match (session.has_no_timeout(), is_redirected) {

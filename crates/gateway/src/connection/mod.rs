@@ -15,13 +15,17 @@ mod hold;
 mod input;
 mod joins;
 mod library;
+mod orders;
 mod pauses;
+mod piloting;
 pub mod replies;
 mod requests;
 mod sends;
+mod stopover;
 mod succession;
 mod surroundings;
 mod transfer;
+mod verdict;
 mod waits;
 mod watching;
 
@@ -32,7 +36,7 @@ use ebb_resp::Session;
 
 use self::arrival::Arrival;
 use self::departure::Departure;
-pub use self::departure::{Order, Outstanding, Stage};
+pub use self::departure::TO_READ_REPLIES;
 use self::gate::Deferred;
 use self::gathering::Gathering;
 use self::greeting::Greeting;
@@ -40,9 +44,12 @@ pub use self::greeting::KeptReplies;
 use self::hold::Hold;
 use self::input::Input;
 use self::library::Library;
+pub use self::library::stops_over;
+pub use self::orders::{Order, Outstanding, Stage};
 use self::pauses::Pauses;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
 use self::sends::Sends;
+use self::stopover::Stopover;
 pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
 use self::watching::Watching;
@@ -121,6 +128,7 @@ pub struct Connection<S> {
     last_run: Option<Tag>,
     deferred: Option<Box<Deferred>>,
     arrival: Arrival,
+    stopover: Stopover,
     watching: Watching,
     departure: Option<Box<Departure>>,
 }
@@ -166,6 +174,7 @@ impl<S> Connection<S> {
             last_run: None,
             deferred: None,
             arrival: Arrival::default(),
+            stopover: Stopover::default(),
             watching: Watching::default(),
             departure: None,
         }

@@ -1,14 +1,17 @@
 //! One client's replies, put back in the order of its requests.
 
+mod output;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use ebb_protocol::Time;
 use ebb_resp::Join;
 
+pub use self::output::Output;
 use super::joins::Joins;
-use crate::forward::{Tag, Unread};
+use crate::forward::{REPLY_DROPPED, Tag, Unread};
 
 /// A connection may have this many requests under way, or bytes of them. Its replies leave in order, so its rate is at
 /// most this many in the time that the slowest shard takes.
@@ -31,13 +34,10 @@ pub const TOO_SLOW: &str =
     "UNCERTAIN not run: its pipeline took too long to arrive; send shorter pipelines, or fewer at once";
 pub const GIVEN_UP: &str =
     "UNCERTAIN not run, though later requests may have: an earlier request of its pipeline was given up";
-pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
 /// Two pushes, for the start and the end of a failover. redis-py then times its read anew, with the timeout that it had.
 const NOTICE: &[u8] = b">3\r\n+FAILING_OVER\r\n:0\r\n:1\r\n>2\r\n+FAILED_OVER\r\n:0\r\n";
 /// A longer reply to a read may be dropped if its client leaves it unread.
 const KEPT_REPLY_BYTES: usize = 1 << 10;
-/// The output makes room for this many of the replies that are ready, so that it needn't grow step by step.
-const RESERVED_BYTES: usize = 32 << 10;
 const SCAN_CUT: &[u8] = b"-ERR this client has been moved to another gateway; start the scan again\r\n";
 const LAST_PAGE: &[u8] = b"*2\r\n$1\r\n0\r\n";
 
@@ -58,7 +58,7 @@ enum Place {
 
 pub struct Replies {
     /// Ready for the socket.
-    pub output: BytesMut,
+    pub output: Output,
     /// How much of its front the socket may have sealed without taking it. That must not change.
     pub promised_bytes: usize,
     /// How many bytes have entered it, and where its long replies are among those.
@@ -127,13 +127,13 @@ impl Replies {
     pub fn held_bytes(&self) -> usize {
         self.ready_bytes
             + self.joins.held_bytes()
-            + self.output.len()
+            + self.output.held_bytes()
             + self.places.len().saturating_sub(FREE_PLACES) * size_of::<Place>()
     }
 
     pub fn unread(&self) -> Unread {
-        let (all, is_awaited) =
-            (self.held_bytes(), matches!(self.places.front(), Some(Place::Awaited { .. })));
+        let all = self.held_bytes() - self.output.held_bytes() + self.output.len();
+        let is_awaited = matches!(self.places.front(), Some(Place::Awaited { .. }));
         Unread { all, sendable: if is_awaited { self.output.len() } else { all } }
     }
 
@@ -235,18 +235,17 @@ impl Replies {
 
     /// Puts an error in the place of each long reply of which the socket has taken nothing.
     pub fn drop_long(&mut self) {
-        let (old, mut kept_from) = (std::mem::take(&mut self.output), 0);
-        let sent = self.entered - old.len();
-        let fixed = sent + self.promised_bytes;
-        if self.long_replies.back().is_none_or(|reply| reply.start < fixed) {
-            self.output = old;
-        } else {
+        let mut kept_from = self.entered - self.output.len();
+        let fixed = kept_from + self.promised_bytes;
+        if self.long_replies.back().is_some_and(|reply| reply.start >= fixed) {
+            let mut old = std::mem::take(&mut self.output);
             for reply in self.long_replies.drain(..).filter(|reply| reply.start >= fixed) {
-                self.output.extend_from_slice(&old[kept_from..reply.start - sent]);
+                old.move_to(&mut self.output, reply.start - kept_from);
+                old.advance(reply.len());
                 self.output.extend_from_slice(REPLY_DROPPED);
-                kept_from = reply.end - sent;
+                kept_from = reply.end;
             }
-            self.output.extend_from_slice(&old[kept_from..]);
+            old.move_to(&mut self.output, old.len());
         }
     }
 
@@ -288,7 +287,6 @@ impl Replies {
                 None => return self.places.shrink_to(FREE_PLACES),
                 Some(Place::Awaited { .. }) => return,
                 Some(Place::Ready { reply, may_drop }) => {
-                    self.output.reserve(self.ready_bytes.min(RESERVED_BYTES));
                     self.ready_bytes -= reply.len();
                     if self.pages.pop_front_if(|page| *page == self.first_tag).is_some()
                         && reply.starts_with(LAST_PAGE)
@@ -298,7 +296,7 @@ impl Replies {
                             false => self.has_ended_a_scan = true,
                         }
                     }
-                    self.output.extend_from_slice(reply);
+                    self.output.push(reply, self.ready_bytes);
                     let place = self.entered..self.entered + reply.len();
                     self.entered = place.end;
                     self.long_replies.extend((*may_drop && place.len() > KEPT_REPLY_BYTES).then_some(place));
@@ -334,7 +332,7 @@ mod tests {
         replies.fill(second, "b".into());
         assert!(replies.output.is_empty() && replies.held_bytes() == 2);
         replies.fill(first, "a".into());
-        assert_eq!(replies.output, "abc");
+        assert_eq!(replies.output.clone().into_bytes(), "abc");
         assert!(replies.awaits_none() && replies.is_window_open());
     }
 
@@ -358,25 +356,28 @@ mod tests {
 
     #[test]
     fn any_number_of_refusals_keep_their_place_in_little_memory() {
-        let mut replies = Replies::default();
-        (0..100_000).for_each(|_| replies.push_refusal(NO_ROOM, true));
-        replies.push("last".into());
-        let mut sent = Vec::new();
-        while !replies.output.is_empty() {
-            assert!(replies.held_bytes() < 2 * UNREAD_BYTES);
-            sent.extend_from_slice(&replies.output.split());
-            replies.refill_output();
+        // Under TLS a socket never takes all at once.
+        for most_taken in [usize::MAX, 32 << 10] {
+            let mut replies = Replies::default();
+            (0..100_000).for_each(|_| replies.push_refusal(NO_ROOM, true));
+            replies.push("last".into());
+            let mut sent = Vec::new();
+            while !replies.output.is_empty() {
+                assert!(replies.held_bytes() < 2 * UNREAD_BYTES);
+                sent.extend_from_slice(&replies.output.copy_to_bytes(replies.output.len().min(most_taken)));
+                replies.refill_output();
+            }
+            assert!(sent == (format!("-{NO_ROOM}\r\n").repeat(100_000) + "last").as_bytes());
         }
-        assert!(sent == (format!("-{NO_ROOM}\r\n").repeat(100_000) + "last").as_bytes());
     }
 
     #[test]
     fn the_last_refusal_is_withheld_until_it_is_released() {
         let mut replies = Replies::default();
         (0..3).for_each(|_| replies.push_refusal("no", true));
-        assert_eq!(replies.output, "-no\r\n".repeat(2));
+        assert_eq!(replies.output.clone().into_bytes(), "-no\r\n".repeat(2));
         replies.release_refusal();
-        assert!(replies.output == "-no\r\n".repeat(3) && replies.awaits_none());
+        assert!(replies.output.clone().into_bytes() == "-no\r\n".repeat(3) && replies.awaits_none());
     }
 
     #[test]
@@ -384,12 +385,15 @@ mod tests {
         let (mut replies, long) = (Replies::default(), Bytes::from(vec![b'x'; 2 * KEPT_REPLY_BYTES]));
         [long.clone(), "a".into(), long.clone()].into_iter().for_each(|reply| replies.push(reply));
         replies.push_refusal("no", false);
-        drop(replies.output.split_to(long.len() - 1));
+        replies.output.advance(long.len() - 1);
         for _ in 0..2 {
             replies.drop_long();
             replies.push(long.clone());
         }
-        assert_eq!(replies.output, [b"xa", REPLY_DROPPED, b"-no\r\n", REPLY_DROPPED, &long].concat());
+        assert_eq!(
+            replies.output.clone().into_bytes(),
+            [b"xa", REPLY_DROPPED, b"-no\r\n", REPLY_DROPPED, &long].concat()
+        );
     }
 
     #[test]

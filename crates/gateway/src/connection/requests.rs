@@ -4,11 +4,12 @@ use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Step};
 
-use super::gate::{CUT_OFF, Gate};
+use super::gate::{CUT_OFF, OLD_MAP};
 use super::hold::Hold;
 use super::input::Input;
 use super::replies::{BACKLOG_BYTES, NO_ROOM};
 use super::transfer::release;
+use super::verdict::Gate;
 use super::{ALLOWANCE, Backend, Connection, Socket};
 use crate::forward::Submission;
 
@@ -40,6 +41,7 @@ impl<S: Socket> Connection<S> {
                 None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
             };
             self.end_watches(backend);
+            self.note_role();
             self.taken += before - self.input.len();
             self.needs_bytes =
                 step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
@@ -66,6 +68,8 @@ impl<S: Socket> Connection<S> {
                 Some(Step::Inspect(inspection)) => {
                     backend.inspect(self.replies.reserve_window(now), inspection)
                 }
+                // Its client has two masters, and may add their counts up.
+                Some(Step::CountKeys) if self.is_stopping_over() => self.replies.push(OLD_MAP.into()),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
                 Some(Step::Run(request)) => match self.decide(&request, begins_a_send, backend, came, now) {
                     Gate::Open if request.needs_a_join() => {

@@ -85,8 +85,9 @@ impl<S> Connection<S> {
 
     /// What its caller hasn't sent of the output that it was lent.
     pub fn take_output_back(&mut self, unsent: Bytes) {
-        let rest = std::mem::replace(&mut self.replies.output, unsent.into());
-        self.replies.output.extend_from_slice(&rest);
+        let mut rest = std::mem::take(&mut self.replies.output);
+        self.replies.output.push(&unsent, 0);
+        rest.move_to(&mut self.replies.output, rest.len());
         (self.lent_bytes, self.is_writable) = (None, true);
     }
 
@@ -114,7 +115,7 @@ impl<S> Connection<S> {
             held_for: self.hold.since.map(|since| now.saturating_sub(since)),
             deferred: self.deferred.map(|it| (it.request, now.saturating_sub(it.since))),
             unparsed: unparsed.freeze(),
-            unsent: self.replies.output.freeze(),
+            unsent: self.replies.output.into_bytes(),
         };
         (self.socket, snapshot)
     }

@@ -3,10 +3,11 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 use ebb_protocol::Time;
 
 use super::gathering::Gathering;
+use super::replies::Output;
 use super::{Connection, PAUSE, Socket};
 
 /// A larger buffer is freed once it is empty, so that idle connections stay small.
@@ -65,17 +66,13 @@ impl<S: Socket> Connection<S> {
     pub fn write(&mut self, now: Time) -> io::Result<()> {
         while self.has_bytes_to_write() {
             let (kept, output) = (self.kept_bytes(), &mut self.replies.output);
-            match self.socket.write(&output[..output.len() - kept]) {
+            match self.socket.write(&output.chunk()[..output.chunk().len().min(output.len() - kept)]) {
                 Ok(count) => {
                     if count > self.notice_bytes {
                         (self.has_been_answered, self.last_written) = (true, now);
                     }
                     self.notice_bytes = self.notice_bytes.saturating_sub(count);
-                    if count == output.len() && count <= KEPT_BYTES {
-                        output.clear();
-                    } else {
-                        output.advance(count);
-                    }
+                    output.advance(count);
                     self.replies.refill_output();
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
@@ -84,16 +81,14 @@ impl<S: Socket> Connection<S> {
         }
         if self.replies.output.is_empty() {
             self.taken = 0;
-            release(&mut self.replies.output);
         }
         Ok(())
     }
 
     /// For the caller to send, after which it clears `lent_bytes`. A byte stays, so that the client is still owed a reply.
-    pub fn lend_output(&mut self) -> Bytes {
-        let count = self.replies.output.len().saturating_sub(self.kept_bytes().max(1));
-        let lent = self.replies.output.split_to(count).freeze();
-        (self.replies.output, self.lent_bytes) = (BytesMut::from(&self.replies.output[..]), Some(count));
+    pub fn lend_output(&mut self) -> Output {
+        let lent = self.replies.output.take_all_but(self.kept_bytes().max(1));
+        self.lent_bytes = Some(lent.held_bytes());
         self.notice_bytes = 0;
         lent
     }

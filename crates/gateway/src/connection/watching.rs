@@ -8,7 +8,7 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Server};
 
 use super::departure::State;
-use super::gate::Gate;
+use super::verdict::Gate;
 use super::{Backend, Connection};
 use crate::moves::{Cleared, Moves, OpenWatch};
 use crate::ranking::Source;
@@ -89,6 +89,8 @@ impl<S> Connection<S> {
         let is_concerned = request.is_watch() || request.is_transaction();
         if !(is_concerned && matches!(gate, Gate::Open) && self.may_hide_a_lost_watch()) {
             return gate;
+        } else if request.is_watch() && self.is_stopping_over() {
+            return Gate::SendAway(Bytes::from_static(MOVING));
         }
         let (source, slot) = (backend.source(), request.slot());
         backend.moves(|moves, now| {

@@ -23,7 +23,7 @@
 //!
 //! **Overload.** `window.rs` keeps each member's queue short, and refuses what couldn't be served soon.
 //!
-//! **Slow readers.** `credit.rs` bounds the replies that wait for one client, and `reply_room.rs` those of writes.
+//! **Slow readers.** `credit.rs` bounds the replies that wait for one client, and `reply_room.rs` those of all.
 
 mod admission;
 mod credit;
@@ -35,6 +35,7 @@ mod stream;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,7 +54,7 @@ pub use self::credit::Unread;
 use self::lane::Lane;
 use self::link::{Action, Arrival, Link};
 use self::redirects::Redirects;
-use self::reply_room::{ReplyRoom, Reserved};
+pub use self::reply_room::{LongReply, REPLY_DROPPED, ReplyRoom, Reservation};
 use self::stream::Stream;
 use self::window::{Claim, Sample, WindowId, Windows};
 use crate::wire::{Answer, CopyId, Forward, Verdict};
@@ -199,7 +200,8 @@ struct Request<O> {
     arrival: Option<(MemberId, Arrival)>,
     /// The reply that the shard would give, after its digest.
     preview: Option<(u64, Bytes)>,
-    reserved: Reserved,
+    /// For any value, for the preview, or at last for the reply.
+    reserved: Option<Reservation>,
 }
 
 struct Work<O> {
@@ -316,7 +318,7 @@ pub struct Forwarder<O> {
     closes_at: Option<Time>,
     are_routes_stale: bool,
     unread_limit: usize,
-    reply_room: ReplyRoom,
+    reply_room: Arc<ReplyRoom>,
 }
 
 impl<O: Operation + Serialize> Forwarder<O> {
@@ -344,7 +346,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             closes_at: None,
             are_routes_stale: false,
             unread_limit: usize::MAX,
-            reply_room: ReplyRoom::UNLIMITED,
+            reply_room: ReplyRoom::new(usize::MAX),
         }
     }
 
@@ -370,9 +372,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.unread_limit = bytes;
     }
 
-    /// Sets how many more bytes of replies the gateway can hold.
-    pub fn set_reply_room(&mut self, bytes: usize) {
-        self.reply_room.bytes = bytes;
+    pub fn set_reply_room(&mut self, room: Arc<ReplyRoom>) {
+        self.reply_room = room;
     }
 
     /// Due whenever a client's socket has taken replies. Returns whether that calls for a flush.
@@ -491,7 +492,24 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.retry_streams(|stream| stream.is_behind && stream.member == Some(member));
     }
 
+    /// Decides whether a long reply is to be read. Its answer then goes to [`Self::receive_long`].
+    pub fn announce(&mut self, id: CopyId, is_preview: bool, bytes: usize) -> LongReply {
+        let reservation = self.requests.get_mut(&id.request).and_then(|request| {
+            if is_preview || request.work.as_ref().is_none_or(|work| !work.operation.may_write()) {
+                return self.reply_room.try_reserve(bytes);
+            }
+            // The write has run, and its receipt is this whole reply.
+            let _earlier = (request.preview.take(), request.reserved.take());
+            Some(self.reply_room.reserve(bytes))
+        });
+        LongReply { bytes, reservation }
+    }
+
     pub fn receive(&mut self, from: MemberId, answer: Answer) {
+        self.receive_long(from, answer, None);
+    }
+
+    pub fn receive_long(&mut self, from: MemberId, answer: Answer, long: Option<LongReply>) {
         let Answer { id: CopyId { request: id, copy }, mut verdict, clock, serials, queued } = answer;
         let arrival = self.links.entry(from).or_default().answered(self.now, clock, serials);
         let Some(request) = self.requests.get_mut(&id).filter(|it| copy > it.void_copies) else { return };
@@ -526,9 +544,15 @@ impl<O: Operation + Serialize> Forwarder<O> {
         if !is_numbered && matches!(verdict, Verdict::Moved(_) | Verdict::Unavailable(_)) {
             stream.serves_reads = false;
         }
+        let (long_bytes, reservation) =
+            long.map_or((None, None), |long| (Some(long.bytes), long.reservation));
+        if let (Verdict::Done(reply), Some(_), None) = (&mut verdict, long_bytes, &reservation) {
+            *reply = Bytes::from_static(REPLY_DROPPED);
+        }
         match verdict {
             Verdict::Done(reply) if let Some(number) = request.number() => {
-                stream.note_kept_reply(number, reply.len());
+                stream.note_kept_reply(number, long_bytes.unwrap_or(reply.len()));
+                request.reserved = reservation.or(request.reserved.take());
                 return self.finish(id, Reply::Done(reply));
             }
             _ if !is_latest => return,
@@ -536,7 +560,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 let lane = request.work.as_ref().and_then(|work| self.lanes.get(&(work.client, slot)));
                 if lane.is_some_and(|lane| lane.is_first_read(id)) {
                     stream.note_read();
-                    return self.finish_read(id, reply);
+                    request.reserved = reservation;
+                    return self.finish_read(id, long_bytes.unwrap_or(reply.len()), reply);
                 }
             }
             Verdict::NoRoom => return self.finish(id, Reply::NoRoom),
@@ -554,12 +579,17 @@ impl<O: Operation + Serialize> Forwarder<O> {
             Verdict::Moved(primary) => stream.hint = primary,
             Verdict::Unavailable(reason) => (stream.hint, stream.trouble) = (None, Some(reason)),
             Verdict::Preview { reply, digest } => {
-                let fits = self.reply_room.reserve_preview(&mut request.reserved, reply.len());
-                if !fits && reply.len() > SMALL_REPLY_BYTES && request.copies_in_doubt == 0 {
+                let reservation = match long_bytes {
+                    Some(_) => reservation,
+                    None if reply.len() <= SMALL_REPLY_BYTES => Some(self.reply_room.reserve(reply.len())),
+                    None => self.reply_room.try_reserve(reply.len()),
+                };
+                if reservation.is_some() {
+                    (request.preview, request.reserved) = (Some((digest, reply)), reservation);
+                    stream.note_progress();
+                } else if request.copies_in_doubt == 0 {
                     return self.finish(id, dropped(NO_ROOM));
                 }
-                request.preview = Some((digest, reply));
-                stream.note_progress();
             }
             Verdict::Late
                 if queued >= HOLD
@@ -624,19 +654,20 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     /// Parks it if its client has no room, and the later reads too, which must not be older than it.
-    fn finish_read(&mut self, id: RequestId, reply: Bytes) {
+    fn finish_read(&mut self, id: RequestId, bytes: usize, reply: Bytes) {
         let client_id = self.requests[&id].work.as_ref().expect("a read has a client").client;
         let Client { requests, credit, .. } =
             self.clients.get_mut(&client_id).expect("it has an open request");
-        if credit.has_room(reply.len(), requests.front() == Some(&id), self.unread_limit) {
+        if credit.has_room(bytes, requests.front() == Some(&id), self.unread_limit) {
             return self.finish(id, Reply::Done(reply));
         }
-        credit.note_dropped(reply.len());
+        credit.note_dropped(bytes);
         for &later in requests.iter().filter(|later| **later >= id) {
             if let Some(request) = self.requests.get_mut(&later)
                 && let Stage::Read { follows } = request.stage
             {
-                (request.stage, request.is_under_way) = (Stage::Parked { follows }, false);
+                (request.stage, request.is_under_way, request.reserved) =
+                    (Stage::Parked { follows }, false, None);
                 self.windows.leave(later, &mut request.claim);
                 credit.parked.insert(later);
                 let stream = stream_of(&mut self.streams, request.slot, self.session);
@@ -754,8 +785,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 // A read's reply may be dropped, and its preview would have the slot's later writes sent again.
                 let needs_room =
                     |work: &Work<O>| work.operation.may_write() && work.operation.may_return_values();
-                let wants_preview = request.work.as_ref().is_some_and(needs_room)
-                    && !self.reply_room.reserve_any_value(&mut request.reserved);
+                let wants_preview =
+                    request.reserved.is_none() && request.work.as_ref().is_some_and(needs_room) && {
+                        request.reserved = self.reply_room.try_reserve_any_value();
+                        request.reserved.is_none()
+                    };
                 let turn = Turn {
                     number,
                     is_repeat,
@@ -877,7 +911,6 @@ impl<O: Operation + Serialize> Forwarder<O> {
     fn finish(&mut self, id: RequestId, reply: Reply) {
         let Some(mut request) = self.requests.remove(&id) else { return };
         self.windows.leave(id, &mut request.claim);
-        self.reply_room.release(request.reserved);
         let slot = request.slot;
         if !matches!(request.stage, Stage::Queued | Stage::Parked { .. }) {
             let stream = stream_of(&mut self.streams, slot, self.session);
@@ -941,7 +974,7 @@ impl<O> Request<O> {
             expired_at: Time::ZERO,
             arrival: None,
             preview: None,
-            reserved: Reserved::Nothing,
+            reserved: None,
         }
     }
 }

@@ -1,50 +1,77 @@
-//! Room for the replies of writes that return values.
+//! Room for long replies, which all of a gateway's event loops share.
 //!
-//! Such a reply may be the only copy of a value, so it is never dropped, and its write must not run unless there is room.
+//! A long reply is let into memory only once room is reserved for it. Otherwise a read is parked or gets an error.
+//!
+//! A write's reply may be the only copy of a value, so it is never dropped, and its write must not run unless there is room.
 //! A few writes at a time are sent with room for any value. The others ask for a preview if their reply is large, and
 //! are refused if that doesn't fit.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 
-/// What one write has been given.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Reserved {
-    #[default]
-    Nothing,
-    AnyValue,
-    Preview(usize),
+pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
+/// Nearly all that is reserved for any value goes unused, so that gets only one part in so many of the free room.
+const PARTS: usize = 3;
+
+pub struct ReplyRoom {
+    most: usize,
+    /// What connections and links have been charged.
+    pub charged: AtomicUsize,
+    reserved: AtomicUsize,
 }
 
-pub(super) struct ReplyRoom {
-    /// What the rest of the gateway leaves.
+/// Room for a reply, until it is charged to its connection.
+pub struct Reservation {
+    room: Arc<ReplyRoom>,
+    bytes: usize,
+}
+
+/// A reply that was announced before it was read. Without a reservation it was skipped, and is empty.
+pub struct LongReply {
     pub bytes: usize,
-    for_any_value: usize,
-    in_previews: usize,
+    pub reservation: Option<Reservation>,
 }
 
 impl ReplyRoom {
-    pub const UNLIMITED: Self = Self { bytes: usize::MAX, for_any_value: 0, in_previews: 0 };
-
-    /// Returns whether the write can do without a preview.
-    pub fn reserve_any_value(&mut self, reserved: &mut Reserved) -> bool {
-        if *reserved == Reserved::Nothing && self.for_any_value + MAX_VALUE_BYTES <= self.bytes / 2 {
-            (self.for_any_value, *reserved) = (self.for_any_value + MAX_VALUE_BYTES, Reserved::AnyValue);
-        }
-        *reserved != Reserved::Nothing
+    pub fn new(most: usize) -> Arc<Self> {
+        Arc::new(Self { most, charged: 0.into(), reserved: 0.into() })
     }
 
-    /// Returns whether it fits. What is reserved for any value doesn't count, since nearly all of that goes unused.
-    pub fn reserve_preview(&mut self, reserved: &mut Reserved, bytes: usize) -> bool {
-        self.release(std::mem::replace(reserved, Reserved::Preview(bytes)));
-        self.in_previews += bytes;
-        self.in_previews <= self.bytes
+    fn uncharged(&self) -> usize {
+        self.most.saturating_sub(self.charged.load(Relaxed))
     }
 
-    pub fn release(&mut self, reserved: Reserved) {
-        match reserved {
-            Reserved::Nothing => {}
-            Reserved::AnyValue => self.for_any_value -= MAX_VALUE_BYTES,
-            Reserved::Preview(bytes) => self.in_previews -= bytes,
-        }
+    pub fn free(&self) -> usize {
+        self.uncharged().saturating_sub(self.reserved.load(Relaxed))
+    }
+
+    pub(super) fn try_reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
+        self.reserve_within(bytes, || self.uncharged())
+    }
+
+    pub(super) fn try_reserve_any_value(self: &Arc<Self>) -> Option<Reservation> {
+        self.reserve_within(MAX_VALUE_BYTES, || self.uncharged() / PARTS)
+    }
+
+    /// For a reply that can't be dropped.
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Reservation {
+        self.reserve_within(bytes, || usize::MAX).expect("there is no limit")
+    }
+
+    fn reserve_within(self: &Arc<Self>, bytes: usize, limit: impl Fn() -> usize) -> Option<Reservation> {
+        let add = |reserved| Some(reserved + bytes).filter(|sum| *sum <= limit());
+        self.reserved
+            .fetch_update(Relaxed, Relaxed, add)
+            .ok()
+            .map(|_| Reservation { room: self.clone(), bytes })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.room.reserved.fetch_sub(self.bytes, Relaxed);
     }
 }

@@ -20,6 +20,8 @@ pub struct Barrier {
     /// It passes a connection that waits at a barrier itself. The asker isn't the caller's gateway, and the two
     /// could wait for each other.
     pub skips_waiters: bool,
+    /// The gateway asks itself, on behalf of its main port.
+    pub is_for_stopovers: bool,
     _count: Arc<()>,
 }
 
@@ -33,6 +35,7 @@ struct Asked {
 }
 
 pub struct Barriers {
+    myself: SocketAddr,
     next_number: u64,
     asked: BTreeMap<(Caller, SocketAddr), Asked>,
     raised: BTreeMap<(Caller, SocketAddr, u64, bool), Weak<()>>,
@@ -41,8 +44,9 @@ pub struct Barriers {
 }
 
 impl Barriers {
-    pub fn new(first_number: u64) -> Self {
+    pub fn new(myself: SocketAddr, first_number: u64) -> Self {
         Self {
+            myself,
             next_number: first_number + 1,
             asked: BTreeMap::new(),
             raised: BTreeMap::new(),
@@ -73,7 +77,8 @@ impl Barriers {
     pub fn raise(&mut self, caller: Caller, asker: SocketAddr, number: u64, skips_waiters: bool) {
         self.raised.entry((caller, asker, number, skips_waiters)).or_insert_with(|| {
             let count = Arc::new(());
-            self.fresh.push(Barrier { caller, skips_waiters, _count: count.clone() });
+            let is_for_stopovers = asker == self.myself;
+            self.fresh.push(Barrier { caller, skips_waiters, is_for_stopovers, _count: count.clone() });
             Arc::downgrade(&count)
         });
     }
@@ -101,7 +106,14 @@ impl Barriers {
                 _ => continue,
             };
             asked.open = Some((number, now));
-            send(at, Message::Barrier { caller, number, skips_waiters: !belongs_here(caller) });
+            send(
+                at,
+                Message::Barrier {
+                    caller,
+                    number,
+                    skips_waiters: at != self.myself && !belongs_here(caller),
+                },
+            );
         }
         let passed = self.raised.extract_if(.., |key, count| count.strong_count() == 0 && !is_held(key.0));
         passed.for_each(|((caller, asker, number, _), _)| send(asker, Message::Passed { caller, number }));

@@ -33,6 +33,8 @@ pub enum Message {
     Introduction {
         client: Source,
         tie: Tie,
+        /// Where a hand-over redirects them.
+        successor: Option<SocketAddr>,
     },
     /// Asks for [`Message::Passed`] once the caller's requests that have arrived by now have ended.
     Barrier {
@@ -51,6 +53,14 @@ pub enum Message {
         digests: Vec<u64>,
         /// Its client is known to send them again, and nothing else is redirected.
         is_sure: bool,
+        /// Of a connection's pilots, if they go to the unlisted port.
+        series: Option<u64>,
+        /// No barrier has kept later requests back for it.
+        is_late: bool,
+    },
+    /// Answers a late one, which is redirected only then.
+    PilotExpected {
+        number: u64,
     },
     PilotCame {
         number: u64,
@@ -61,6 +71,7 @@ pub enum Message {
         caller: Caller,
         number: u64,
         digests: Vec<u64>,
+        series: Option<u64>,
     },
     Watches(Vec<WatchReport>),
 }

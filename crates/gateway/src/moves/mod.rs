@@ -5,25 +5,29 @@
 //! whose clients are all where they belong, nothing is sent and nothing waits.
 
 mod barriers;
+mod in_use;
 mod letter;
 mod pilots;
 mod predecessors;
+mod stopovers;
 mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use ebb_protocol::guard::Guard;
 
 pub use self::barriers::Barrier;
 use self::barriers::Barriers;
+pub(crate) use self::in_use::InUse;
 pub use self::letter::{Caller, Letter, Message, Tie};
 use self::pilots::Pilots;
-pub(crate) use self::pilots::{Match, PilotIs, PilotRun, TO_FOLLOW_SURELY};
+pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
 use self::predecessors::Predecessors;
 pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
+use self::stopovers::Stopovers;
 use self::watches::Watches;
 pub(crate) use self::watches::{Cleared, OpenWatch};
 use crate::ranking::{Ranking, Source};
@@ -33,13 +37,9 @@ const STEP: Duration = Duration::from_millis(1);
 /// Today's gateways for clients, and as many of before.
 const MOST_ONCE_RANKED: usize = 30;
 
-/// A connection keeps it while it is in use, which has its address introduced if that belongs elsewhere.
-#[derive(Clone, Default)]
-pub struct InUse(Arc<()>);
-
 /// One for each cluster at a gateway.
 pub struct Moves {
-    myself: SocketAddr,
+    pub(crate) myself: SocketAddr,
     /// Maps can name this gateway.
     is_a_hosts: bool,
     ranking: Ranking,
@@ -48,8 +48,9 @@ pub struct Moves {
     pub(crate) predecessors: Predecessors,
     pub(crate) barriers: Barriers,
     pub(crate) pilots: Pilots,
+    pub(crate) stopovers: Stopovers,
     pub(crate) watches: Watches,
-    /// Each with when it is next to be introduced.
+    /// The addresses with a connection in use, each with when it is next to be introduced.
     in_use: BTreeMap<Source, (InUse, Time)>,
     introduce_at: Option<Time>,
     /// A hand-over makes its own introductions.
@@ -73,8 +74,9 @@ impl Moves {
             ranking: Ranking::default(),
             once_ranked: Vec::new(),
             predecessors: Predecessors::default(),
-            barriers: Barriers::new(first_number.into()),
+            barriers: Barriers::new(myself, first_number.into()),
             pilots: Pilots::new(first_number.into()),
+            stopovers: Stopovers::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
             in_use: BTreeMap::new(),
             introduce_at: None,
@@ -121,10 +123,6 @@ impl Moves {
         self.predecessors.of(client, now)
     }
 
-    pub fn is_being_handed_over(&self, client: Source, now: Time) -> bool {
-        self.predecessors(client, now).values().any(|tie| matches!(tie, Tie::Notifying | Tie::Redirecting))
-    }
-
     /// The gateways that may have earlier requests of the client. If a connection `is_new` and belongs elsewhere, it may
     /// have a later map than this gateway.
     pub(crate) fn sources(&self, client: Source, is_new: bool, now: Time) -> BTreeMap<SocketAddr, Tie> {
@@ -149,6 +147,7 @@ impl Moves {
     ) -> bool {
         let belongs_here = || self.ranking.choose(caller.source).gateway == Some(self.myself);
         self.watches.may_be_left((caller, slot), cleared, belongs_here, now)
+            && Guard::LeftWatchesAreReported.holds()
     }
 
     /// Due before letters are sent. Puts a client's watches ahead of each letter that may let its requests start elsewhere.
@@ -163,7 +162,7 @@ impl Moves {
                     (!reports.is_empty()).then_some(Letter { message: Message::Watches(reports), ..letter }),
                 );
             }
-            if let Message::Introduction { client, tie: Tie::Done } = letter.message {
+            if let Message::Introduction { client, tie: Tie::Done, .. } = letter.message {
                 self.pilots.give_up_old(client, now);
             }
             all.push(letter);
@@ -211,7 +210,12 @@ impl Moves {
 
     pub fn receive(&mut self, Letter { from, message, .. }: Letter, now: Time) {
         match message {
-            Message::Introduction { client, tie } => {
+            Message::Introduction { client, tie, successor } => {
+                match successor {
+                    _ if tie == Tie::Done => self.stopovers.note_done(client, from),
+                    Some(to) => self.stopovers.note_successor(client, from, to, now),
+                    None => {}
+                }
                 self.predecessors.note_introduction(client, from, tie, now)
             }
             Message::Barrier { .. } if self.is_divided => {}
@@ -219,12 +223,13 @@ impl Moves {
                 self.barriers.raise(caller, from, number, skips_waiters);
             }
             Message::Passed { caller, number } => self.barriers.note_passed(caller, from, number),
-            Message::Pilot { caller, number, digests, is_sure } => {
-                self.pilots.expect(from, number, caller, digests, is_sure, now)
+            Message::Pilot { caller, number, digests, is_sure, series, is_late } => {
+                self.pilots.expect((from, number), (caller, series), digests, (is_sure, is_late), now)
             }
+            Message::PilotExpected { number } => self.pilots.note_expected(number),
             Message::PilotCame { number, has_ended } => self.pilots.note_report(number, has_ended, now),
-            Message::PilotLost { caller, number, digests } => {
-                self.pilots.note_loss(from, number, caller, digests, now)
+            Message::PilotLost { caller, number, digests, series } => {
+                self.pilots.note_loss((from, number), (caller, series), digests, now)
             }
             Message::Watches(reports) => self.watches.receive(reports, now),
         }
@@ -260,7 +265,7 @@ impl Moves {
             now,
         );
         if self.introduce_at.is_some_and(|at| at <= now) {
-            self.in_use.retain(|_, (in_use, _)| Arc::strong_count(&in_use.0) > 1);
+            self.in_use.retain(|_, (in_use, _)| in_use.is_kept());
             // Those that are nearly due go along, so that many addresses take few steps.
             for (&client, (_, due)) in
                 self.in_use.iter_mut().filter(|(_, it)| it.1 <= now + INTRODUCE_EVERY / 2)
@@ -269,7 +274,9 @@ impl Moves {
                 *due = now + INTRODUCE_EVERY;
                 if self.is_a_hosts && !self.is_handing_over && choice.gateway.is_some_and(|it| it != from) {
                     let nodes = choice.nodes().into_iter().chain([from]);
-                    nodes.for_each(|to| send(to, Message::Introduction { client, tie: Tie::Serving }));
+                    nodes.for_each(|to| {
+                        send(to, Message::Introduction { client, tie: Tie::Serving, successor: None })
+                    });
                 }
             }
             self.introduce_at = self.in_use.values().map(|(_, due)| *due).min();

@@ -5,13 +5,17 @@
 //! runs it at once. The old gateway then runs the rest itself, while the successor waits at a barrier.
 //!
 //! A pilot that comes after the old gateway has stopped waiting may have been overtaken, so it is refused.
+//!
+//! At a main port, an equal call can pass for a pilot, which may then still be on its way. So a client that doesn't await
+//! its replies is refused what it sent behind such a pilot, and any *twin*: a further call with the pilot's words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use ebb_protocol::guard::Guard;
 
 use super::barriers::REPEAT_EVERY;
 use super::letter::{Caller, Message};
@@ -28,6 +32,8 @@ pub const TO_FOLLOW_SURELY: Duration = Duration::from_millis(3500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PilotIs {
+    /// It is late, and its successor may not have heard of it.
+    Unexpected,
     Awaited,
     Running,
     Ended,
@@ -42,13 +48,37 @@ pub enum Match {
     None,
     /// An earlier request of the pilot is still running on another connection.
     Early,
-    Next(PilotRun),
+    Next {
+        run: PilotRun,
+        is_late: bool,
+    },
+}
+
+/// The pilots that one connection of a gateway sends to an unlisted port.
+pub type Series = (SocketAddr, u64);
+
+/// Where a pilot is redirected to.
+#[derive(Clone, Copy)]
+pub struct Route {
+    pub gateway: SocketAddr,
+    /// With one, it goes to the unlisted port.
+    pub series: Option<u64>,
+    pub is_late: bool,
+}
+
+/// `carried` is given for a connection to the unlisted port, which keeps to the series of its first request.
+fn may_come_over(series: Option<Series>, carried: &Option<&mut Option<Series>>) -> bool {
+    match carried {
+        None => series.is_none(),
+        Some(Some(own)) if Guard::StopoverCarriesOnePilot.holds() => series == Some(*own),
+        Some(_) => series.is_some(),
+    }
 }
 
 struct Sent {
     caller: Caller,
     digests: Vec<u64>,
-    to: SocketAddr,
+    to: Route,
     state: PilotIs,
     heard_at: Time,
     announce_at: Time,
@@ -65,13 +95,18 @@ impl Sent {
 
 struct Expected {
     caller: Caller,
+    series: Option<Series>,
     digests: Vec<u64>,
     started: usize,
+    /// The digests that have started at the main port.
+    twins: BTreeSet<u64>,
     run: PilotRun,
     heard_at: Time,
     /// What its gateway has been told since it last asked: whether it has ended.
     reported: Option<bool>,
     is_sure: bool,
+    is_late: bool,
+    is_confirmed: bool,
 }
 
 impl Expected {
@@ -83,6 +118,7 @@ impl Expected {
 /// The part of a pilot that hadn't come when its gateway gave it up, or fell silent.
 struct Overdue {
     caller: Caller,
+    series: Option<Series>,
     /// How many requests have each.
     digests: BTreeMap<u64, usize>,
     started: usize,
@@ -99,6 +135,8 @@ fn counted(digests: impl IntoIterator<Item = u64>) -> BTreeMap<u64, usize> {
 
 pub struct Pilots {
     last_number: u64,
+    /// The series that have yet to announce a pilot, with their first digests.
+    begun: BTreeMap<u64, ((Caller, u64), Time)>,
     sent: BTreeMap<u64, Sent>,
     expected: BTreeMap<(SocketAddr, u64), Expected>,
     overdue: BTreeMap<(SocketAddr, u64), Overdue>,
@@ -108,10 +146,24 @@ impl Pilots {
     pub fn new(first_number: u64) -> Self {
         Self {
             last_number: first_number,
+            begun: BTreeMap::new(),
             sent: BTreeMap::new(),
             expected: BTreeMap::new(),
             overdue: BTreeMap::new(),
         }
+    }
+
+    /// The successor tells a caller's series apart by their first requests, so this is `None` while an equal one is open.
+    pub fn begin_series(&mut self, caller: Caller, digest: u64, now: Time) -> Option<u64> {
+        self.begun.retain(|_, (_, at)| now < *at + TO_FOLLOW_SURELY);
+        let open = self.sent.values().filter(|it| it.state != PilotIs::Ended);
+        let mut firsts = open.map(|it| (it.caller, it.digests[0])).chain(self.begun.values().map(|it| it.0));
+        if firsts.any(|first| first == (caller, digest)) && Guard::EqualPilotsTakeTurns.holds() {
+            return None;
+        }
+        self.last_number += 1;
+        self.begun.insert(self.last_number, ((caller, digest), now));
+        Some(self.last_number)
     }
 
     /// Announces a pilot to the gateway that it was redirected to, or a longer one in the place of `shorter`.
@@ -120,16 +172,16 @@ impl Pilots {
         shorter: Option<u64>,
         caller: Caller,
         digests: Vec<u64>,
-        to: SocketAddr,
+        to: Route,
         patience: Duration,
         now: Time,
     ) -> u64 {
+        self.begun.retain(|series, _| Some(*series) != to.series);
         self.last_number += 1;
         let number = shorter.unwrap_or(self.last_number);
-        self.sent.insert(
-            number,
-            Sent { caller, digests, to, state: PilotIs::Awaited, heard_at: now, announce_at: now, patience },
-        );
+        let state = if to.is_late { PilotIs::Unexpected } else { PilotIs::Awaited };
+        self.sent
+            .insert(number, Sent { caller, digests, to, state, heard_at: now, announce_at: now, patience });
         number
     }
 
@@ -153,6 +205,12 @@ impl Pilots {
         self.sent.values().any(|pilot| pilot.caller == caller && pilot.state != PilotIs::Ended)
     }
 
+    pub fn note_expected(&mut self, number: u64) {
+        if let Some(pilot) = self.sent.get_mut(&number).filter(|pilot| pilot.state == PilotIs::Unexpected) {
+            pilot.state = PilotIs::Awaited;
+        }
+    }
+
     pub fn note_report(&mut self, number: u64, has_ended: bool, now: Time) {
         if let Some(pilot) = self.sent.get_mut(&number).filter(|pilot| pilot.state != PilotIs::Ended) {
             (pilot.state, pilot.heard_at) = (if has_ended { PilotIs::Ended } else { PilotIs::Running }, now);
@@ -161,11 +219,10 @@ impl Pilots {
 
     pub fn expect(
         &mut self,
-        from: SocketAddr,
-        number: u64,
-        caller: Caller,
+        (from, number): (SocketAddr, u64),
+        (caller, series): (Caller, Option<u64>),
         digests: Vec<u64>,
-        is_sure: bool,
+        (is_sure, is_late): (bool, bool),
         now: Time,
     ) {
         if self.overdue.get(&(from, number)).is_some_and(|pilot| pilot.is_lost) {
@@ -174,21 +231,32 @@ impl Pilots {
         let started = self.overdue.remove(&(from, number)).map_or(0, |rest| rest.started);
         let new = || Expected {
             caller,
+            series: series.map(|it| (from, it)),
             digests: Vec::new(),
             started,
+            twins: BTreeSet::new(),
             is_sure,
+            is_late,
+            is_confirmed: false,
             run: PilotRun::default(),
             heard_at: now,
             reported: None,
         };
         let pilot = self.expected.entry((from, number)).or_insert_with(new);
         (pilot.heard_at, pilot.reported, pilot.is_sure) = (now, None, is_sure && pilot.is_sure);
+        pilot.is_confirmed = !is_late;
         if digests.len() > pilot.digests.len() {
             pilot.digests = digests;
         }
     }
 
-    pub fn note_loss(&mut self, from: SocketAddr, number: u64, caller: Caller, digests: Vec<u64>, now: Time) {
+    pub fn note_loss(
+        &mut self,
+        (from, number): (SocketAddr, u64),
+        (caller, series): (Caller, Option<u64>),
+        digests: Vec<u64>,
+        now: Time,
+    ) {
         if let Some(known) = self.overdue.get_mut(&(from, number)) {
             known.is_lost = true;
             return;
@@ -197,15 +265,23 @@ impl Pilots {
         let digests = counted(digests.into_iter().skip(started));
         self.overdue.insert(
             (from, number),
-            Overdue { caller, digests, started, until: now + REFUSED_FOR, is_lost: true },
+            Overdue {
+                caller,
+                series: series.map(|it| (from, it)),
+                digests,
+                started,
+                until: now + REFUSED_FOR,
+                is_lost: true,
+            },
         );
         self.overdue.retain(|_, pilot| now < pilot.until);
     }
 
-    pub fn is_any_awaited(&self, caller: Caller, from: SocketAddr) -> bool {
-        self.expected
-            .range((from, 0)..=(from, u64::MAX))
-            .any(|(_, pilot)| pilot.caller == caller && pilot.is_awaited())
+    /// Of those that no barrier covers: the late ones, and those from gateways that are done.
+    pub fn is_any_awaited(&self, caller: Caller, is_done: impl Fn(&SocketAddr) -> bool) -> bool {
+        self.expected.iter().any(|((from, _), pilot)| {
+            pilot.caller == caller && pilot.is_awaited() && (pilot.is_late || is_done(from))
+        })
     }
 
     pub fn is_any_overdue(&self, caller: Caller, now: Time) -> bool {
@@ -215,29 +291,61 @@ impl Pilots {
     }
 
     /// Returns whether the request is of a pilot that was given up.
-    pub fn take_overdue(&mut self, caller: Caller, digest: u64) -> bool {
-        self.overdue.values_mut().filter(|pilot| pilot.caller == caller).any(|Overdue { digests, .. }| {
-            let count = digests.remove(&digest).unwrap_or(0);
-            digests.extend((count > 1).then(|| (digest, count - 1)));
-            count > 0
-        })
+    pub fn take_overdue(
+        &mut self,
+        caller: Caller,
+        digest: u64,
+        carried: Option<&mut Option<Series>>,
+    ) -> bool {
+        let fits = |it: &&mut Overdue| {
+            it.caller == caller
+                && may_come_over(it.series, &carried)
+                && it.digests.contains_key(&digest)
+                && Guard::LatePilotsAreRefused.holds()
+        };
+        let Some(Overdue { digests, series, .. }) = self.overdue.values_mut().find(fits) else {
+            return false;
+        };
+        let rest = digests.remove(&digest).filter(|count| *count > 1);
+        digests.extend(rest.map(|count| (digest, count - 1)));
+        carried.into_iter().for_each(|carried| *carried = *series);
+        true
     }
 
     /// `running` is the pilot that the request's connection has started.
-    pub fn look_up(&mut self, caller: Caller, digest: impl Fn() -> u64, running: Option<&PilotRun>) -> Match {
+    pub fn look_up(
+        &mut self,
+        caller: Caller,
+        digest: impl Fn() -> u64,
+        running: Option<&PilotRun>,
+        carried: Option<&mut Option<Series>>,
+    ) -> Match {
         let digest = std::cell::LazyCell::new(digest);
         let is_its_own = |pilot: &Expected| running.is_some_and(|run| Arc::ptr_eq(&run.0, &pilot.run.0));
         let fitting = self.expected.values_mut().filter(|pilot| {
-            pilot.caller == caller && pilot.digests.get(pilot.started).is_some_and(|next| *next == *digest)
+            pilot.caller == caller
+                && may_come_over(pilot.series, &carried)
+                && pilot.digests.get(pilot.started).is_some_and(|next| *next == *digest)
         });
         match fitting.min_by_key(|pilot| (!is_its_own(pilot), pilot.started)) {
             None => Match::None,
             Some(pilot) if !is_its_own(pilot) && Arc::strong_count(&pilot.run.0) > 1 => Match::Early,
             Some(pilot) => {
                 pilot.started += 1;
-                Match::Next(pilot.run.clone())
+                pilot.twins.extend(pilot.series.is_none().then_some(*digest));
+                carried.into_iter().for_each(|carried| *carried = pilot.series);
+                Match::Next { run: pilot.run.clone(), is_late: pilot.is_late }
             }
         }
+    }
+
+    /// For each of the caller's pilots that seems to have come to the main port, the digests that may yet be the real one.
+    /// One that isn't sure counts only if its client has shown here that it sends ahead.
+    pub fn twins(&self, caller: Caller, has_sent_ahead: bool) -> impl Iterator<Item = &BTreeSet<u64>> {
+        self.expected
+            .values()
+            .filter(move |it| it.caller == caller && !it.twins.is_empty() && (it.is_sure || has_sent_ahead))
+            .map(|it| &it.twins)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -254,7 +362,7 @@ impl Pilots {
                 Vec::from_iter(alike).into_iter().chain([(number, old)])
             {
                 if state != PilotIs::Ended && patience == TO_FOLLOW_SURELY {
-                    send(to, Message::PilotLost { caller, number, digests });
+                    send(to.gateway, Message::PilotLost { caller, number, digests, series: to.series });
                 }
             }
         }
@@ -262,29 +370,36 @@ impl Pilots {
             now >= pilot.heard_at
                 + if pilot.started == pilot.digests.len() { REMEMBERED_FOR } else { EXPECTED_FOR }
         });
-        for (name, Expected { caller, mut digests, started, .. }) in
+        for (name, Expected { caller, series, mut digests, started, .. }) in
             lapsed.filter(|(_, pilot)| pilot.is_awaited())
         {
             let digests = counted(digests.split_off(started));
-            self.overdue
-                .insert(name, Overdue { caller, digests, started, until: now + REFUSED_FOR, is_lost: false });
+            self.overdue.insert(
+                name,
+                Overdue { caller, series, digests, started, until: now + REFUSED_FOR, is_lost: false },
+            );
         }
         for (&number, pilot) in &mut self.sent {
             if pilot.state != PilotIs::Ended && now >= pilot.announce_at {
                 pilot.announce_at = now + REPEAT_EVERY;
                 let Sent { caller, ref digests, .. } = *pilot;
                 send(
-                    pilot.to,
+                    pilot.to.gateway,
                     Message::Pilot {
                         caller,
                         number,
                         digests: digests.clone(),
                         is_sure: pilot.patience == TO_FOLLOW_SURELY,
+                        series: pilot.to.series,
+                        is_late: pilot.to.is_late,
                     },
                 );
             }
         }
-        for (&(from, number), pilot) in self.expected.iter_mut().filter(|(_, pilot)| pilot.started > 0) {
+        for (&(from, number), pilot) in &mut self.expected {
+            if !std::mem::replace(&mut pilot.is_confirmed, true) {
+                send(from, Message::PilotExpected { number });
+            }
             let is_running = Arc::strong_count(&pilot.run.0) > 1;
             let has_ended = pilot.started == pilot.digests.len() && !is_running;
             if (is_running || has_ended) && pilot.reported.replace(has_ended) != Some(has_ended) {

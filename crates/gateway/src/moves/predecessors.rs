@@ -13,7 +13,7 @@ use crate::ranking::{Ranking, Source};
 
 pub const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
 /// An introduction is repeated while it holds, so one that is older is from a gateway that is done or dead.
-const LASTS: Duration = Duration::from_secs(5);
+pub const LASTS: Duration = Duration::from_secs(5);
 /// For all gateways to hear of a change in the ranking, and to introduce the clients that it moves.
 const TO_SETTLE: Duration = Duration::from_secs(3);
 

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use super::ServiceId;
 use crate::connection::replies::BACKLOG_BYTES;
 use crate::connection::{ALLOWANCE, Charge};
+use crate::forward::ReplyRoom;
 
 /// Any login fits in this. While the budget is exceeded, a caller that holds more before it has logged in is closed.
 pub const STRANGERS_ALLOWANCE: usize = 1 << 10;
@@ -51,6 +52,8 @@ pub const MOST_LOOPS: usize = 8;
 const LEAST_LINKS_PER_LOOP: usize = 1024;
 const MOST_CONNECTIONS: usize = 65_536;
 const BUFFER_BYTES: usize = 256 << 20;
+/// One part in so many of that is left for what nobody is charged: short frames on links, and the allocator's waste.
+const UNCOUNTED_PARTS: usize = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -61,7 +64,7 @@ pub struct Limits {
     /// To members.
     pub links: usize,
     pub dials: usize,
-    /// Reading slows down at this many, and large replies are dropped at twice as many.
+    /// Reading slows down at this many, and large replies are dropped short of twice as many.
     pub buffer_bytes: usize,
 }
 
@@ -102,7 +105,7 @@ impl Limits {
 
 /// What all of a process's event loops hold. Each adds its own part in steps, so as to share few cache lines.
 struct Common {
-    total: AtomicUsize,
+    room: Arc<ReplyRoom>,
     under_way: AtomicUsize,
     /// Due when the total passes the limit either way, since any loop may have memory to take back, or readers to wake.
     wake_all: Box<dyn Fn() + Send + Sync>,
@@ -133,7 +136,8 @@ pub struct Budget {
 impl Budget {
     /// One for each event loop.
     pub fn shared(limit: usize, wake_all: impl Fn() + Send + Sync + 'static) -> impl Iterator<Item = Self> {
-        let common = Arc::new(Common { total: 0.into(), under_way: 0.into(), wake_all: Box::new(wake_all) });
+        let room = ReplyRoom::new(2 * limit - limit / UNCOUNTED_PARTS);
+        let common = Arc::new(Common { room, under_way: 0.into(), wake_all: Box::new(wake_all) });
         std::iter::repeat(common).map(move |common| {
             let (own, published, loads, waiting) = Default::default();
             Self { limit, common, own, published, loads, busy_clusters: 0, waiting, turn: None }
@@ -142,7 +146,7 @@ impl Budget {
 
     /// By the whole process.
     pub fn used(&self) -> usize {
-        self.common.total.load(Relaxed) + self.own.total - self.published.total
+        self.common.room.charged.load(Relaxed) + self.own.total - self.published.total
     }
 
     pub fn recharge(&mut self, service: ServiceId, old: Charge, new: Charge) {
@@ -168,7 +172,7 @@ impl Budget {
     fn publish(&mut self) {
         let (own, published) = (self.own, std::mem::replace(&mut self.published, self.own));
         self.common.under_way.fetch_add(own.under_way.wrapping_sub(published.under_way), Relaxed);
-        let before = self.common.total.fetch_add(own.total.wrapping_sub(published.total), Relaxed);
+        let before = self.common.room.charged.fetch_add(own.total.wrapping_sub(published.total), Relaxed);
         if (before > self.limit) != (before + own.total - published.total > self.limit) {
             (self.common.wake_all)();
         }
@@ -202,16 +206,11 @@ impl Budget {
     }
 
     fn is_over(&self, bytes: usize) -> bool {
-        self.common.total.load(Relaxed) > bytes
+        self.common.room.charged.load(Relaxed) > bytes
     }
 
-    /// Some replies have to be taken as they come, however full the buffers are.
-    pub fn is_overrun(&self) -> bool {
-        self.used() > 2 * self.limit
-    }
-
-    pub fn room_before_overrun(&self) -> usize {
-        (2 * self.limit).saturating_sub(self.used())
+    pub fn reply_room(&self) -> &Arc<ReplyRoom> {
+        &self.common.room
     }
 
     /// How much the client may read now, if it has a claim to this much of the reserve.

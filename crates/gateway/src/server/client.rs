@@ -14,7 +14,7 @@ use super::slot_map::Viewer;
 use super::spill::Spill;
 use super::tcp::{ClientSocket, Stage};
 use crate::block::SidePort;
-use crate::connection::{Backend, Charge, Connection, KeptReplies};
+use crate::connection::{Backend, Charge, Connection, KeptReplies, stops_over};
 use crate::forward::{ClientId, Patience, Submission, Tag};
 use crate::moves::Moves;
 use crate::ranking::Source;
@@ -85,7 +85,9 @@ impl Client {
         most_steps: usize,
         now: Time,
     ) {
-        let mut backend = Served { service, id, source: self.source, side_port: self.connection.side_port };
+        // To ioredis the unlisted port is a replica, with every key.
+        let side_port = self.connection.side_port.filter(|_| !stops_over(self.connection.session()));
+        let mut backend = Served { service, id, source: self.source, side_port };
         self.connection.start_requests(&mut backend, burst, most_steps, now);
     }
 }

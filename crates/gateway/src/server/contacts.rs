@@ -2,19 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::{Arc, MutexGuard, PoisonError};
+use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use ebb_net::{
     Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, Socket, Stream, relay,
 };
 use ebb_protocol::{BootId, MemberId};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::detours::{self, DETOUR_LASTS, LateAnswers};
 use super::handshakes::Handshakes;
@@ -29,13 +29,6 @@ use crate::connection::KeptReplies;
 use crate::hand_over::{Census, Plan};
 use crate::moves::Moves;
 
-/// `DBSIZE` does without a member that takes longer.
-const COUNT_WITHIN: Duration = Duration::from_secs(1);
-/// And without all that have not answered by then. It may wait for two counts, and its client must not time out.
-const COUNT_ALL_WITHIN: Duration = Duration::from_millis(1250);
-const COUNTED_AT_ONCE: usize = 32;
-/// Each count dials its members, so a client that keeps asking is held to this pace.
-const COUNT_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
 /// After a failure, since the next try follows at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 /// A member that has been silent, or has refused every dial, for this long is also tried through others.
@@ -71,10 +64,11 @@ pub struct Contacts {
     pub outlook: watch::Sender<Outlook>,
     pub kept_replies: KeptReplies,
     pub statistics: Statistics,
-    keys: std::sync::Mutex<BTreeMap<MemberId, KeyCount>>,
+    /// The latest whole one, with when the next may begin.
+    pub key_count: watch::Sender<Option<(KeyCount, Instant)>>,
     pub endpoint: Endpoint,
     pub runtime: Handle,
-    count_turn: Mutex<()>,
+    pub count_turn: Mutex<()>,
     /// Since when each of these members has refused dials, and not been tried through others.
     refusing: Mutex<BTreeMap<MemberId, Instant>>,
     late_answers: std::sync::Mutex<LateAnswers>,
@@ -160,7 +154,7 @@ impl Contacts {
             outlook: watch::Sender::new(outlook),
             kept_replies: KeptReplies::default(),
             statistics: Statistics::default(),
-            keys: std::sync::Mutex::default(),
+            key_count: watch::Sender::default(),
             runtime: Handle::current(),
             count_turn: Mutex::new(()),
             refusing: Mutex::default(),
@@ -201,11 +195,6 @@ impl Contacts {
         Some(census)
     }
 
-    /// How many keys each member last said that it leads.
-    pub fn keys(&self) -> MutexGuard<'_, BTreeMap<MemberId, KeyCount>> {
-        self.keys.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     /// The map and the orchestrator may each be the first to know a member's new address, so both are tried.
     async fn dial<T, F: Future<Output = Result<(Handshake, T), NetError>>>(
         &self,
@@ -223,7 +212,7 @@ impl Contacts {
     }
 
     /// For dials that clients cause.
-    async fn in_turn<T>(&self, dial: impl Future<Output = T>) -> T {
+    pub async fn in_turn<T>(&self, dial: impl Future<Output = T>) -> T {
         let _turn = self.dials.under_way.acquire().await;
         dial.await
     }
@@ -338,44 +327,5 @@ impl Contacts {
             }
             contacts.loops.tell(asker, Event::Redialled(member, link));
         });
-    }
-
-    /// Ends in [`Event::Counted`].
-    pub fn count_keys(self: &Arc<Self>, asker: Option<LoopId>) {
-        let contacts = self.clone();
-        self.runtime.spawn(async move {
-            let tell = || asker.into_iter().for_each(|asker| contacts.loops.tell(asker, Event::Counted));
-            let end = Instant::now() + COUNT_ALL_WITHIN;
-            let Ok(_turn) = timeout_at(end, contacts.count_turn.lock()).await else {
-                return tell();
-            };
-            let mut outlook = contacts.outlook.subscribe();
-            let has_primaries = outlook.wait_for(|it| !it.view.leaders().is_empty());
-            let members = match timeout_at(end, has_primaries).await {
-                Ok(Ok(it)) => {
-                    let with_address = |id| (id, it.view.member(id).and_then(|member| member.address));
-                    Vec::from_iter(it.view.leaders().into_iter().map(with_address))
-                }
-                _ => return tell(),
-            };
-            let gap = COUNT_GAP_PER_MEMBER * members.len() as u32;
-            let count = |(member, mapped)| timeout(COUNT_WITHIN, contacts.count_keys_of(member, mapped));
-            let all = futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count();
-            let mut all = Box::pin(all);
-            let is_over = timeout_at(end, &mut all).await.is_ok();
-            tell();
-            // The rest are for the next `DBSIZE`.
-            if !is_over {
-                all.await;
-            }
-            sleep(gap).await;
-        });
-    }
-
-    async fn count_keys_of(&self, member: MemberId, mapped: Option<SocketAddr>) -> Option<()> {
-        let mut line = self.in_turn(self.open_line(member, mapped)).await?;
-        let keys = line.ask(&Question::Keys).await.ok()?;
-        self.keys().insert(member, keys);
-        Some(())
     }
 }

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
 use super::Event;
@@ -71,7 +71,8 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             let _ = requests.wait_for(|asked| asked.must_lose_its_clients() || asked.spreads > spreads).await;
             continue;
         };
-        let Some(census) = contacts.census(work.plan()).await else { return };
+        let plan = work.plan();
+        let Some(census) = contacts.census(plan.clone()).await else { return };
         let letters = work.advance(census, started.elapsed());
         let is_sealed = *purpose == Purpose::Seal && work.is_complete();
         if is_sealed && asked.is_to_seal {
@@ -85,7 +86,18 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         if is_awaited {
             let _ = timeout(INTRODUCE_WITHIN, join_all(deliveries)).await;
         }
-        let _ = timeout(if is_sealed { SEALED_STEP } else { STEP }, requests.changed()).await;
+        // A step wakes every loop, a host has a service for each cluster, and a seal may last for days.
+        let is_idle = is_sealed && plan == work.plan() && plan.has_no_clients();
+        let next_step = async {
+            sleep(if is_sealed { SEALED_STEP } else { STEP }).await;
+            if is_idle {
+                contacts.loops.any_connection().await;
+            }
+        };
+        tokio::select! {
+            () = next_step => {}
+            _ = requests.changed() => {}
+        }
     }
 }
 

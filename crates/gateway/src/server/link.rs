@@ -4,7 +4,6 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
-use bytes::BytesMut;
 use ebb_net::{Socket, frame};
 use ebb_protocol::{MemberId, Time};
 use ebb_resp::Request;
@@ -13,13 +12,13 @@ use mio::{Interest, Registry, Token};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServiceId;
+use super::answers::{Answers, Receiver};
 use super::contacts::Connection;
 use crate::connection::Charge;
-use crate::wire::{Answer, Forward};
+use crate::wire::Forward;
 
 /// A larger buffer is freed once it is empty.
 const KEPT_BYTES: usize = 128 << 10;
-const USUAL_FRAME_BYTES: usize = 1 << 10;
 
 pub struct Link {
     pub service: ServiceId,
@@ -34,7 +33,7 @@ pub struct Link {
     socket: Socket,
     /// It is watched for room only then, since a Unix socket reports room each time that the member reads.
     is_full: bool,
-    input: BytesMut,
+    answers: Answers,
     output: Vec<u8>,
     written: usize,
     _descriptor: OwnedSemaphorePermit,
@@ -58,7 +57,7 @@ impl Link {
             has_hung_up: false,
             asked_at: None,
             is_full: false,
-            input: BytesMut::new(),
+            answers: Answers::default(),
             output: Vec::new(),
             written: 0,
             _descriptor: permit,
@@ -109,7 +108,7 @@ impl Link {
     }
 
     /// Reads once.
-    pub fn read(&mut self, scratch: &mut [u8], mut receive: impl FnMut(Answer)) -> io::Result<()> {
+    pub fn read(&mut self, scratch: &mut [u8], receiver: &mut impl Receiver) -> io::Result<()> {
         let count = match self.socket.receive(&mut &mut *scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => count,
@@ -117,27 +116,6 @@ impl Link {
             Err(error) => return Err(error),
         };
         self.is_readable = count == scratch.len() || count > 0 && self.has_hung_up;
-        // Only a frame that came in parts is copied.
-        let mut rest = &scratch[..count];
-        while !self.input.is_empty() && !rest.is_empty() {
-            let part = rest
-                .split_off(..rest.len().min(self.input.len().max(USUAL_FRAME_BYTES)))
-                .expect("it has so many");
-            self.input.extend_from_slice(part);
-            if let Some((answer, used)) = frame::decode(&self.input).map_err(io::Error::other)? {
-                rest = &scratch[count - rest.len() - (self.input.len() - used)..count];
-                self.input.clear();
-                receive(answer);
-            }
-        }
-        while let Some((answer, used)) = frame::decode(rest).map_err(io::Error::other)? {
-            rest = &rest[used..];
-            receive(answer);
-        }
-        self.input.extend_from_slice(rest);
-        if self.input.is_empty() && self.input.try_reclaim(KEPT_BYTES + 1) {
-            self.input = BytesMut::new();
-        }
-        Ok(())
+        self.answers.feed(&scratch[..count], receiver)
     }
 }

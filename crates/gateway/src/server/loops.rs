@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use ebb_protocol::metrics::GatewayMetrics;
 use mio::{Poll, Waker};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::budget::{Budget, USUAL_LOOPS};
 use super::event_loop::{self, EventLoop};
@@ -78,6 +78,7 @@ pub struct Loops {
     threads: Arc<Threads>,
     service: ServiceId,
     parts: Vec<Part>,
+    placed: Notify,
 }
 
 /// A connection's place in a loop, which counts until this is dropped.
@@ -90,7 +91,8 @@ pub struct Placement {
 
 impl Loops {
     pub fn new(threads: Arc<Threads>, service: ServiceId) -> Self {
-        Self { parts: threads.handles.iter().map(|_| Part::default()).collect(), threads, service }
+        let parts = threads.handles.iter().map(|_| Part::default()).collect();
+        Self { threads, service, parts, placed: Notify::new() }
     }
 
     /// The first has the listener. Clusters begin at different loops.
@@ -120,7 +122,15 @@ impl Loops {
             usual.min_by_key(own).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
         handles[in_loop].connections.fetch_add(1, SeqCst);
         self.parts[in_loop].connections.fetch_add(1, SeqCst);
+        self.placed.notify_one();
         Placement { loops: self.clone(), in_loop, number: last_connection.fetch_add(1, SeqCst) + 1 }
+    }
+
+    /// Returns once there is one. Only one caller may wait.
+    pub async fn any_connection(&self) {
+        while self.parts.iter().all(|part| part.connections.load(SeqCst) == 0) {
+            self.placed.notified().await;
+        }
     }
 
     pub fn tell(&self, id: LoopId, event: Event) {

@@ -6,9 +6,11 @@
 //! The same code is a host's gateway, the endpoint, and what answers Redis clients on a member's own port. See [`Role`].
 
 mod admission;
+mod answers;
 mod budget;
 mod client;
 mod contacts;
+mod counting;
 mod detours;
 mod event_loop;
 mod feed;
@@ -145,7 +147,7 @@ enum Event {
     /// The member is to be dialled anew, through another.
     Detour(MemberId),
     /// Every member that was asked has counted its keys, or is out of reach.
-    Counted,
+    Counted(Option<view::KeyCount>),
     /// It is to publish its figures.
     Measure(oneshot::Sender<()>),
     Inquiry(Inquiry, oneshot::Sender<Findings>),

@@ -89,8 +89,11 @@ mod tests {
         let [post, other] = ["key", "password"].map(|key| Post::new(Moves::new(to, true, 0), key));
         let [text, other_text] = [Tie::Serving, Tie::Done].map(|tie| {
             let mut text = Vec::new();
-            frame::encode(&Letter { from, to, message: Message::Introduction { client, tie } }, &mut text)
-                .unwrap();
+            frame::encode(
+                &Letter { from, to, message: Message::Introduction { client, tie, successor: None } },
+                &mut text,
+            )
+            .unwrap();
             text
         });
         let known = || post.moves(|moves, now| moves.predecessors(client, now));

@@ -18,19 +18,19 @@ use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
-use super::Entrance;
 use super::contacts::Contacts;
 use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
 use super::view::{KeyCount, Outlook};
+use super::{Entrance, counting};
 use crate::block::SidePort;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
 use crate::ranking::Source;
 use crate::traffic::Recorder;
 
-const NOTHING_TO_COUNT: &[u8] =
-    b"-UNCERTAIN not run: this gateway knows no primary yet; see `ebb status`\r\n";
+const NOT_COUNTED: &[u8] =
+    b"-UNCERTAIN not run: some shard has no primary that answers; see `ebb status`\r\n";
 
 const OVERLOADED: &str = "UNCERTAIN not run, though later requests may have: the cluster is overloaded";
 
@@ -163,27 +163,21 @@ impl Service {
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            self.contacts.count_keys(Some(self.in_loop));
+            counting::start(&self.contacts, Some(self.in_loop));
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
     }
 
     /// The replies that waited for the count.
-    pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let all = self.key_count().map(|count| count.keys);
+    pub fn finish_count(&mut self, count: Option<KeyCount>) -> Vec<(ClientId, Tag, Bytes)> {
+        let all = count.map(|count| count.keys);
         let reply = |CountRequest { client, tag, side_port }| {
-            let Some(all) = all else { return (client, tag, Bytes::from_static(NOTHING_TO_COUNT)) };
+            let Some(all) = all else { return (client, tag, Bytes::from_static(NOT_COUNTED)) };
             (client, tag, format!(":{}\r\n", side_port.map_or(all, |side| side.share_of(all))).into())
         };
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
         self.start_count();
         replies
-    }
-
-    fn key_count(&self) -> Option<KeyCount> {
-        let leaders = self.outlook.borrow().view.leaders();
-        let keys = self.contacts.keys();
-        (!leaders.is_empty()).then(|| leaders.iter().filter_map(|member| keys.get(member).copied()).sum())
     }
 
     pub fn front(&self, viewer: Viewer) -> impl Server {
@@ -212,7 +206,12 @@ impl Server for Front<'_> {
         let spares = viewer
             .may_know_spare_nodes()
             .then(|| contacts.post.moves(|moves, now| moves.predecessors(viewer.source, now)));
-        map.topology(viewer, &Vec::from_iter(spares.unwrap_or_default().into_keys()))
+        let mut topology = map.topology(viewer, &Vec::from_iter(spares.unwrap_or_default().into_keys()));
+        if viewer.stops_over && viewer.may_know_spare_nodes() {
+            let successors = contacts.post.moves(|moves, now| moves.stopovers.gateways(viewer.source, now));
+            map.add_stopovers(&mut topology, successors);
+        }
+        topology
     }
 
     fn scanned_slots(&self) -> Option<RangeInclusive<u16>> {
@@ -242,12 +241,13 @@ impl Server for Front<'_> {
     fn statistics(&self) -> Vec<(&'static str, String)> {
         self.service.publish_metrics();
         let contacts = &self.service.contacts;
-        contacts.statistics.sections(contacts.loops.metrics(), self.service.key_count().unwrap_or_default())
+        let count = contacts.key_count.borrow().map(|(count, _)| count);
+        contacts.statistics.sections(contacts.loops.metrics(), count)
     }
 
     fn refresh_statistics(&self) {
         if self.service.contacts.statistics.take_turn_to_count() {
-            self.service.contacts.count_keys(None);
+            counting::start(&self.service.contacts, None);
         }
     }
 }

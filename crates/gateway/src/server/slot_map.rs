@@ -14,6 +14,7 @@ use ebb_resp::{Session, SlotRange, Topology};
 use super::Role;
 use super::view::{MemberView, Outlook};
 use crate::block::SidePort;
+use crate::connection::stops_over;
 use crate::ranking::{Choice, Ranking, Source};
 
 /// Who is shown a map.
@@ -21,6 +22,7 @@ use crate::ranking::{Choice, Ranking, Source};
 pub struct Viewer {
     pub source: Source,
     pub side_port: Option<SidePort>,
+    pub stops_over: bool,
     fallback: Fallback,
 }
 
@@ -48,7 +50,7 @@ impl Viewer {
             }
             _ => Fallback::Standby,
         };
-        Self { source, side_port, fallback }
+        Self { source, side_port, stops_over: stops_over(session), fallback }
     }
 
     /// No other library needs several nodes.
@@ -159,6 +161,17 @@ impl SlotMap {
         };
         let myself = viewer.side_port.map_or(myself, |side| side.at(myself));
         Topology { cluster: self.cluster, version: self.version, myself, ranges }
+    }
+
+    /// Names as replicas the unlisted ports that ioredis may be using: its gateway's, and those of its `successors`.
+    pub fn add_stopovers(&self, map: &mut Topology, successors: Vec<SocketAddr>) {
+        for SlotRange { primary, standbys, .. } in
+            map.ranges.iter_mut().filter(|it| self.role != Role::Endpoint || !it.standbys.is_empty())
+        {
+            let gateways = BTreeSet::from_iter(successors.iter().copied().chain([*primary]));
+            standbys
+                .extend(gateways.intersection(&self.with_side_ports).map(|it| SidePort::UNLISTED.at(*it)));
+        }
     }
 
     pub fn has_side_ports(&self, gateway: SocketAddr) -> bool {

@@ -3,7 +3,7 @@
 //! A reply that has begun can't become an error, and closing the connection would have its library send writes again.
 //! No event loop waits for the file. If the disk fails or hangs, the bytes stay in memory, and count there.
 
-use std::io::{self, Seek, Write};
+use std::io::{self, Seek};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use tokio::task::{AbortHandle, spawn_blocking};
 use super::client::Client;
 use super::service::Service;
 use super::{Event, Limits};
+use crate::connection::replies::Output;
 
 const MOST_BYTES: usize = 4 << 30;
 /// Each takes two descriptors.
@@ -87,7 +88,7 @@ impl Drop for Spill {
 
 /// Returns what is left unsent.
 async fn send(
-    mut output: Bytes,
+    mut output: Output,
     socket: &LinkSocket,
     folder: PathBuf,
     recall: &Notify,
@@ -96,10 +97,13 @@ async fn send(
     let bytes = output.clone();
     let save = move || {
         let mut file = tempfile::tempfile_in(folder)?;
-        file.write_all(&bytes).and_then(|()| file.sync_data()).and_then(|()| file.rewind()).map(|()| file)
+        io::copy(&mut bytes.reader(), &mut file)
+            .and_then(|_| file.sync_data())
+            .and_then(|()| file.rewind())
+            .map(|()| file)
     };
     let Ok(file) = spawn_blocking(save).await? else {
-        return send_until(recall, socket, &mut output).await.map(|()| output);
+        return send_until(recall, socket, &mut output).await.map(|()| output.into_bytes());
     };
     drop(output);
     note_saved();

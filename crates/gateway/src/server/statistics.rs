@@ -36,7 +36,7 @@ impl Statistics {
     }
 
     /// The keys and their bytes are the whole cluster's, and the rest this gateway's.
-    pub fn sections(&self, metrics: GatewayMetrics, count: KeyCount) -> Vec<(&'static str, String)> {
+    pub fn sections(&self, metrics: GatewayMetrics, count: Option<KeyCount>) -> Vec<(&'static str, String)> {
         let lines = |fields: &[(&str, u64)]| {
             Vec::from_iter(fields.iter().map(|(name, value)| format!("{name}:{value}"))).join("\r\n")
         };
@@ -45,8 +45,11 @@ impl Statistics {
             ("maxclients", metrics.most_connections),
             ("blocked_clients", 0),
         ];
-        let memory =
-            [("used_memory", count.bytes), ("mem_clients_normal", metrics.buffered_bytes), ("maxmemory", 0)];
+        let memory = [
+            ("used_memory", count.unwrap_or_default().bytes),
+            ("mem_clients_normal", metrics.buffered_bytes),
+            ("maxmemory", 0),
+        ];
         let stats = [
             ("uptime_in_seconds", self.started.elapsed().as_secs()),
             ("total_connections_received", self.accepted.load(Relaxed)),
@@ -56,14 +59,13 @@ impl Statistics {
             ("evicted_clients", metrics.displaced),
             ("client_output_buffer_limit_disconnections", metrics.over_budget),
         ];
-        vec![
+        let keys =
+            |it: KeyCount| format!("db0:keys={},expires={},avg_ttl=0", it.keys, it.expiring.min(it.keys));
+        let own = [
             ("Clients", lines(&clients)),
             ("Memory", lines(&memory) + "\r\nmaxmemory_policy:noeviction"),
             ("Stats", lines(&stats)),
-            (
-                "Keyspace",
-                format!("db0:keys={},expires={},avg_ttl=0", count.keys, count.expiring.min(count.keys)),
-            ),
-        ]
+        ];
+        own.into_iter().chain(count.map(|count| ("Keyspace", keys(count)))).collect()
     }
 }

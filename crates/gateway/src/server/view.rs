@@ -25,15 +25,21 @@ pub enum Question {
     Map,
     /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered by [`Welcome`].
     CheckIn { address: GatewayAddress, metrics: GatewayMetrics, is_leaving: bool },
-    /// Answered by the [`KeyCount`] of the shards that the member leads.
+    /// Answered by a [`ShardCount`] for each shard that the member leads.
     Keys,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Welcome {
-    pub keys: KeyCount,
     /// The member is sidelined because its answers reach the others late.
     pub is_slow: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardCount {
+    pub first_slot: u16,
+    pub last_slot: u16,
+    pub count: KeyCount,
 }
 
 /// Estimates, of one copy.

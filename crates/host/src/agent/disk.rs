@@ -14,8 +14,8 @@ use rustix::fs::{StatVfsMountFlags, statvfs};
 use rustix::io::Errno;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Agent;
-use crate::off_thread;
+use super::shared::Agent;
+use crate::runtime::off_thread;
 
 /// A trial write syncs, which a busy disk should be spared at every measurement.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(5);

@@ -6,42 +6,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use ebb_agent::{Action, Core};
 use ebb_api::{Cursor, Objects, Pod, RequestRecord, Role, Touched, Uid, Volume};
-use futures::future::join_all;
 use rustix::process::Signal;
 use tokio::sync::watch;
 
-use super::Agent;
 use super::directories::Directories;
 use super::pod::{MemberPlan, Plan, Runner};
+use super::shared::{Agent, Ended};
 use super::volume::{self, Folder};
 use crate::process::{self, Process};
-
-/// Closes when a task has ended.
-#[derive(Clone)]
-pub(super) struct Ended(watch::Receiver<()>);
-
-impl Ended {
-    pub fn spawn(task: impl Future<Output = ()> + Send + 'static) -> Ended {
-        let (running, ended) = watch::channel(());
-        tokio::spawn(async move {
-            task.await;
-            drop(running);
-        });
-        Ended(ended)
-    }
-
-    pub async fn wait(mut self) {
-        let _ = self.0.changed().await;
-    }
-
-    pub async fn all(tasks: impl IntoIterator<Item = Ended>) {
-        join_all(tasks.into_iter().map(Ended::wait)).await;
-    }
-
-    fn has_ended(&self) -> bool {
-        self.0.has_changed().is_err()
-    }
-}
 
 struct Task {
     /// Dropping it asks the task to end.
@@ -73,11 +45,9 @@ pub(super) struct Host {
 
 impl Host {
     /// Takes over the pods that an earlier agent of this host left, running or not.
-    pub fn resume(agent: Arc<Agent>) -> Result<Host> {
+    pub fn resume(agent: Arc<Agent>, running: Vec<process::Found>) -> Result<Host> {
         volume::prepare_root(&agent.dir)?;
         let directories = Directories::start(agent.dir.clone(), agent.ports.memory.clone())?;
-        let is_pod = |role| matches!(role, process::Role::Member | process::Role::Operator);
-        let running = process::find(|role, path| is_pod(role) && path.starts_with(&agent.dir.0))?;
         let mut running: BTreeMap<_, _> = running.into_iter().map(|one| (one.path, one.process)).collect();
         let (mut found, mut described) = (BTreeMap::new(), Vec::new());
         for dir in agent.dir.pods() {

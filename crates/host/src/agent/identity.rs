@@ -11,9 +11,10 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use super::{Agent, CONTEST_PATIENCE, RECONNECT};
+use super::shared::{Agent, CONTEST_PATIENCE, RECONNECT};
 use crate::host_dir::{HostDir, children};
-use crate::{Settings, Setup, files, off_thread};
+use crate::runtime::off_thread;
+use crate::{Settings, Setup, files};
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 

@@ -13,6 +13,7 @@ mod place;
 mod pod;
 mod records;
 mod reporter;
+mod shared;
 mod trash;
 mod version;
 mod volume;
@@ -25,56 +26,36 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_agent::{RESUME_AFTER, is_pod_name};
-use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply, Upgrade};
+use ebb_api::{ErrorKind, Filter, Home, Join, Place, Reply, Upgrade};
 use ebb_protocol::ClusterId;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use self::host::Host;
 use self::reporter::Reporter;
+use self::shared::{Agent, CONTEST_PATIENCE, RECONNECT};
 use self::trash::Trash;
-pub(crate) use self::trash::is_trash;
 pub(crate) use self::version::inspect;
+pub(crate) use crate::host_dir::is_trash;
 use crate::host_dir::{HostDir, TAKE_OVER};
 use crate::memory::Memory;
 use crate::ports::Ports;
-use crate::process::Role;
-use crate::upgrade::{Follower, News, Unit};
-use crate::{Settings, files, gateway, limits, off_thread};
+use crate::process::{self, Process, Role};
+use crate::runtime::off_thread;
+use crate::upgrade::Follower;
+use crate::upgrade::unit::Unit;
+use crate::{Settings, files, gateway, limits};
 
-const RECONNECT: Duration = Duration::from_millis(100);
-/// A machine with no volumes stops asking for a name after this long. By then a dead holder counts as silent.
-const CONTEST_PATIENCE: Duration = Duration::from_secs(8);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 /// A new spec changes every label of its cluster. Synced all at once, they would take the disk from the members, and
 /// the agent's threads from pods that are to start.
 const LABELS_AT_ONCE: usize = 2;
 const PODS_SAVED_AT_ONCE: usize = 8;
 
-/// What all of an agent's tasks share.
-struct Agent {
-    settings: Settings,
-    home: Home,
-    dir: HostDir,
-    place: Place,
-    news: News,
-    /// The latest whose programs this machine has.
-    upgrade: watch::Receiver<Option<Upgrade>>,
-    ports: Ports,
-    client: Client,
-    labelling: Semaphore,
-    saving_pods: Semaphore,
-    reporter: Reporter,
-    renewal: identity::Renewal,
-    trash: Trash,
-    /// Told whenever a member runs here, or a seal is asked for, which only a gateway can confirm.
-    needs_gateway: Notify,
-}
-
 pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     let settings: Settings = files::read_json(settings_file)?;
-    crate::check_format(settings.format, settings_file)?;
+    crate::format::check_format(settings.format, settings_file)?;
     let folder = |up| settings_file.ancestors().nth(up).context("the agent's file is not inside a home");
     let (dir, home) = (HostDir(folder(1)?.into()), Home::new(folder(3)?)?);
     let _lock = files::lock_soon(&dir.lock())?
@@ -115,13 +96,22 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         dir,
         client,
     });
-    let host = RefCell::new(Host::resume(agent.clone())?);
+    // In one search, since it goes through the processes of every host on this machine.
+    let mut running = process::find(|role, path| match role {
+        Role::Member | Role::Operator => path.starts_with(&agent.dir.0),
+        Role::Gateway => path == agent.dir.settings(),
+        Role::Endpoint => path == home.root(),
+        _ => false,
+    })?;
+    let mut take = |role| running.extract_if(.., |it| it.role == role).last().map(|it| it.process);
+    let (endpoint, own_gateway) = (take(Role::Endpoint), take(Role::Gateway));
+    let host = RefCell::new(Host::resume(agent.clone(), running)?);
 
     if agent.settings.url.is_none() {
         let (root, folder) = (home.root().into(), gateway::endpoint_folder(&home));
-        tokio::spawn(gateway::keep_running(Role::Endpoint, root, folder));
+        tokio::spawn(gateway::keep_running(Role::Endpoint, root, folder, endpoint));
     }
-    tokio::spawn(keep_gateway(agent.clone()));
+    tokio::spawn(keep_gateway(agent.clone(), own_gateway));
     tokio::spawn(disk::watch(agent.clone()));
     tokio::spawn(tidy(agent.dir.clone()));
     let resume_pods = async {
@@ -285,12 +275,18 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
 }
 
 /// A host has a gateway from its first member or seal on, and for good, since clients keep its addresses.
-async fn keep_gateway(agent: Arc<Agent>) {
-    let folder = gateway::folder_beside(&agent.dir.settings());
+async fn keep_gateway(agent: Arc<Agent>, mut running: Option<Process>) {
+    let folder = gateway::folder::folder_beside(&agent.dir.settings());
     if !folder.exists() {
         agent.needs_gateway.notified().await;
+        if running.is_none() {
+            let (path, folder) = (agent.dir.settings(), folder.clone());
+            let first = move || gateway::spawn(ebb_release::own_file(), Role::Gateway, &path, &folder);
+            // A failure is tried again, and logged then.
+            running = off_thread(first).await.ok();
+        }
     }
-    gateway::keep_running(Role::Gateway, agent.dir.settings(), folder).await;
+    gateway::keep_running(Role::Gateway, agent.dir.settings(), folder, running).await;
 }
 
 async fn tidy(dir: HostDir) {

@@ -19,11 +19,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::host::Ended;
-use super::{Agent, volume};
+use super::shared::{Agent, Ended};
+use super::volume;
+use crate::files;
+use crate::format::FORMAT;
 use crate::host_dir::{HELD_DOWN, PodDir};
 use crate::process::{Exit, Process, Role};
-use crate::{FORMAT, files, off_thread};
+use crate::runtime::off_thread;
 
 /// A process that ran for this long is started again at once.
 const STEADY: Duration = Duration::from_secs(3);

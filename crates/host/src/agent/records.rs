@@ -16,9 +16,10 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::{Agent, checksummed};
+use super::checksummed;
+use super::shared::Agent;
 use crate::host_dir::HostDir;
-use crate::off_thread;
+use crate::runtime::off_thread;
 
 const FORMAT: u32 = 1;
 /// A file is padded to a multiple of this, and never shortened.

@@ -21,7 +21,7 @@ struct State {
     pods: BTreeMap<Uid, (PodReport, bool)>,
     /// Repeated until the watch shows that the tombstone is gone, since a report is answered before it is stored.
     removed: Vec<Uid>,
-    /// Until it has been sent.
+    /// The latest report on the disk, until it has been sent.
     disk: Option<DiskReport>,
     /// With the step of the watch that it came from.
     applied: (u64, Cursor),

@@ -1,16 +1,13 @@
 //! Frees the space of destroyed volumes in the background. Removing 36 volumes at once from one disk held
 //! the other members' syncs for 50 to 125 ms each, for several seconds.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
 use tracing::warn;
 
-use crate::host_dir::{HostDir, children};
-
-/// Destroyed volumes stay in the folder of volumes under this prefix, since that may be a mount of its own.
-const PREFIX: &str = ".trash-";
+use crate::host_dir::{HostDir, TRASH_PREFIX, children, is_trash};
 
 /// Pauses are this many times as long as the steps, so that 15 hosts on one disk free about one file at a time.
 const PATIENCE: u32 = 12;
@@ -18,10 +15,6 @@ const PATIENCE: u32 = 12;
 pub(super) struct Trash {
     folder: PathBuf,
     filled: mpsc::SyncSender<()>,
-}
-
-pub(crate) fn is_trash(path: &Path) -> bool {
-    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes()))
 }
 
 impl Trash {
@@ -46,7 +39,7 @@ impl Trash {
 
     /// A path to move a folder to, which nothing else in the trash has.
     pub fn place_for(&self, name: &str) -> PathBuf {
-        self.folder.join(format!("{PREFIX}{name}.{:08x}", rand::random::<u32>()))
+        self.folder.join(format!("{TRASH_PREFIX}{name}.{:08x}", rand::random::<u32>()))
     }
 
     pub fn empty_soon(&self) {

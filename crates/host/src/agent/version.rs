@@ -9,8 +9,9 @@ use ebb_release::{Programs, own};
 use tokio::time::sleep;
 use tracing::warn;
 
+use super::is_trash;
 use super::pod::Plan;
-use super::{RECONNECT, is_trash};
+use super::shared::RECONNECT;
 use crate::host_dir::{HostDir, children};
 
 /// Pods start without the orchestrator only with the version that they last ran, or with one that it has named.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ebb_agent::{Deletion, Step};
-use ebb_api::{Place, Reply, Request, Uid, Volume, VolumeLabel};
+use ebb_api::{Home, Place, Reply, Request, Uid, Volume, VolumeLabel};
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{MemberLaunch, TAKEN_OVER};
 use ebb_protocol::recovery::SET_ASIDE;
@@ -18,15 +18,18 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::host::Ended;
-use super::{Agent, label};
+use super::label;
+use super::shared::{Agent, Ended};
+use crate::files;
 use crate::files::sync;
 use crate::host_dir::{HostDir, LABEL, children};
-use crate::{files, off_thread};
+use crate::runtime::off_thread;
 
 /// How soon a label is put back on a disk that was emptied or swapped.
 const RECHECK: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_secs(1);
+/// Well within the time for which a host whose agent restarts counts as ready.
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 /// Ends the name of a folder whose deletion is still to be confirmed.
 const ASIDE: &str = "aside";
 /// An empty file in a folder that turned up in place of the one that was being kept, as when a disk is mounted late.
@@ -115,9 +118,27 @@ pub(super) fn create(folder: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Makes durable the host's identity, settings and records, which a person may have copied here. Each member sees to
+/// its own volume. On a hung or full disk the agent goes on, since it must still join and report that.
+fn sync_found(host: &HostDir) {
+    let (host, (done, ended)) = (host.clone(), std::sync::mpsc::channel::<()>());
+    let sync = move || {
+        let skipped = [host.volumes(), host.old_trash(), host.log(), host.0.join("pods")];
+        let own = ebb_files::sync_found(&host.0, |path| skipped.iter().any(|it| it == path));
+        let home = host.0.ancestors().nth(2).map_or(Ok(()), |root| Home::new(root)?.sync_found(None));
+        let _ = own.and(home).inspect_err(|error| warn!("{error}"));
+        drop(done);
+    };
+    let _ = std::thread::Builder::new()
+        .spawn(sync)
+        .inspect_err(|error| warn!("cannot sync this host's files: {error}"));
+    let _ = ended.recv_timeout(SYNC_PATIENCE);
+}
+
 /// Makes the folder of volumes, and the path to it from the home's parent, durable. A deletion that an earlier agent
 /// left unconfirmed is undone.
 pub(super) fn prepare_root(host: &HostDir) -> Result<()> {
+    sync_found(host);
     for aside in children(&host.volumes()).filter(|folder| folder.extension() == Some(ASIDE.as_ref())) {
         let _ = rename(&aside, &aside.with_extension("")).inspect_err(|error| warn!("{error:#}"));
     }
@@ -146,7 +167,7 @@ pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
         folder.ends_with(label.volume.folder_name()).then_some(label)
     };
     children(&host.volumes())
-        .filter(|folder| !super::trash::is_trash(folder) && *folder != host.set_aside())
+        .filter(|folder| !crate::host_dir::is_trash(folder) && *folder != host.set_aside())
         .filter_map(read)
         .collect()
 }

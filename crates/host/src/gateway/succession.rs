@@ -23,10 +23,14 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::channel::Channel;
-use super::{Front, LONGEST_RETRY, Remembered};
+use super::folder::Remembered;
+use super::{Front, LONGEST_RETRY};
+use crate::files;
+use crate::format::FORMAT;
 use crate::process::{CHOSEN_VARIABLE, Process};
-use crate::upgrade::{Follower, Unit};
-use crate::{FORMAT, files, off_thread};
+use crate::runtime::off_thread;
+use crate::upgrade::Follower;
+use crate::upgrade::unit::Unit;
 
 const POLL: Duration = Duration::from_millis(10);
 /// A cluster that is down has no map to give.
@@ -54,7 +58,7 @@ pub(super) struct Predecessor {
 }
 
 impl Predecessor {
-    /// With the lock, which both hold.
+    /// The gateway that this one takes over from, if any, and the lock that both hold.
     pub fn find() -> Result<Option<(Predecessor, File)>> {
         if std::env::var_os(CHOSEN_VARIABLE).is_none() {
             return Ok(None);

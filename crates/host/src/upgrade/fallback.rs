@@ -12,7 +12,7 @@ use rustix::process::{PidfdFlags, Signal, getpid, pidfd_open};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::Unit;
+use super::unit::Unit;
 use crate::host_dir::HELD_DOWN;
 use crate::process::{self, Process, Role};
 use crate::{Settings, files};

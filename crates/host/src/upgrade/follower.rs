@@ -14,9 +14,10 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::{Unit, fallback};
-use crate::off_thread;
+use super::fallback;
+use super::unit::Unit;
 use crate::process::{CHOSEN_VARIABLE, Role};
+use crate::runtime::off_thread;
 
 const RETRY: Duration = Duration::from_millis(500);
 /// A new program must go on for this long once it has heard from the orchestrator.

@@ -10,8 +10,9 @@ use ebb_api::{Uid, Upgrade};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGABRT;
 
-use super::Unit;
-use crate::{FORMAT, files};
+use super::unit::Unit;
+use crate::files;
+use crate::format::FORMAT;
 
 /// Anybody may kill a process once or twice.
 const MOST_FAILURES: u32 = 3;

@@ -9,8 +9,8 @@ use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::Options;
 use super::command::{Drain, Ebb, Member, NAME, Status};
+use super::options::Options;
 use super::worker::Request;
 use super::workers::Workers;
 

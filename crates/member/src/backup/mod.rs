@@ -1,6 +1,7 @@
 //! A member's part in backups, restores and exports. The archive is used only from threads of its own, which start with
 //! the first call that needs them.
 
+mod background;
 mod keeping;
 mod restore;
 mod upload;
@@ -8,23 +9,19 @@ mod upload;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use ebb_backup::wire::{Answer, Ask};
-use ebb_backup::{Archive, Error, Result};
+use ebb_backup::{Archive, Result};
 use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::backup::{Hold, ShardCut};
 use ebb_storage::Export;
-use tokio::runtime::{Builder, Runtime};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::background::{POLL, failed};
 pub use self::keeping::resume_keeping;
 use crate::member::Member;
 
-const NICENESS: i32 = 5;
-const POLL: Duration = Duration::from_millis(1);
 const PAGE_WITHIN: Duration = Duration::from_millis(100);
 const ABANDONED_AFTER: Duration = Duration::from_mins(10);
 
@@ -33,38 +30,6 @@ pub struct Backups {
     archives: RefCell<HashMap<String, Archive>>,
     keeping: RefCell<keeping::Keeping>,
     restores: RefCell<restore::Restores>,
-}
-
-fn threads() -> Result<&'static Runtime> {
-    static THREADS: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(1).thread_name("ebb-backup").enable_all();
-        builder.on_thread_start(|| _ = rustix::process::setpriority_process(None, NICENESS)).build()
-    });
-    THREADS.as_ref().map_err(failed)
-}
-
-/// Dropping the future ends the work.
-async fn in_background<T: Send + 'static>(
-    work: impl Future<Output = Result<T>> + Send + 'static,
-) -> Result<T> {
-    let mut task = JoinSet::new();
-    task.spawn_on(work, threads()?.handle());
-    task.join_next().await.expect("it has a task").map_err(failed)?
-}
-
-fn failed(why: impl ToString) -> Error {
-    Error::Cluster(why.to_string())
-}
-
-async fn archive(member: &Member, url: &str) -> Result<Archive> {
-    if let Some(archive) = member.backups.archives.borrow().get(url) {
-        return Ok(archive.clone());
-    }
-    let own = url.to_owned();
-    let archive = in_background(async move { Archive::open(&own).await }).await?;
-    member.backups.archives.borrow_mut().insert(url.into(), archive.clone());
-    Ok(archive)
 }
 
 pub async fn serve(member: Rc<Member>, peer: Handshake, stream: Stream) -> Result<(), NetError> {
@@ -84,7 +49,7 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, stream: Stream) -> Resul
 struct Session {
     member: Rc<Member>,
     cut: Option<u64>,
-    /// For an export.
+    /// The trees that are held for an export.
     held_trees: Vec<(ShardCut, Export)>,
     rows: Option<upload::Batches>,
 }

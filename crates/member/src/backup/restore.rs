@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::sleep;
 
-use super::{POLL, archive, failed, in_background};
+use super::background::{POLL, archive, failed, in_background};
 use crate::member::Member;
 
 const SHARDS_AT_ONCE: usize = 2;

@@ -15,7 +15,7 @@ use ebb_storage::Export;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::{POLL, archive, failed, in_background, threads};
+use super::background::{POLL, archive, failed, in_background, threads};
 use crate::member::Member;
 
 /// Clients wait while this much of the log is looked up.

@@ -15,13 +15,14 @@ use ebb_protocol::operation::{HOLD, Outcome, Serials};
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::store::PendingRead;
 use ebb_protocol::{ShardId, Time};
-use ebb_replication::{Deferred, Node, Ticket};
+use ebb_replication::{Cookie, Deferred, Node};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::clock::Clock;
 use super::room::Rooms;
-use super::{Command, Forwarded, MemberStore, RequestMeter};
+use super::store::MemberStore;
+use super::{Command, Forwarded, RequestMeter};
 
 /// Past this many bytes of started requests in all, each shard gets only a small share, so that one that is stalled
 /// can't hold up the others.
@@ -76,7 +77,7 @@ struct Waiting<C> {
     forward: Forward<C>,
     /// All that it has needed from the disk so far.
     reads: Vec<PendingRead>,
-    /// At the socket.
+    /// When the request reached the socket.
     arrived: Time,
 }
 
@@ -156,10 +157,10 @@ impl<C: Command> Admission<C> {
 
     /// Puts the requests that the node hands back at the heads of their lines.
     pub fn take_back<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>) {
-        for Deferred { ticket, operation: Forwarded { stamp, command, .. }, reads } in
+        for Deferred { cookie, operation: Forwarded { stamp, command, .. }, reads } in
             node.take_deferred().into_iter().rev()
         {
-            let Started { link, id, arrived, age, reads: earlier, .. } = self.end(ticket);
+            let Started { link, id, arrived, age, reads: earlier, .. } = self.end(cookie);
             let mut request = Waiting {
                 forward: Forward {
                     id,
@@ -181,8 +182,8 @@ impl<C: Command> Admission<C> {
         }
     }
 
-    fn end(&mut self, ticket: Ticket) -> Started {
-        let started = self.started.remove(ticket as usize);
+    fn end(&mut self, cookie: Cookie) -> Started {
+        let started = self.started.remove(cookie as usize);
         self.read_bytes -= started.read_bytes;
         self.started_bytes -= started.bytes;
         *self.started_bytes_of.get_mut(&started.shard).expect("it was counted") -= started.bytes;
@@ -288,8 +289,8 @@ impl<C: Command> Admission<C> {
         let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
         let forwarded = Forwarded { stamp, command, lacks_room, is_shard_full, clock: self.clock.clone() };
         let place = self.started.vacant_entry();
-        let ticket = place.key();
-        let read_bytes = node.request(ticket as Ticket, forwarded);
+        let cookie = place.key();
+        let read_bytes = node.request(cookie as Cookie, forwarded);
         let bytes = bytes + read_bytes;
         let age = Duration::from_micros(age_micros.into());
         place.insert(Started {
@@ -309,16 +310,16 @@ impl<C: Command> Admission<C> {
         self.started_bytes += bytes;
         *self.started_bytes_of.entry(shard).or_default() += bytes;
         self.take_back(node);
-        self.started.get_mut(ticket).into_iter().for_each(|started| started.reads = Vec::new());
+        self.started.get_mut(cookie).into_iter().for_each(|started| started.reads = Vec::new());
     }
 
     pub fn answer<S: MemberStore>(
         &mut self,
         node: &Node<S, Forwarded<C>>,
-        ticket: Ticket,
+        cookie: Cookie,
         outcome: Outcome<Verdict>,
     ) {
-        let Started { link, id, shard, may_write, arrived, arrival, queued, age, .. } = self.end(ticket);
+        let Started { link, id, shard, may_write, arrived, arrival, queued, age, .. } = self.end(cookie);
         self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived), age);
         let verdict = match outcome {
             Outcome::Done(verdict) => verdict,

@@ -18,6 +18,7 @@ mod meter;
 mod pace;
 mod removal;
 mod room;
+mod store;
 mod sync_cycle;
 mod ticker;
 
@@ -31,7 +32,6 @@ use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::read_back::{ReadBackOrder, ReadBackReport};
-use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
 use ebb_replication::{Node, Output};
@@ -43,39 +43,13 @@ pub use self::forwarded::{Command, Forwarded};
 pub use self::meter::RequestMeter;
 pub use self::pace::Pace;
 use self::removal::Removal;
+pub use self::store::MemberStore;
 pub use self::sync_cycle::SyncCycle;
 use self::ticker::Ticker;
 
 /// A size is reported again once it has changed by one part in this many.
 const SIZE_PRECISION: u64 = 64;
 const SURVEY_GAP_PER_REPLICA: Duration = Duration::from_micros(250);
-
-/// What a member needs of its store, beyond what replication does.
-pub trait MemberStore: Store {
-    /// Has these shards, and no others, give back garbage promptly.
-    fn keep_compact(&mut self, _shards: BTreeSet<ShardId>) {}
-
-    /// These shards, and no others, refuse writes for lack of room.
-    fn note_full(&mut self, _shards: BTreeSet<ShardId>) {}
-
-    /// How far flushes and merges are behind, from 0 to 1.
-    fn back_pressure(&self) -> f64 {
-        0.0
-    }
-
-    /// Has these shards, and no others, read back ahead of their proofs.
-    fn order_read_back(&mut self, order: ReadBackOrder);
-
-    /// Has that end with the drain, in pieces that suit this pace.
-    fn pace_read_back(&mut self, _drain_left: Option<Duration>, _pace: f64) {}
-
-    fn read_back_report(&self) -> ReadBackReport {
-        ReadBackReport::default()
-    }
-
-    /// Puts off the merges that can wait.
-    fn defer_merges(&mut self, _defers: bool) {}
-}
 
 impl MemberStore for MemoryStore {
     fn order_read_back(&mut self, order: ReadBackOrder) {
@@ -389,8 +363,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             let first = outputs.others.len();
             outputs.others.extend(self.node.flush());
             for output in outputs.others.extract_if(first.., |output| matches!(output, Output::Reply(..))) {
-                let Output::Reply(ticket, outcome) = output else { unreachable!("only replies are taken") };
-                self.admission.answer(&self.node, ticket, outcome);
+                let Output::Reply(cookie, outcome) = output else { unreachable!("only replies are taken") };
+                self.admission.answer(&self.node, cookie, outcome);
             }
             self.admission.take_back(&mut self.node);
             if !self.admission.start_waiting(&mut self.node, &has_time) {

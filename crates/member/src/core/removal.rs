@@ -5,7 +5,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_protocol::read_back::{ReadBackOrder, ReadBackReport};
 
-use super::MemberStore;
+use super::store::MemberStore;
 
 /// After a restart or an election, a leader takes up to about this long to say that a removal goes on.
 const ORDER_EXPECTED_WITHIN: Duration = Duration::from_secs(3);

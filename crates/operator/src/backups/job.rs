@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Work, event, wanted, write};
+use super::work::{Work, event, wanted, write};
 use crate::catch_up::{self, Waiter, Waiters};
 use crate::links::OrchestratorLink;
 

@@ -9,7 +9,7 @@ use ebb_protocol::backup::cover_all;
 use ebb_protocol::slots::SLOTS;
 use tokio::time::sleep;
 
-use super::{Work, event, wanted, write};
+use super::work::{Work, event, wanted, write};
 use crate::links::OrchestratorLink;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);

@@ -71,7 +71,7 @@ fn the_dead_are_replaced_while_a_change_is_held() {
 }
 
 #[test]
-fn a_seat_passes_over_heirs_that_never_take_the_log() {
+fn a_seat_passes_over_successors_that_never_take_the_log() {
     let mut model = Model::cluster("members: 20");
     let in_zone = model.members_where(|volume| volume.zone == "b");
     let [seat, first, second, sound] = Vec::from_iter(in_zone)[..] else { panic!() };

@@ -189,7 +189,8 @@ fn a_recovery_is_the_next_step_only_if_no_coordinators_return_can_help() {
         (blocker.cause, blocker.help.unwrap().starts_with("ebb recover"))
     };
     assert!(!blocker(&model, &[None, None, Some(LostLog)]).1);
-    assert!(blocker(&model, &[None, Some(Unprovable), Some(LostLog)]).1);
+    let (cause, is_next) = blocker(&model, &[None, Some(Unprovable), Some(LostLog)]);
+    assert!(cause.contains("may go on by themselves") && is_next, "{cause}");
 
     let waiting = [0, 1].map(|_| Some(Awaits([voters[2]].into())));
     let (cause, is_next) = blocker(&model, &waiting);

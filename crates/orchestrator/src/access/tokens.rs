@@ -43,7 +43,7 @@ impl HomeTokens {
         HomeTokens { tokens: secrets.into_iter().filter_map(record).collect(), key, viewer_key }
     }
 
-    /// With those in the store.
+    /// The home's tokens, and then those in the store.
     fn all<'a>(&'a self, objects: &'a Objects) -> impl Iterator<Item = &'a TokenRecord> {
         self.tokens.iter().chain(objects.tokens())
     }

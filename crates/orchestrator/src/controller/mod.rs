@@ -57,7 +57,7 @@ pub struct Controller {
     standing: watch::Sender<Standing>,
     /// They wait in the queue until there is a replica.
     jobs: mpsc::Sender<Job>,
-    /// Until it stops being alone.
+    /// Present only while this controller is alone.
     leave_solitude: Mutex<Option<oneshot::Sender<Company>>>,
     links: Mutex<BTreeMap<SocketAddr, Link>>,
     /// As each of the others last gave it.

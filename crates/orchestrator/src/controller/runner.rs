@@ -40,7 +40,7 @@ pub(super) struct Runner {
     callers: BTreeMap<CallId, oneshot::Sender<ebb_api::Result<()>>>,
     last_call: CallId,
     term: Option<u64>,
-    /// As in the home's file.
+    /// The controllers' addresses, as the home's file has them.
     listed: Vec<SocketAddr>,
     has_dropped_store: bool,
     warn_at: Instant,

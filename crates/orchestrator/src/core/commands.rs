@@ -9,7 +9,9 @@ use ebb_api::{
 
 use ebb_protocol::{capacity::Claims, guard::Guard};
 
-use super::{Observations, Transaction, specs::Asker};
+use super::Transaction;
+use super::observations::Observations;
+use super::specs::Asker;
 use crate::lookup;
 
 /// The clusters whose fresh observations the planner would like for this command.

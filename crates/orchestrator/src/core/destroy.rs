@@ -17,7 +17,9 @@ use ebb_protocol::{
     guard::Guard,
 };
 
-use super::{Entry, Evidence, Observations, Transaction, keepers::Term};
+use super::keepers::StoreTerm;
+use super::observations::{Evidence, Observations};
+use super::{Entry, Transaction};
 use crate::lookup;
 
 /// A longer setting lets the ledger record a destruction, but no folder go.
@@ -201,7 +203,7 @@ impl Transaction<'_> {
         };
         if self.has_grave(gone.cluster_id) {
             // A host that has yet to join may show that it was restored, or went on after an unsaved destruction.
-            return Ok(self.core.term != Term::Reading);
+            return Ok(self.core.term != StoreTerm::Reading);
         }
         if !Guard::LateDeletionNeedsProof.holds() {
             return Ok(true);

@@ -6,56 +6,17 @@
 use std::collections::BTreeMap;
 
 use ebb_api::{
-    Action, Admitted, Change, Command, Effect, Error, HostPreview, Objects, Outcome, Preview, Result,
-    Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
+    Action, Admitted, Change, Command, Effect, Error, HostPreview, Outcome, Preview, Result, Rollout,
+    RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
 };
 
 use super::commands::{judged, said};
+use super::selection::{rollout_named, select};
 use super::{Transaction, specs::Asker};
 use crate::lookup;
 
 const FINISHED_ROLLOUTS_KEPT: usize = 20;
 const FULLEST_HOSTS_SHOWN: usize = 5;
-
-/// The names of the selected clusters, those that a rollout has yet to create included.
-pub fn select(objects: &Objects, selection: &Selection) -> Result<Vec<String>> {
-    let running = objects.clusters.values().filter(|cluster| !cluster.requests.deleted);
-    let mut names: Vec<String> = Vec::new();
-    match selection {
-        Selection::Named(given) => {
-            for name in given {
-                match rollout_named(objects, name) {
-                    Some(rollout) => names.extend(rollout.open_steps().map(|step| step.cluster.clone())),
-                    None if objects.step_of(name).is_some() => names.push(name.clone()),
-                    None => names.push(lookup::cluster(objects, name)?.name().into()),
-                }
-            }
-        }
-        Selection::All => {
-            names.extend(running.map(|cluster| cluster.name().into()));
-            names
-                .extend(objects.rollouts.values().flat_map(Rollout::open_steps).map(|it| it.cluster.clone()));
-        }
-        Selection::Labelled(selector) => {
-            for cluster in running {
-                names.extend(
-                    ebb_api::selects(selector, &cluster.metadata.labels)?.then(|| cluster.name().into()),
-                );
-            }
-            if names.is_empty() {
-                let advice = "`ebb get clusters -o yaml` shows their labels";
-                return Err(Error::not_found(format!("no cluster matches {selector:?}; {advice}")));
-            }
-        }
-    }
-    let mut seen = std::collections::BTreeSet::new();
-    names.retain(|name| seen.insert(name.clone()));
-    Ok(names)
-}
-
-fn rollout_named<'a>(objects: &'a Objects, name: &str) -> Option<&'a Rollout> {
-    objects.rollouts.get(name).filter(|_| !objects.clusters.contains_key(name))
-}
 
 impl Transaction<'_> {
     pub(super) fn for_each(

@@ -6,7 +6,7 @@
 use ebb_api::{Change, Cluster, ClusterRecord, Grave, Join, RecordKey, Subject, Volume};
 use ebb_protocol::{ClusterId, guard::Guard, recovery::SET_ASIDE};
 
-use super::{Entry, Transaction, keepers::Term};
+use super::{Entry, Transaction, keepers::StoreTerm};
 
 impl Transaction<'_> {
     pub(super) fn is_buried(&self, id: ClusterId) -> bool {
@@ -59,7 +59,8 @@ impl Transaction<'_> {
 
     /// The destruction may never have been saved, and later requests may stand. Only the keepers can tell.
     fn hold_folders(&mut self, id: ClusterId, host: &str) {
-        let held = self.volumes_on(host).filter(|it| it.cluster_id == id && self.core.term == Term::Reading);
+        let held =
+            self.volumes_on(host).filter(|it| it.cluster_id == id && self.core.term == StoreTerm::Reading);
         for volume in Vec::from_iter(held.cloned()) {
             self.put_volume(Volume { is_pending: true, ..volume });
         }
@@ -76,7 +77,7 @@ impl Transaction<'_> {
 
     fn bury(&mut self, id: ClusterId, witness: &str) {
         // Once the keepers are read, the cluster is in use again, and no destruction that they lack was acknowledged.
-        let stands = self.core.term != Term::Reading || self.core.restored.contains(&id);
+        let stands = self.core.term != StoreTerm::Reading || self.core.restored.contains(&id);
         let is_due = !stands && Guard::LaterNamesakeWins.holds();
         let Some(cluster) = self.cluster_by_id(id).filter(|_| is_due).cloned() else { return };
         let name = cluster.name().to_owned();
@@ -93,7 +94,7 @@ impl Transaction<'_> {
     /// Another host may have had it buried a moment ago. No folder goes until the keepers are read.
     fn note_restored(&mut self, id: ClusterId) {
         if let Some((cluster, secret)) = self.core.buried.remove(&id)
-            && self.core.term == Term::Reading
+            && self.core.term == StoreTerm::Reading
             && !self.objects().clusters.contains_key(cluster.name())
         {
             self.change(Change::Secret(cluster.name().into(), Some(secret)));

@@ -23,26 +23,29 @@ use super::Transaction;
 const TERM_STEP: Range<u64> = 1 << 20..1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Term {
+pub(super) enum StoreTerm {
     Reading,
     Proposed(u64),
     Accepted(u64),
 }
 
-impl Term {
+impl StoreTerm {
     pub fn number(self) -> Option<u64> {
-        if let Term::Proposed(term) | Term::Accepted(term) = self { Some(term) } else { None }
+        if let StoreTerm::Proposed(term) | StoreTerm::Accepted(term) = self { Some(term) } else { None }
     }
 
     pub fn accepted(self) -> Option<u64> {
-        if let Term::Accepted(term) = self { Some(term) } else { None }
+        if let StoreTerm::Accepted(term) = self { Some(term) } else { None }
     }
 }
 
 impl Transaction<'_> {
     /// Takes whichever steps are due.
     pub(super) fn attend_to_keepers(&mut self) {
-        if self.core.term == Term::Reading && self.awaited_host().is_none() && self.has_read_the_keepers() {
+        if self.core.term == StoreTerm::Reading
+            && self.awaited_host().is_none()
+            && self.has_read_the_keepers()
+        {
             self.drop_unsaved_namesakes_of_graves();
             self.propose_term();
         }
@@ -50,7 +53,7 @@ impl Transaction<'_> {
         let mut keepers = self.objects().keepers().cloned().unwrap_or_default();
         // On a person's word, and so without the others' agreement.
         keepers.retain(|name| self.objects().hosts.get(name).is_some_and(|host| !host.forgotten));
-        if self.core.term == Term::Proposed(term) {
+        if self.core.term == StoreTerm::Proposed(term) {
             let is_saved = keepers.is_read_quorum(|host| self.has_saved(host, Serial::new(term, 0)));
             if !is_saved && Guard::TermIsSavedFirst.holds() {
                 return;
@@ -82,7 +85,7 @@ impl Transaction<'_> {
             last => last + self.core.random.random_range(TERM_STEP),
         };
         self.put_record(RequestRecord { serial: Serial::new(term, 0), subject: Subject::Term });
-        self.core.term = Term::Proposed(term);
+        self.core.term = StoreTerm::Proposed(term);
         for host in Vec::from_iter(self.objects().hosts.values().filter(|host| host.lacks_records).cloned()) {
             self.put_host(Host { lacks_records: false, ..host });
         }
@@ -90,7 +93,7 @@ impl Transaction<'_> {
 
     /// The drafts have met every acknowledged request by now, so they stand.
     fn begin_term(&mut self, term: u64, keepers: &Keepers) {
-        self.core.term = Term::Accepted(term);
+        self.core.term = StoreTerm::Accepted(term);
         let drafts = self.objects().records.values().filter(|record| record.serial.draft > 0);
         for subject in Vec::from_iter(drafts.map(|record| record.subject.clone())) {
             self.renumber(subject);
@@ -104,7 +107,7 @@ impl Transaction<'_> {
     /// Another store wrote this. Unless this one's term is already above it, it needs a new one.
     pub(super) fn note_foreign_serial(&mut self, serial: Serial) {
         if self.core.term.accepted().is_none_or(|term| serial.term >= term) {
-            self.core.term = Term::Reading;
+            self.core.term = StoreTerm::Reading;
         }
     }
 

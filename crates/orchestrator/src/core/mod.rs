@@ -21,6 +21,7 @@ mod graves;
 mod identity;
 mod invariants;
 mod keepers;
+mod observations;
 mod operate;
 mod operator_pod;
 mod rebalance;
@@ -31,6 +32,7 @@ mod revocations;
 mod roll_call;
 mod rollouts;
 mod saved;
+mod selection;
 mod shrinks;
 mod specs;
 mod steering;
@@ -44,6 +46,8 @@ use std::{
     time::Duration,
 };
 
+pub use self::observations::{Evidence, Observations};
+pub use self::selection::select;
 pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub(crate) use audit::{AuditEntry, clusters_in};
@@ -52,8 +56,7 @@ pub use destroy::last_look;
 use ebb_api::{
     Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
 };
-use ebb_protocol::{ClusterId, Time, admin::Observation};
-pub use fleet::select;
+use ebb_protocol::{ClusterId, Time};
 use jiff::Timestamp;
 use rand::{SeedableRng, rngs::StdRng};
 pub use rollouts::clusters_in_turn;
@@ -65,20 +68,6 @@ pub(crate) use upgrade::check_host_version;
 
 /// The reason of an event.
 pub const STATE_CHANGED: &str = "StateChanged";
-
-/// Fresh observations of the clusters that a command or a deletion concerns, by name. One that is down is absent.
-pub type Observations = BTreeMap<String, Observation>;
-
-/// What it takes for a member to count as up in an observation.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Evidence {
-    /// The leader has not missed it yet.
-    Heartbeats,
-    /// It has answered the leader during this call.
-    Ping,
-    /// The same, with no wait for shards that are changing hands, which under overload some always are.
-    RollCall,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -122,7 +111,7 @@ pub struct Core {
     settings: Settings,
     random: StdRng,
     // The rest is lost in a restart.
-    term: keepers::Term,
+    term: keepers::StoreTerm,
     /// What each host last reported as saved.
     saved: BTreeMap<String, Serial>,
     /// The store is from a release that kept no record of requests.
@@ -162,7 +151,7 @@ impl Core {
     /// `saved` is the newest entry for each [`Entry::key`], in key order; or every entry ever written, in order.
     pub fn restore(saved: impl IntoIterator<Item = Entry>, settings: Settings, seed: u64, now: Now) -> Core {
         let mut core = Core {
-            term: keepers::Term::Reading,
+            term: keepers::StoreTerm::Reading,
             saved: BTreeMap::new(),
             must_migrate: false,
             restored_version: 0,

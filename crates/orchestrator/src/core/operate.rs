@@ -1,7 +1,7 @@
 //! The operator's lease, and the writes that it fences.
 
 use ebb_api::{
-    Batch, Change, Cluster, Config, Error, ErrorKind, Lease, Moved, OPERATOR_POD, OperatorState, Pod,
+    Batch, Change, Cluster, Config, Error, ErrorKind, Moved, OPERATOR_POD, OperatorLease, OperatorState, Pod,
     PodStatus, Record, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
 };
 use ebb_protocol::{MemberId, guard::Guard};
@@ -16,21 +16,21 @@ struct Working {
 }
 
 impl Transaction<'_> {
-    pub(super) fn acquire_lease(&mut self, pod: Option<Uid>, floor: u64) -> Result<Lease> {
+    pub(super) fn acquire_lease(&mut self, pod: Option<Uid>, floor: u64) -> Result<OperatorLease> {
         if pod.is_some() && pod != self.objects().pods.get(OPERATOR_POD).map(|pod| pod.metadata.uid) {
             return Err(Error::new(ErrorKind::Fenced, "this operator's pod has been deleted"));
         }
         Ok(self.advance_lease(floor))
     }
 
-    pub(super) fn raise_lease(&mut self, lease: u64, floor: u64) -> Result<Lease> {
+    pub(super) fn raise_lease(&mut self, lease: u64, floor: u64) -> Result<OperatorLease> {
         self.check_lease(lease)?;
         Ok(self.advance_lease(floor))
     }
 
-    pub(super) fn advance_lease(&mut self, floor: u64) -> Lease {
+    pub(super) fn advance_lease(&mut self, floor: u64) -> OperatorLease {
         let number = self.objects().lease.number.max(floor).saturating_add(1);
-        let lease = Lease { number, since: self.now.wall };
+        let lease = OperatorLease { number, since: self.now.wall };
         self.change(Change::Lease(lease));
         lease
     }

@@ -25,7 +25,7 @@ impl Transaction<'_> {
         Ok(self.begin_move(cluster, (admission.preview, admission.claims), "rebalance", asker))
     }
 
-    /// At the end of the cluster's operation.
+    /// Spreads the clients if the operation that has just ended was a rebalance.
     pub(super) fn finish_rebalance(&mut self, cluster: &mut Cluster) -> Result<()> {
         if cluster.requests.spreads_after.take() == Some(cluster.requests.latest.number) {
             self.spread_clients(&Selection::Named(vec![cluster.name().into()]), false)?;

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use ebb_api::{Error, ErrorKind, Host, RecordKey, Result};
 use ebb_protocol::{COPIES, guard::Guard};
 
-use super::{Transaction, keepers::Term};
+use super::{Transaction, keepers::StoreTerm};
 
 impl Transaction<'_> {
     /// It has not shown its records since the start, or has folders whose cluster's name is no longer taken by another.
@@ -102,7 +102,7 @@ impl Transaction<'_> {
 
     /// Before a step that can't be taken back.
     pub(super) fn check_no_request_is_missed(&self) -> Result<()> {
-        if self.core.term != Term::Reading || !Guard::HostsRejoinFirst.holds() {
+        if self.core.term != StoreTerm::Reading || !Guard::HostsRejoinFirst.holds() {
             return Ok(());
         }
         if self.has_met_only_new_hosts() {

@@ -17,7 +17,10 @@ use ebb_api::{
 use ebb_plan::gate::{self, Verdict};
 use ebb_protocol::{Time, guard::Guard};
 
-use super::{Observations, Transaction, rebase::change_for, specs::Asker};
+use super::Transaction;
+use super::observations::Observations;
+use super::rebase::change_for;
+use super::specs::Asker;
 use crate::lookup;
 
 /// Longer than a cluster takes to get over the deletion of every pod.
@@ -42,7 +45,7 @@ pub(super) struct Streak {
 struct Look {
     is_converged: bool,
     is_troubled: bool,
-    /// Its trouble has lasted.
+    /// The cluster has been in trouble for too long.
     has_failed: bool,
     well_for: Duration,
     /// `None` unless it is time to store it.

@@ -10,7 +10,8 @@ use ebb_api::{
 use ebb_protocol::{ClusterId, MemberId, admin::Observation};
 use rand::{Rng, distr::SampleString};
 
-use super::{Observations, Transaction};
+use super::Transaction;
+use super::observations::Observations;
 use crate::lookup;
 
 const SCALED_SPECS_KEPT: usize = 8;

@@ -7,8 +7,8 @@ use ebb_api::{Change, Cluster, Cursor, Delta, Filter, OperatorState, RecordKey, 
 use futures::future::select_all;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::topics::Topic;
-use super::{Feed, Logged, View, host_of};
+use super::topics::{Topic, host_of};
+use super::{Feed, View};
 
 /// A host goes through all the addresses that it follows at each batch of them, so batches come this far apart.
 const BATCH_GAP_PER_ADDRESS: Duration = Duration::from_millis(1);
@@ -168,7 +168,13 @@ impl View {
         let changed = changed.filter(|keys| !(keys.contains(&RecordKey::Keepers) && is_keeper));
         let mut keys: BTreeSet<_> = match changed {
             Some(keys) => keys.into_iter().filter(is_wanted).cloned().collect(),
-            None => objects.records.keys().filter(is_wanted).cloned().collect(),
+            None if is_keeper => objects.records.keys().cloned().collect(),
+            // Every host asks at a mass join, so none goes through the others' records, which come before the keepers'.
+            None => {
+                let own = [RecordKey::Term, RecordKey::Host(host.clone()), RecordKey::Machine(host.clone())];
+                let common = objects.records.range(RecordKey::Keepers..).map(|(key, _)| key);
+                common.filter(is_wanted).cloned().chain(own).collect()
+            }
         };
         for change in &changes {
             if let Change::Volume(_, Some(volume)) = change {
@@ -227,4 +233,15 @@ pub(super) fn trimmed(cluster: &Cluster) -> Box<Cluster> {
         OperatorState { next_member, seed, initialised, lineage, coordinators, ..Default::default() };
     cluster.requests.claims.clear();
     cluster
+}
+
+pub struct Logged {
+    pub version: u64,
+    pub change: Change,
+    pub created: bool,
+    /// It shows to the hosts that it doesn't name.
+    pub(super) is_public: bool,
+    pub(super) topics: Vec<Topic>,
+    /// For a removal, the object that was removed, as a change that sets it.
+    pub removed: Option<Change>,
 }

@@ -12,8 +12,10 @@ use ebb_api::{Change, Cluster, Cursor, Event, Objects, Record, RecordKey, Result
 use ebb_protocol::ClusterId;
 use tokio::sync::watch;
 
+pub use self::deltas::Logged;
 use self::deltas::{is_public, trimmed};
-use self::topics::{Topic, Topics, topics_of};
+pub use self::topics::host_of;
+use self::topics::{Topics, topics_of};
 use crate::clock::WallClock;
 use crate::{Entry, Page};
 
@@ -47,17 +49,6 @@ pub struct View {
     cluster_versions: usize,
     /// `recent` holds every change after this version.
     complete_after: u64,
-}
-
-pub struct Logged {
-    pub version: u64,
-    pub change: Change,
-    pub created: bool,
-    /// It shows to the hosts that it doesn't name.
-    is_public: bool,
-    topics: Vec<Topic>,
-    /// For a removal, the object that was removed, as a change that sets it.
-    pub removed: Option<Change>,
 }
 
 impl Feed {
@@ -228,14 +219,4 @@ impl View {
 
 fn is_large(change: &Change) -> bool {
     matches!(change, Change::Cluster(..) | Change::Request(RecordKey::Cluster(_) | RecordKey::Roster(_), _))
-}
-
-/// The host that a change concerns.
-pub fn host_of(change: &Change) -> Option<&str> {
-    match change {
-        Change::Host(name, _) => Some(name),
-        Change::Volume(_, volume) | Change::Tombstone(_, volume) => Some(&volume.as_ref()?.host),
-        Change::Pod(_, pod) => Some(&pod.as_ref()?.host),
-        _ => None,
-    }
 }

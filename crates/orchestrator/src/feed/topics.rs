@@ -5,8 +5,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use ebb_api::{Change, Objects, RecordKey, Subject};
 use tokio::sync::watch;
 
-use super::host_of;
-
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Topic {
     /// Which clusters there are, and the records that every host keeps.
@@ -149,4 +147,14 @@ pub(super) fn topics_of(objects: &Objects, before: &Change, change: &Change, is_
         _ => {}
     }
     topics
+}
+
+/// The host that a change concerns.
+pub fn host_of(change: &Change) -> Option<&str> {
+    match change {
+        Change::Host(name, _) => Some(name),
+        Change::Volume(_, volume) | Change::Tombstone(_, volume) => Some(&volume.as_ref()?.host),
+        Change::Pod(_, pod) => Some(&pod.as_ref()?.host),
+        _ => None,
+    }
 }

@@ -479,15 +479,10 @@ impl ShardPlan {
         self.found.iter().filter(|(_, last)| Some(last.epoch) == newest).count()
     }
 
-    /// Only those that the record mentions can have gone past the start of its epoch. Short of that, anyone who ever
-    /// held the shard may do better, and may have the keys that would be given up.
+    /// Anyone who ever held the shard may do better, or have the keys that would be given up. The record is no guide: it
+    /// forgets a learner whose copy was called off, however far that had got.
     fn may_be_newer_on(&self, member: MemberId, is_on_map: bool) -> bool {
-        let Some(Impasse { record, once_held, .. }) = &self.impasse else { return true };
-        let is_current =
-            record.active.as_ref().is_some_and(|active| self.best.log.last() >= active.activation.start);
-        if is_current && self.lost.is_empty() {
-            return record.names(member) || record.former.contains(&member);
-        }
+        let Some(Impasse { once_held, .. }) = &self.impasse else { return true };
         !is_on_map || once_held.as_ref().is_none_or(|holders| holders.contains(&member))
     }
 

@@ -23,7 +23,7 @@ use std::{
 use ebb_api::{ControllerLog, ControllerPlace, ControllerRow, Error, ErrorKind, Result};
 use ebb_consensus::{self as consensus, LogError, Quorum, Recovered, Write, WriteId};
 use ebb_protocol::{Lineage, MemberId, Time, guard::Guard};
-use roster::Roster;
+use roster::ControllerRoster;
 pub use roster::{Amendment, check_reach};
 use serde::{Deserialize, Serialize};
 pub use state::{Edits, Rows, edits_of, entries_of, name_of};
@@ -115,7 +115,7 @@ pub struct SetAsideLog {
 struct Lead {
     /// Raft's lineage and term.
     key: (u64, u64),
-    roster: Roster,
+    roster: ControllerRoster,
     /// Who waits for each step that has been proposed, in order.
     proposed: VecDeque<Option<CallId>>,
     confirming: VecDeque<(u64, CallId)>,
@@ -293,7 +293,7 @@ impl Replica {
             self.first_led.get_or_insert((lineage, now));
         }
         if let (None, Some(key)) = (&self.lead, key) {
-            let roster = Roster::new(now, id_of(self.place.address));
+            let roster = ControllerRoster::new(now, id_of(self.place.address));
             self.lead = Some(Lead { key, roster, proposed: VecDeque::new(), confirming: VecDeque::new() });
             self.terms += 1;
             let is_failover = self.first_led.is_some_and(|(_, since)| now >= since + STORE_PROVED_AFTER);

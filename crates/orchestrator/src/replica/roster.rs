@@ -32,8 +32,8 @@ pub fn check_reach(own: ControllerPlace, new: ControllerPlace) -> Result<()> {
     )))
 }
 
-/// For one term.
-pub(super) struct Roster {
+/// What the leading controller knows of the others, during one term.
+pub(super) struct ControllerRoster {
     leader: MemberId,
     /// When each was last heard or added.
     heard: BTreeMap<MemberId, Time>,
@@ -46,10 +46,10 @@ pub(super) struct Roster {
     dropping: Option<MemberId>,
 }
 
-impl Roster {
+impl ControllerRoster {
     pub fn new(now: Time, leader: MemberId) -> Self {
         let (heard, connected) = (BTreeMap::new(), BTreeMap::new());
-        Roster { leader, heard, connected, listening_since: now, last_review: now, dropping: None }
+        ControllerRoster { leader, heard, connected, listening_since: now, last_review: now, dropping: None }
     }
 
     pub fn hear(&mut self, now: Time, id: MemberId, pid: u32, is_ready: bool) {

@@ -73,7 +73,7 @@ pub fn name_of(number: u32) -> String {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Enrolled {
-    /// In its name. No number is used twice.
+    /// The number in the controller's name. No number is used twice.
     pub number: u32,
     pub place: ControllerPlace,
 }

@@ -21,7 +21,7 @@ use crate::{controller::Controller, issuer::Issuer};
 pub struct Shown {
     source: IpAddr,
     chain: Vec<CertificateDer<'static>>,
-    /// With what it was judged by.
+    /// The last verdict on the chain, and the configs by which it was reached.
     verdict: Mutex<(Weak<Configs>, Result<Holder, Refusal>)>,
 }
 
@@ -109,5 +109,5 @@ fn refuse(refusal: Refusal) -> Response {
         Refusal::Expired(_) => "",
         Refusal::Unknown | Refusal::Forgotten(_) => "; to join again, give `ebb agent` a new token",
     };
-    super::rpc::failure(Error::new(ErrorKind::Unauthorized, format!("{refusal}{advice}")))
+    super::replies::failure(Error::new(ErrorKind::Unauthorized, format!("{refusal}{advice}")))
 }

@@ -12,12 +12,10 @@ use axum::{
 use ebb_api::{CONTROLLER_PATH, Caller, ControllerCall, LONG_POLL, Need, PEER_PATH, Result, Right};
 use tokio::time::timeout;
 
-use super::{
-    Front,
-    gate::{Routes, by_body},
-    leader::admit,
-    rpc::{failure, json, unreadable},
-};
+use super::app::Front;
+use super::gate::{Routes, by_body};
+use super::leader::admit;
+use super::replies::{failure, json, unreadable};
 use crate::{access::Access, controller::Standing, replica::Amendment};
 
 /// Room for a checkpoint of the whole store.

@@ -15,7 +15,8 @@ use axum::{
 use ebb_api::{Caller, Error, ErrorKind, Need, Result, Right};
 use ebb_protocol::users::Verifier;
 
-use super::{Front, LARGEST_BODY, leader, listen};
+use super::app::{Front, LARGEST_BODY};
+use super::{leader, listen};
 
 /// Of the `{name}` in a route's path, which is empty if it has none.
 pub type NeedOf = fn(&str) -> Need;

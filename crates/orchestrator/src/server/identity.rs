@@ -3,10 +3,10 @@
 use axum::{Extension, Json, extract::rejection::JsonRejection, response::Response, routing::post};
 use ebb_api::{Caller, CallerRole, Error, IDENTITY_PATH, IdentityCall, Need, Result, validate_name};
 
-use super::App;
+use super::app::App;
 use super::certified::Expired;
 use super::gate::{Routes, by_body};
-use super::rpc::{failure, json, unreadable};
+use super::replies::{failure, json, unreadable};
 
 pub fn routes() -> Routes {
     Routes::default().route(IDENTITY_PATH, by_body, post(call))

@@ -15,7 +15,7 @@ use ebb_api::{CONTROLLERS_HEADER, Caller, ControllerList, Error, ErrorKind, Gran
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
-use super::{App, Front, LARGEST_BODY};
+use super::app::{App, Front, LARGEST_BODY};
 use crate::{
     access::{Access, check_right},
     controller::{Standing, Term},
@@ -96,7 +96,7 @@ pub async fn name_controllers(
 
 pub async fn lead_or_refuse(State(front): State<Arc<Front>>, request: Request, next: Next) -> Response {
     let answer = async { answer(&front, front.controller.confirmed_term().await?, request, next).await };
-    answer.await.unwrap_or_else(super::rpc::failure)
+    answer.await.unwrap_or_else(super::replies::failure)
 }
 
 pub async fn lead_or_relay(State(front): State<Arc<Front>>, request: Request, next: Next) -> Response {
@@ -183,7 +183,7 @@ async fn relay(front: &Front, leader: SocketAddr, head: &Parts, body: Bytes) -> 
     let response = request.body(body).send().await;
     let response =
         response.map_err(|error| if error.is_connect() { not_leader() } else { link.explain(&error) })?;
-    if response.status() == super::http_status(ErrorKind::NotLeader) {
+    if response.status() == super::app::http_status(ErrorKind::NotLeader) {
         return Err(not_leader());
     }
     Ok(Response::from(response).map(Body::new))

@@ -13,9 +13,9 @@ use ebb_api::{Error, LARGEST_PROGRAM, Need, PROGRAMS_PATH, Right};
 use ebb_release::Programs;
 use tokio::io::AsyncReadExt;
 
-use super::App;
+use super::app::App;
 use super::gate::Routes;
-use super::rpc::{failure, json};
+use super::replies::{failure, json};
 
 /// Thousands of machines may be fetching at once.
 const CHUNK_BYTES: usize = 32 << 10;

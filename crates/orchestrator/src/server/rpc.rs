@@ -2,21 +2,19 @@
 
 use std::time::Instant;
 
-use axum::{
-    Extension, Json,
-    extract::{DefaultBodyLimit, rejection::JsonRejection},
-    response::{IntoResponse, Response},
-    routing::post,
-};
+use axum::extract::DefaultBodyLimit;
+use axum::extract::rejection::JsonRejection;
+use axum::response::Response;
+use axum::routing::post;
+use axum::{Extension, Json};
 use ebb_api::{
-    Change, ClusterRow, Error, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right, Status,
-    VolumeRow,
+    Change, ClusterRow, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right, Status, VolumeRow,
 };
-use serde::Serialize;
 
+use super::app::App;
 use super::certified::Generation;
 use super::gate::{Routes, by_body};
-use super::{App, http_status};
+use super::replies::{failure, json, unreadable};
 use crate::lookup::in_member_order;
 
 /// Enough for a gateway's list of 60,000 clients.
@@ -30,18 +28,6 @@ pub fn routes() -> Routes {
         by_body,
         post(query).layer(DefaultBodyLimit::max(MOST_QUERY_BYTES)),
     )
-}
-
-pub fn failure(error: Error) -> Response {
-    (http_status(error.kind), Json(error)).into_response()
-}
-
-pub fn unreadable(rejection: JsonRejection) -> Error {
-    Error::invalid(format!("the orchestrator cannot read the request: {}", rejection.body_text()))
-}
-
-pub fn json(value: impl Serialize) -> Response {
-    Json(value).into_response()
 }
 
 async fn request(

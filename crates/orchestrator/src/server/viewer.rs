@@ -15,7 +15,10 @@ use ebb_api::{Error, Need, Right};
 use serde_json::json;
 use tokio::sync::Semaphore;
 
-use super::{App, gate::Routes, metrics, rpc::failure};
+use super::app::App;
+use super::gate::Routes;
+use super::metrics;
+use super::replies::failure;
 
 const PAGE: &str = concat!(
     include_str!("../../ui/page.html"),

@@ -216,6 +216,19 @@ fn no_key_is_given_up_while_an_earlier_holder_is_silent() {
 }
 
 #[test]
+fn a_silent_holder_is_awaited_though_the_record_has_forgotten_it() {
+    let (snapshot, mut answers, mut impasses) = damaged_everywhere();
+    for id in [4, 5, 6] {
+        let copy = copy_on(&mut answers, id);
+        (copy.has_holes, copy.holes) = Default::default();
+    }
+    impasses.shards[0].is_only_damaged = false;
+    answers.retain(|member, _| ![1, 7].contains(&member.0));
+    let plan = Plan::new(&snapshot, &answers, Some(impasses));
+    assert_eq!(plan.away(&GivenUp::default()), [MemberId(1)].into());
+}
+
+#[test]
 fn no_key_is_given_up_that_an_old_copy_can_read_once_another_log_has_carried_it_on() {
     let (snapshot, mut answers, impasses) = damaged_everywhere();
     let gives_up =

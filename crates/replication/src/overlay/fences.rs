@@ -18,13 +18,13 @@ use rustc_hash::FxHashMap;
 /// A refusal waits for a commit, and the next copy takes a round trip.
 const CLAIM_LASTS: Duration = Duration::from_secs(1);
 
-/// Of one primary in one epoch.
+/// The fences that one primary keeps in one epoch.
 #[derive(Default)]
 pub(super) struct Fences {
     /// Whatever ran in earlier epochs had arrived by then.
     since: Option<u64>,
     slots: FxHashMap<u16, Fence>,
-    /// By the last copy, with its slot.
+    /// The claim that the last copy of a request took up, and its slot.
     taken_up: Option<(u16, Claim)>,
 }
 

@@ -19,7 +19,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Ranks, ReadError, ReplicaState, Store};
 use ebb_protocol::token::Token;
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
-use ebb_replication::{Message, Node, Output, TICK, Ticket};
+use ebb_replication::{Cookie, Message, Node, Output, TICK};
 use ebb_storage::{MemoryDisk, MemoryStore};
 
 pub const SHARD: ShardId = ShardId(0);
@@ -109,7 +109,7 @@ pub struct Cluster {
     splits: usize,
     counter: u64,
     now: Time,
-    replies: BTreeMap<Ticket, Outcome<u8>>,
+    replies: BTreeMap<Cookie, Outcome<u8>>,
     /// Members that hear nothing and aren't heard, by peers or coordinators.
     pub cut_off: BTreeSet<u32>,
     /// A person has given up any other member that is cut off.
@@ -191,15 +191,15 @@ impl Cluster {
         self.restart_on(member, disk);
     }
 
-    pub fn send(&mut self, member: u32, op: Op) -> Ticket {
-        let ticket = self.next();
-        self.node(member).request(ticket, op);
+    pub fn send(&mut self, member: u32, op: Op) -> Cookie {
+        let cookie = self.next();
+        self.node(member).request(cookie, op);
         self.run();
-        ticket
+        cookie
     }
 
-    pub fn reply(&self, ticket: Ticket) -> Option<Outcome<u8>> {
-        self.replies.get(&ticket).cloned()
+    pub fn reply(&self, cookie: Cookie) -> Option<Outcome<u8>> {
+        self.replies.get(&cookie).cloned()
     }
 
     pub fn replies(&self) -> impl Iterator<Item = &Outcome<u8>> {
@@ -207,8 +207,8 @@ impl Cluster {
     }
 
     pub fn ask(&mut self, member: u32, op: Op) -> Option<Outcome<u8>> {
-        let ticket = self.send(member, op);
-        self.reply(ticket)
+        let cookie = self.send(member, op);
+        self.reply(cookie)
     }
 
     /// The first member is the primary.
@@ -415,7 +415,7 @@ impl Cluster {
         let boot = self.nodes[&member].0;
         for output in outputs {
             match output {
-                Output::Reply(ticket, outcome) => assert!(self.replies.insert(ticket, outcome).is_none()),
+                Output::Reply(cookie, outcome) => assert!(self.replies.insert(cookie, outcome).is_none()),
                 _ if self.cut_off.contains(&member) => {}
                 Output::Send(to, _) if self.cut_links.contains(&(member.min(to.0), member.max(to.0))) => {}
                 Output::Send(to, message) if self.held_up.contains(&member) => {

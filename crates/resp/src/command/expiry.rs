@@ -32,7 +32,7 @@ pub(crate) enum Expiry {
 pub(crate) struct When {
     millis: i64,
     is_unix: bool,
-    /// For the error.
+    /// The command that an error names.
     command: Data,
 }
 

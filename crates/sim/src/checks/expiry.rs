@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ebb_gateway::forward::Reply;
 use ebb_protocol::Time;
-use ebb_replication::Ticket;
+use ebb_replication::Cookie;
 
 use crate::clients::locks::{Lock, life_of};
 use crate::clients::{Seen, Version};
@@ -16,10 +16,10 @@ const LATENESS: Time = Time::from_secs(8);
 
 #[derive(Default)]
 pub struct Expiries {
-    pub sent: BTreeMap<Ticket, Time>,
+    pub sent: BTreeMap<Cookie, Time>,
     /// By each lock's taker, when a reply first showed that it had been taken, and that it was gone.
-    shown: BTreeMap<Ticket, Time>,
-    gone: BTreeMap<Ticket, Time>,
+    shown: BTreeMap<Cookie, Time>,
+    gone: BTreeMap<Cookie, Time>,
     versions: BTreeMap<u64, Version>,
 }
 
@@ -27,7 +27,7 @@ impl World {
     pub fn check_expiry(&mut self, reply: &Reply) {
         let Reply::Done(reply) = reply else { return };
         let seen = Seen::decode(reply).filter(|_| !self.checks.history.has_started_over());
-        let Some(Seen { ticket, found, lock: Some(Lock { last_taker, is_held, version }), .. }) = seen else {
+        let Some(Seen { cookie, found, lock: Some(Lock { last_taker, is_held, version }), .. }) = seen else {
             return;
         };
         let (Expiries { sent, shown, gone, versions }, now) = (&mut self.checks.expiries, self.env.now);
@@ -35,7 +35,7 @@ impl World {
         require!(Linearizable, watched == found, "a watch of {watched:?} would pass at {found:?}");
 
         let (Some(taker), clocks) = (last_taker, &self.nemesis.clocks) else { return };
-        let (asked, ends) = (sent[&ticket], *shown.entry(taker).or_insert(now) + life_of(taker));
+        let (asked, ends) = (sent[&cookie], *shown.entry(taker).or_insert(now) + life_of(taker));
         if is_held {
             require!(
                 Linearizable,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ebb_gateway::forward::Reply;
-use ebb_replication::Ticket;
+use ebb_replication::Cookie;
 
 use crate::clients::gateways::GatewayId;
 use crate::clients::pipelines::PipelineId;
@@ -15,17 +15,17 @@ use crate::verdict::{Promise, fail, require};
 #[derive(Default)]
 pub struct History {
     /// For each key, the writer of each count that any answer has shown.
-    writers: BTreeMap<Bytes, BTreeMap<u64, Ticket>>,
-    counts: BTreeMap<Ticket, u64>,
+    writers: BTreeMap<Bytes, BTreeMap<u64, Cookie>>,
+    counts: BTreeMap<Cookie, u64>,
     /// Requests that were told that they had no effect.
-    without_effect: BTreeSet<Ticket>,
-    open: BTreeMap<Ticket, Open>,
-    finished: BTreeSet<Ticket>,
-    places: BTreeMap<Ticket, Place>,
+    without_effect: BTreeSet<Cookie>,
+    open: BTreeMap<Cookie, Open>,
+    finished: BTreeSet<Cookie>,
+    places: BTreeMap<Cookie, Place>,
     /// For each request that its gateway has left in doubt, the last that had been sent by then.
-    given_up: BTreeMap<Ticket, Ticket>,
+    given_up: BTreeMap<Cookie, Cookie>,
     /// Those of them that had not run by then.
-    strays: BTreeSet<Ticket>,
+    strays: BTreeSet<Cookie>,
     /// A stray may run then, though never after a later write of its key.
     pub has_clock_stood_still: bool,
     /// What is known of the runs of each pipeline's requests on a key, by their places.
@@ -35,7 +35,7 @@ pub struct History {
     pub left: BTreeMap<Bytes, u64>,
     /// Keys that no copy could read, and that a person gave up.
     lost: BTreeMap<Bytes, Lost>,
-    last_sent: Ticket,
+    last_sent: Cookie,
     /// The history that a recovery ended. It judges the answers that were on their way then.
     before: Option<Box<History>>,
 }
@@ -44,7 +44,7 @@ pub struct History {
 #[derive(Clone, Copy)]
 struct Lost {
     count: u64,
-    first_new_writer: Ticket,
+    first_new_writer: Cookie,
 }
 
 type Place = (PipelineId, usize, GatewayId);
@@ -62,7 +62,7 @@ struct Open {
 
 #[derive(Clone, Copy)]
 struct Run {
-    ticket: Ticket,
+    cookie: Cookie,
     found: u64,
     wrote: bool,
     /// Otherwise its client may have been left in doubt, and then only later writes through its gateway must follow it.
@@ -71,20 +71,20 @@ struct Run {
 
 impl History {
     /// The count and its writer.
-    pub fn latest(&self, key: &Bytes) -> (u64, Ticket) {
+    pub fn latest(&self, key: &Bytes) -> (u64, Cookie) {
         let last = self.writers.get(key).and_then(BTreeMap::last_key_value);
         last.map_or((0, 0), |(&count, &writer)| (count, writer))
     }
 
     /// No answer so far binds a later one.
-    pub fn start_over(&mut self, has_run: impl Fn(Ticket) -> bool) {
+    pub fn start_over(&mut self, has_run: impl Fn(Cookie) -> bool) {
         let before = std::mem::take(self);
-        let carry_over = |(&ticket, open): (&Ticket, &Open)| {
+        let carry_over = |(&cookie, open): (&Cookie, &Open)| {
             let (key, answers) = (open.key.clone(), Vec::new());
-            (ticket, Open { key, floor: 0, answers, ran_before_recovery: has_run(ticket) })
+            (cookie, Open { key, floor: 0, answers, ran_before_recovery: has_run(cookie) })
         };
         self.open = before.open.iter().map(carry_over).collect();
-        self.places = before.open.keys().map(|ticket| (*ticket, before.places[ticket])).collect();
+        self.places = before.open.keys().map(|cookie| (*cookie, before.places[cookie])).collect();
         (self.left, self.acknowledged) = (before.left.clone(), before.acknowledged);
         (self.lost, self.last_sent) = (before.lost.clone(), before.last_sent);
         // One that was written anew counts from 1 again, and is like any other from now on.
@@ -113,54 +113,54 @@ impl History {
     }
 
     pub fn sent(&mut self, access: &Access, place: Place) {
-        self.last_sent = self.last_sent.max(access.ticket);
+        self.last_sent = self.last_sent.max(access.cookie);
         let (key, floor) = (access.key.clone(), self.latest(&access.key).0);
-        self.places.insert(access.ticket, place);
-        self.open.insert(access.ticket, Open { key, floor, answers: Vec::new(), ran_before_recovery: false });
+        self.places.insert(access.cookie, place);
+        self.open.insert(access.cookie, Open { key, floor, answers: Vec::new(), ran_before_recovery: false });
     }
 
     /// Its client is told that it may or may not have run, and goes on.
-    pub fn note_given_up(&mut self, ticket: Ticket, has_run: bool) {
-        self.strays.extend((!has_run).then_some(ticket));
+    pub fn note_given_up(&mut self, cookie: Cookie, has_run: bool) {
+        self.strays.extend((!has_run).then_some(cookie));
         let last = self.places.last_key_value();
-        self.given_up.extend(last.map(|(last, _)| (ticket, *last)));
+        self.given_up.extend(last.map(|(last, _)| (cookie, *last)));
     }
 
     pub fn note_answer(&mut self, seen: Seen) {
-        self.open.entry(seen.ticket).and_modify(|open| open.answers.push(seen));
+        self.open.entry(seen.cookie).and_modify(|open| open.answers.push(seen));
     }
 
     fn has_given(&self, seen: Seen) -> bool {
-        self.open.get(&seen.ticket).is_some_and(|open| open.answers.contains(&seen))
+        self.open.get(&seen.cookie).is_some_and(|open| open.answers.contains(&seen))
             || self.before.as_ref().is_some_and(|before| before.has_given(seen))
     }
 
-    pub fn unanswered(&self) -> Vec<Ticket> {
+    pub fn unanswered(&self) -> Vec<Cookie> {
         self.open.keys().copied().collect()
     }
 
-    pub fn is_finished(&self, ticket: Ticket) -> bool {
-        self.finished.contains(&ticket)
+    pub fn is_finished(&self, cookie: Cookie) -> bool {
+        self.finished.contains(&cookie)
     }
 
-    pub fn answered(&mut self, ticket: Ticket, reply: &Reply) {
-        let Some(Open { key, floor, ran_before_recovery, .. }) = self.open.remove(&ticket) else {
-            fail(Promise::Invariant, format!("request {ticket} was answered twice"))
+    pub fn answered(&mut self, cookie: Cookie, reply: &Reply) {
+        let Some(Open { key, floor, ran_before_recovery, .. }) = self.open.remove(&cookie) else {
+            fail(Promise::Invariant, format!("request {cookie} was answered twice"))
         };
         let seen = if let Reply::Done(reply) = reply { Seen::decode(reply) } else { None };
-        if let Some(before) = self.before.as_mut().filter(|before| before.open.contains_key(&ticket)) {
+        if let Some(before) = self.before.as_mut().filter(|before| before.open.contains_key(&cookie)) {
             match seen {
-                Some(seen) if before.has_given(seen) => return before.answered(ticket, reply),
+                Some(seen) if before.has_given(seen) => return before.answered(cookie, reply),
                 Some(_) => {}
-                None => before.answered(ticket, reply),
+                None => before.answered(cookie, reply),
             }
         }
         if let Some(seen) = seen {
             require!(
                 Linearizable,
-                seen.ticket == ticket,
-                "request {ticket} got the reply to {}",
-                seen.ticket
+                seen.cookie == cookie,
+                "request {cookie} got the reply to {}",
+                seen.cookie
             );
             let best = match self.lost.get(&key) {
                 Some(lost) if seen.found.count == 0 || seen.found.writer >= lost.first_new_writer => None,
@@ -170,16 +170,16 @@ impl History {
             self.judge(&key, floor, best.unwrap_or(0), seen);
         }
         if *reply != Reply::Uncertain && !seen.is_some_and(|seen| seen.wrote) {
-            require!(Linearizable, !self.counts.contains_key(&ticket), "refused request {ticket} was read");
-            self.without_effect.insert(ticket);
+            require!(Linearizable, !self.counts.contains_key(&cookie), "refused request {cookie} was read");
+            self.without_effect.insert(cookie);
         }
     }
 
-    fn judge(&mut self, key: &Bytes, floor: u64, best: u64, Seen { ticket, found, wrote, .. }: Seen) {
+    fn judge(&mut self, key: &Bytes, floor: u64, best: u64, Seen { cookie, found, wrote, .. }: Seen) {
         require!(
             Linearizable,
             found.count >= floor,
-            "request {ticket} found {key:?} at count {}, but {floor} was shown before it began",
+            "request {cookie} found {key:?} at count {}, but {floor} was shown before it began",
             found.count
         );
         require!(
@@ -191,14 +191,14 @@ impl History {
         self.show(key, found.count, found.writer);
         if wrote {
             self.acknowledged += 1;
-            self.show(key, found.count + 1, ticket);
+            self.show(key, found.count + 1, cookie);
         }
-        self.finished.insert(ticket);
-        self.check_order(key, Run { ticket, found: found.count, wrote, is_answered: true });
+        self.finished.insert(cookie);
+        self.check_order(key, Run { cookie, found: found.count, wrote, is_answered: true });
     }
 
     fn check_order(&mut self, key: &Bytes, run: Run) {
-        let Some(&(pipeline, place, _)) = self.places.get(&run.ticket) else { return };
+        let Some(&(pipeline, place, _)) = self.places.get(&run.cookie) else { return };
         let runs = self.pipelines.entry((pipeline, key.clone())).or_default();
         if run.is_answered || !runs.contains_key(&place) {
             runs.insert(place, run);
@@ -206,18 +206,18 @@ impl History {
         let earlier = runs.range(..place).map(|(_, earlier)| (*earlier, run));
         for (first, second) in earlier.chain(runs.range(place + 1..).map(|(_, later)| (run, *later))) {
             let is_in_order = first.found + u64::from(first.wrote) <= second.found;
-            let share_gateway = self.places[&first.ticket].2 == self.places[&second.ticket].2;
+            let share_gateway = self.places[&first.cookie].2 == self.places[&second.cookie].2;
             require!(
                 Linearizable,
                 is_in_order || !(first.is_answered || (second.wrote && share_gateway)),
                 "request {} overtook {} in a pipeline",
-                second.ticket,
-                first.ticket
+                second.cookie,
+                first.cookie
             );
         }
     }
 
-    fn check_given_up(&self, key: &Bytes, count: u64, writer: Ticket) {
+    fn check_given_up(&self, key: &Bytes, count: u64, writer: Cookie) {
         let earlier = self.writers[key].range(..count).take_while(|_| self.given_up.contains_key(&writer));
         let later = self.writers[key].range(count + 1..).map(|(_, later)| (writer, *later));
         for (first, second) in earlier.map(|(_, earlier)| (*earlier, writer)).chain(later) {
@@ -229,7 +229,7 @@ impl History {
         }
     }
 
-    fn show(&mut self, key: &Bytes, count: u64, writer: Ticket) {
+    fn show(&mut self, key: &Bytes, count: u64, writer: Cookie) {
         if count == 0 {
             return;
         }
@@ -252,7 +252,7 @@ impl History {
             self.has_clock_stood_still || !self.strays.contains(&writer),
             "request {writer} ran after it was given up"
         );
-        self.check_order(key, Run { ticket: writer, found: count - 1, wrote: true, is_answered: false });
+        self.check_order(key, Run { cookie: writer, found: count - 1, wrote: true, is_answered: false });
     }
 }
 
@@ -268,11 +268,11 @@ mod tests {
         let mut history = History::default();
         history.show(&KEY, 5, 5);
         history.sent(
-            &Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None, uses_lock: false },
+            &Access { cookie: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None, uses_lock: false },
             Default::default(),
         );
         let seen = Seen {
-            ticket: 9,
+            cookie: 9,
             found: Version { count, writer: count, has_twin: true },
             wrote: false,
             counted: None,
@@ -296,7 +296,7 @@ mod tests {
             history.give_up(&KEY);
             history.start_over(|_| false);
             let access = Access {
-                ticket: 9,
+                cookie: 9,
                 key: KEY,
                 kind: Kind::Read,
                 value_bytes: 0,
@@ -305,7 +305,7 @@ mod tests {
             };
             history.sent(&access, Default::default());
             let seen = Seen {
-                ticket: 9,
+                cookie: 9,
                 found: Version { count, writer, has_twin: true },
                 wrote: false,
                 counted: None,

@@ -11,7 +11,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
-use ebb_replication::Ticket;
+use ebb_replication::Cookie;
 use ebb_storage::{MemoryDisk, MemoryStore};
 
 use super::survival::Survival;
@@ -54,8 +54,8 @@ pub struct Logs {
     /// The last entry seen of each epoch.
     newest: BTreeMap<(ShardId, EpochNumber), u64>,
     /// A write has an entry in each epoch that ran a copy of it.
-    unanswered: BTreeMap<Ticket, Vec<Tracked>>,
-    answered: BTreeSet<Ticket>,
+    unanswered: BTreeMap<Cookie, Vec<Tracked>>,
+    answered: BTreeSet<Cookie>,
     /// Only full replicas count as holders.
     proofs: Vec<Tracked>,
 }
@@ -239,14 +239,14 @@ impl Logs {
         }
     }
 
-    pub fn has_run(&self, write: Ticket) -> bool {
+    pub fn has_run(&self, write: Cookie) -> bool {
         self.unanswered.contains_key(&write) || self.answered.contains(&write)
     }
 
     /// Only the first answer is judged, whether a member gives it or a gateway.
-    pub fn answered(&mut self, ticket: Ticket, acknowledged_by: Option<MemberId>) {
-        let mut entries = self.unanswered.remove(&ticket).unwrap_or_default();
-        let is_first = self.answered.insert(ticket);
+    pub fn answered(&mut self, cookie: Cookie, acknowledged_by: Option<MemberId>) {
+        let mut entries = self.unanswered.remove(&cookie).unwrap_or_default();
+        let is_first = self.answered.insert(cookie);
         let Some(member) = acknowledged_by.filter(|_| is_first) else { return };
         if let Some(shard) = entries.first().map(|tracked| tracked.shard(self.sharding)) {
             let survival = &self.survival[usize::from(shard.0)];
@@ -262,16 +262,16 @@ impl Logs {
             (decided.map_or(1, |epoch| if *epoch == position.epoch { 2 } else { 0 }), holders.len())
         });
         let Some(write @ Tracked { position, holders, .. }) = &write else {
-            fail(Promise::Saved, format!("write {ticket} is acknowledged, but in no log"))
+            fail(Promise::Saved, format!("write {cookie} is acknowledged, but in no log"))
         };
         let zones: BTreeSet<_> = holders.values().collect();
         require!(
             Saved,
             zones.len() >= COPIES,
-            "write {ticket} is acknowledged, but durable only on {holders:?}"
+            "write {cookie} is acknowledged, but durable only on {holders:?}"
         );
         let shard = write.shard(self.sharding);
-        self.decide(shard, *position, format_args!("write {ticket} is acknowledged as"));
+        self.decide(shard, *position, format_args!("write {cookie} is acknowledged as"));
         let survival = &mut self.survival[usize::from(shard.0)];
         survival.note_acknowledged(*position);
         survival.check(shard);

@@ -5,7 +5,7 @@ use ebb_protocol::Time;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::store::ReadError;
 use ebb_protocol::value::Value;
-use ebb_replication::Ticket;
+use ebb_replication::Cookie;
 use serde::{Deserialize, Serialize};
 
 use crate::verdict::require;
@@ -13,17 +13,17 @@ use crate::verdict::require;
 /// As a request found it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lock {
-    pub last_taker: Option<Ticket>,
+    pub last_taker: Option<Cookie>,
     pub is_held: bool,
     /// What `WATCH` gave for the key itself.
     pub version: u64,
 }
 
-pub fn life_of(taker: Ticket) -> Time {
+pub fn life_of(taker: Cookie) -> Time {
     Time::from_millis(50 << (taker / 3 % 8))
 }
 
-pub fn try_lock(keys: &mut dyn Keys, key: &[u8], writer: Option<Ticket>) -> Result<Lock, ReadError> {
+pub fn try_lock(keys: &mut dyn Keys, key: &[u8], writer: Option<Cookie>) -> Result<Lock, ReadError> {
     let [lock, taker] = [&b"}lock"[..], b"}taker"].map(|name| Bytes::from([b"{", key, name].concat()));
     let (holder, last_taker) = (keys.get(&lock)?, keys.get(&taker)?);
     require!(Linearizable, holder.is_none() || holder == last_taker, "an earlier value of {lock:?} is back");

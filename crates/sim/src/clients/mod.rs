@@ -13,7 +13,7 @@ use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::store::ReadError;
 use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, slots};
-use ebb_replication::Ticket;
+use ebb_replication::Cookie;
 use serde::{Deserialize, Serialize};
 
 use crate::verdict::require;
@@ -23,7 +23,7 @@ const KEYS_PER_SHARD: usize = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     pub count: u64,
-    pub writer: Ticket,
+    pub writer: Cookie,
     pub has_twin: bool,
 }
 
@@ -74,7 +74,7 @@ pub enum Kind {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Access {
-    pub ticket: Ticket,
+    pub cookie: Cookie,
     pub key: Bytes,
     pub kind: Kind,
     pub value_bytes: usize,
@@ -85,7 +85,7 @@ pub struct Access {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
-    pub ticket: Ticket,
+    pub cookie: Cookie,
     pub found: Version,
     pub wrote: bool,
     /// The request's token, and what its first run made of the counter.
@@ -109,16 +109,16 @@ impl Operation for Access {
         let wrote = self.may_write() && (self.kind != Kind::WriteIfEven || found.count.is_multiple_of(2));
         if wrote {
             let has_twin = self.kind != Kind::Delete;
-            let version = Version { count: found.count + 1, writer: self.ticket, has_twin };
+            let version = Version { count: found.count + 1, writer: self.cookie, has_twin };
             keys.set(self.key.clone(), Some(version.encode(self.value_bytes)));
             keys.set(twin_of(&self.key), has_twin.then(|| version.encode(0)));
         }
         let counted = self.token.filter(|_| wrote).map(|number| self.count_once(keys, number)).transpose()?;
         let lock = self
             .uses_lock
-            .then(|| locks::try_lock(keys, &self.key, wrote.then_some(self.ticket)))
+            .then(|| locks::try_lock(keys, &self.key, wrote.then_some(self.cookie)))
             .transpose()?;
-        Ok(Seen { ticket: self.ticket, found, wrote, counted, lock })
+        Ok(Seen { cookie: self.cookie, found, wrote, counted, lock })
     }
 }
 

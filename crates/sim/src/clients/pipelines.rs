@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use ebb_gateway::forward::{ClientId, Reply, Submission};
 use ebb_protocol::{MemberId, ShardId, Time};
-use ebb_replication::Ticket;
+use ebb_replication::Cookie;
 use rand::Rng;
 use tracing::debug;
 
@@ -42,7 +42,7 @@ struct Step {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     Due,
-    Sent(GatewayId, Ticket),
+    Sent(GatewayId, Cookie),
     Over,
 }
 
@@ -93,13 +93,13 @@ impl World {
     }
 
     /// One request, at the member's host.
-    pub fn send_request(&mut self, member: MemberId, key: (ShardId, Bytes), kind: Kind) -> Ticket {
+    pub fn send_request(&mut self, member: MemberId, key: (ShardId, Bytes), kind: Kind) -> Cookie {
         let gateway = self.gateway_of(self.env.hosts[&member]);
         self.send_through(gateway, key, kind)
     }
 
     /// It is neither redirected nor sent again.
-    pub fn send_through(&mut self, gateway: GatewayId, (shard, key): (ShardId, Bytes), kind: Kind) -> Ticket {
+    pub fn send_through(&mut self, gateway: GatewayId, (shard, key): (ShardId, Bytes), kind: Kind) -> Cookie {
         let (id, steps) = (self.env.new_id(), vec![Step { shard, key, kind, state: State::Due }]);
         self.clients.pipelines.insert(id, Pipeline { gateway, steps, written: 1, resends: MOST_RESENDS });
         self.write(id, gateway, 0..1)
@@ -140,56 +140,56 @@ impl World {
         }
     }
 
-    /// Returns the last request's ticket.
-    fn write(&mut self, id: PipelineId, to: GatewayId, places: std::ops::Range<usize>) -> Ticket {
+    /// Returns the last request's cookie.
+    fn write(&mut self, id: PipelineId, to: GatewayId, places: std::ops::Range<usize>) -> Cookie {
         self.read_map(to);
         let (pipeline, gateway) =
             (self.clients.pipelines.get_mut(&id).expect("it runs"), &self.gateways.running[&to]);
-        let (mut burst, mut ticket) = (Vec::new(), 0);
+        let (mut burst, mut cookie) = (Vec::new(), 0);
         let flap = (self.env.now < self.clients.flap_until).then(|| self.env.chance(0.5));
         let may_redirect = self.env.chance(0.8);
         let since = self.env.now;
         for place in places {
             let step = &mut pipeline.steps[place];
-            ticket = self.env.new_id();
-            step.state = State::Sent(to, ticket);
+            cookie = self.env.new_id();
+            step.state = State::Sent(to, cookie);
             let (key, value_bytes) = (step.key.clone(), self.env.conditions.value_bytes);
             let has_token = self.env.conditions.uses_tokens && step.kind != Kind::Read;
             let token = has_token.then(|| token_of(since.saturating_sub(self.env.up_to(millis(5000)))));
             let uses_lock = self.env.conditions.uses_locks;
-            self.checks.expiries.sent.extend(uses_lock.then_some((ticket, since)));
-            let operation = Access { ticket, key, kind: step.kind, value_bytes, token, uses_lock };
+            self.checks.expiries.sent.extend(uses_lock.then_some((cookie, since)));
+            let operation = Access { cookie, key, kind: step.kind, value_bytes, token, uses_lock };
             debug!("{operation:?}, at {place} in pipeline {id}, goes to gateway {to}");
             self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
             let is_remote = primary.is_some_and(|primary| self.env.hosts[&primary] != gateway.host);
             let is_elsewhere = may_redirect && flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
             // Some count as large, so that windows fill.
-            let bytes = if ticket.is_multiple_of(16) { 256 << 10 } else { 0 };
+            let bytes = if cookie.is_multiple_of(16) { 256 << 10 } else { 0 };
             burst.push(Submission {
                 bytes,
                 is_elsewhere,
                 is_redirectable: true,
-                ..Submission::new(ticket, operation, since)
+                ..Submission::new(cookie, operation, since)
             });
         }
         self.gateway(to).expect("it runs").core.submit(id, &mut burst);
         self.flush_gateway(to);
-        ticket
+        cookie
     }
 
-    pub fn take_reply(&mut self, id: ClientId, ticket: Ticket, reply: Reply) {
-        debug!("request {ticket} gets {reply:?}");
+    pub fn take_reply(&mut self, id: ClientId, cookie: Cookie, reply: Reply) {
+        debug!("request {cookie} gets {reply:?}");
         let is_served = matches!(reply, Reply::Done(_) | Reply::Moved { .. });
         let is_only_a_delay = matches!(self.scenario.plot, Plot::Shrink { .. });
-        require!(Convergence, is_served || !is_only_a_delay, "request {ticket} got {reply:?} in a shrink");
-        self.checks.history.answered(ticket, &reply);
+        require!(Convergence, is_served || !is_only_a_delay, "request {cookie} got {reply:?} in a shrink");
+        self.checks.history.answered(cookie, &reply);
         self.check_token(&reply);
         self.check_expiry(&reply);
-        self.checks.logs.answered(ticket, None);
+        self.checks.logs.answered(cookie, None);
         let pipeline = self.clients.pipelines.get_mut(&id).expect("only an open request is answered");
         let step =
-            pipeline.steps.iter_mut().find(|step| matches!(step.state, State::Sent(_, it) if it == ticket));
+            pipeline.steps.iter_mut().find(|step| matches!(step.state, State::Sent(_, it) if it == cookie));
         let is_resent = matches!(reply, Reply::Moved { .. } | Reply::ClusterDown(_));
         step.expect("it was sent").state = if is_resent { State::Due } else { State::Over };
         let is_answered = pipeline.steps.iter().all(|step| !matches!(step.state, State::Sent(..)));
@@ -204,9 +204,9 @@ impl World {
         let Some(pipeline) = self.clients.pipelines.remove(&id) else { return };
         self.gateways.running.values_mut().for_each(|gateway| gateway.core.close(id));
         for step in pipeline.steps {
-            if let State::Sent(_, ticket) = step.state {
-                self.checks.history.answered(ticket, &Reply::Uncertain);
-                self.checks.logs.answered(ticket, None);
+            if let State::Sent(_, cookie) = step.state {
+                self.checks.history.answered(cookie, &Reply::Uncertain);
+                self.checks.logs.answered(cookie, None);
             }
         }
         if !self.gateways.of_host.values().any(|gateway| *gateway == pipeline.gateway) {

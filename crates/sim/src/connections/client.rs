@@ -1,21 +1,29 @@
 //! Clients with the worst habits of stock libraries.
 
 use std::collections::VecDeque;
-use std::io::{Read, Write};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
 use ebb_protocol::slots::slot_of;
-use ebb_resp::command;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::gateway::{Gateway, Store};
-use super::wire::{self, End, Path};
-use super::{OLD, Random};
+use super::line::{Line, STOPOVER};
+use super::wire::Path;
+use super::{NEW, OLD, Random, address};
 use crate::environment::millis;
 use crate::verdict::require;
+
+/// What the clients of one run have in common.
+#[derive(Clone, Copy, Debug)]
+pub struct Crowd {
+    /// All are ioredis at one address, and raise one counter.
+    pub is_alike: bool,
+    /// One that loads maps may follow its redirect only after the hand-over.
+    pub may_be_late: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Habit {
@@ -30,7 +38,7 @@ enum Habit {
     Stream,
     /// It never waits, and goes to the successor as soon as it has a notice.
     NoticedStream,
-    /// A stream whose client also loads a map each second.
+    /// A stream whose client also loads a map each second, and often just before it follows a redirect.
     ReloadingStream,
 }
 
@@ -42,14 +50,18 @@ pub struct Client {
     path: Path,
     /// By its map.
     gateway: usize,
+    crowd: Crowd,
+    /// ioredis's: when it follows its redirects, when its next map arrives, and the role in which it has the unlisted port.
+    follows_at: Option<Time>,
+    map_due: Option<Time>,
+    is_stopover_a_replica: Option<bool>,
     workers: Vec<Worker>,
 }
 
 #[derive(Default)]
 struct Worker {
     key: String,
-    /// To each gateway.
-    lines: [Option<Line>; 2],
+    lines: [Option<Line>; 3],
     next_at: Time,
     /// The writes of its pipeline, and how many of them have been sent, have run and have been redirected.
     wanted: usize,
@@ -63,49 +75,11 @@ struct Worker {
     last_place: u64,
     /// Of a stream's redirected writes, which it sends again before any new one.
     redirected: VecDeque<u64>,
-}
-
-struct Line {
-    socket: End,
-    input: Vec<u8>,
-    /// With each write's place.
-    awaited: VecDeque<Option<u64>>,
-    heard_at: Time,
-}
-
-impl Line {
-    fn send(&mut self, requests: &[(&[&str], Option<u64>)], now: Time) {
-        if self.awaited.is_empty() {
-            self.heard_at = now;
-        }
-        self.awaited.extend(requests.iter().map(|(_, place)| *place));
-        let bytes = Vec::from_iter(requests.iter().flat_map(|(words, _)| command(words)));
-        self.socket.write_all(&bytes).expect("a wire doesn't fail");
-    }
-
-    fn next_reply(&mut self) -> Option<String> {
-        if self.socket.has_bytes() {
-            let _ = self.socket.read_to_end(&mut self.input);
-        }
-        let length = frame_length(&self.input)?;
-        Some(String::from_utf8_lossy(self.input.drain(..length).as_slice()).into())
-    }
-}
-
-fn frame_length(bytes: &[u8]) -> Option<usize> {
-    let header = bytes.iter().position(|byte| *byte == b'\n')? + 1;
-    let number = || String::from_utf8_lossy(&bytes[1..header - 2]).parse::<usize>().expect("it is a length");
-    let parts = match bytes[0] {
-        b'$' => return Some(header + number() + 2).filter(|length| *length <= bytes.len()),
-        b'*' | b'>' => number(),
-        b'%' => 2 * number(),
-        _ => 0,
-    };
-    (0..parts).try_fold(header, |length, _| Some(length + frame_length(&bytes[length..])?))
+    redirected_to: usize,
 }
 
 impl Client {
-    pub fn new(number: u8, random: &mut Random) -> Self {
+    pub fn new(number: u8, crowd: Crowd, random: &mut Random) -> Self {
         use Habit::*;
         let kinds = [
             (Pipelines, "redis-py", 5000),
@@ -118,20 +92,32 @@ impl Client {
             (ReloadingStream, "ioredis", 60_000),
             (NoticedStream, "node-redis", 60_000),
         ];
+        let kinds = Vec::from_iter(kinds.into_iter().filter(|kind| kind.1 == "ioredis" || !crowd.is_alike));
         let &(habit, library, timeout) = kinds.choose(random).expect("there are some");
         let is_slow = matches!(habit, SlowPipelines | Transactions);
         let gap = if habit == SlowPipelines { random.random_range(5..80) } else { random.random_range(0..3) };
         let segment_bytes = if habit == SlowPipelines { 101 } else { 1448 };
         let workers = if habit == Pipelines { random.random_range(1..5) } else { 1 };
+        let number = if crowd.is_alike { 0 } else { number };
         let worker = |worker| Worker { key: format!("counter:{number}:{worker}"), ..Worker::default() };
         Self {
             habit,
             library,
             timeout: millis(timeout),
             // A slow client makes others at its address wait for as long as their patience lasts.
-            source: [10, 1, u8::from(is_slow && random.random_bool(0.5)), random.random_range(0..2)].into(),
+            source: [
+                10,
+                1,
+                u8::from(is_slow && random.random_bool(0.5)),
+                u8::from(!crowd.is_alike && random.random_bool(0.5)),
+            ]
+            .into(),
             path: Path { delay: millis(random.random_range(1..10)), segment_bytes, gap: millis(gap) },
             gateway: OLD,
+            crowd,
+            follows_at: None,
+            map_due: None,
+            is_stopover_a_replica: None,
             workers: (0..workers).map(worker).collect(),
         }
     }
@@ -145,7 +131,7 @@ impl Client {
         if self.habit != Habit::SlowPipelines {
             let has_pipelines = self.habit == Habit::Pipelines;
             self.workers.iter_mut().for_each(|worker| worker.close(gateway, has_pipelines));
-            self.gateway = 1 - gateway;
+            self.gateway = if self.gateway == gateway { 1 - gateway } else { self.gateway };
         }
     }
 
@@ -161,13 +147,16 @@ impl Client {
         let is_stream = matches!(self.habit, Habit::Stream | Habit::NoticedStream | Habit::ReloadingStream);
         let mut reloads = self.habit == Habit::ReloadingStream && now.subsec_millis() == 0;
         for worker in &mut self.workers {
-            reloads |= worker.receive(is_stream, self.timeout, self.habit, now);
+            reloads |= worker.receive(is_stream, self.timeout, self.habit, self.crowd, now);
         }
-        if reloads && std::mem::replace(&mut self.gateway, mapped) != mapped && !is_stream {
+        if self.library == "ioredis" {
+            self.move_like_ioredis(gateways, mapped, reloads, random, now);
+        } else if reloads && std::mem::replace(&mut self.gateway, mapped) != mapped && !is_stream {
             self.workers.iter_mut().for_each(|worker| worker.close(1 - mapped, true));
         }
         for worker in &mut self.workers {
-            let is_waiting = worker.lines.iter().flatten().any(|line| !line.awaited.is_empty());
+            let is_waiting = worker.lines.iter().flatten().any(|line| !line.awaited.is_empty())
+                || self.follows_at.is_some();
             if !is_waiting && worker.wanted > 0 && worker.sent == worker.wanted {
                 require!(
                     Linearizable,
@@ -185,26 +174,20 @@ impl Client {
                 continue;
             }
             if is_stream && goes_on {
+                let burst = if self.crowd.is_alike { random.random_range(1..4) } else { 1 };
                 (worker.wanted, worker.next_at) =
-                    (worker.wanted + 1, now + millis(random.random_range(1..20)));
+                    (worker.wanted + burst, now + millis(random.random_range(1..20)));
             } else if worker.wanted == 0 && goes_on {
                 let is_lone = self.habit == Habit::Transactions || random.random_bool(0.5);
                 worker.wanted = if is_lone { 1 } else { random.random_range(2..300) };
             }
-            if worker.sent == worker.wanted {
+            let postponed = if self.follows_at.is_some() { worker.redirected.len() } else { 0 };
+            if worker.sent + postponed == worker.wanted {
                 continue;
             }
             let Some(line) = &mut worker.lines[self.gateway] else {
-                let (socket, far_end) = wire::connect(self.path);
-                gateways[self.gateway].accept(self.source, far_end, now);
-                let mut line = Line { socket, input: Vec::new(), awaited: VecDeque::new(), heard_at: now };
-                let greeting: [(&[&str], _); 3] = [
-                    (&["HELLO", "3", "AUTH", "default", "secret"], None),
-                    (&["CLIENT", "SETINFO", "LIB-NAME", self.library], None),
-                    (&["CLIENT", "MAINT_NOTIFICATIONS", "ON"], None),
-                ];
-                line.send(&greeting[..2 + usize::from(self.habit == Habit::NoticedStream)], now);
-                worker.lines[self.gateway] = Some(line);
+                let who = (self.source, self.library, self.habit == Habit::NoticedStream);
+                worker.lines[self.gateway] = Some(Line::open(gateways, self.gateway, who, self.path, now));
                 continue;
             };
             let increment = ["INCR", &worker.key];
@@ -216,36 +199,86 @@ impl Client {
             }
             let words: &[&str] =
                 if std::mem::take(&mut worker.is_in_a_transaction) { &["EXEC"] } else { &increment };
-            let places = (worker.sent..worker.wanted).map(|_| {
+            let places = (worker.sent + postponed..worker.wanted).map(|_| {
                 worker.last_place += 1;
-                worker.redirected.pop_front().unwrap_or(worker.last_place)
+                worker.redirected.pop_front_if(|_| postponed == 0).unwrap_or(worker.last_place)
             });
             line.send(&Vec::from_iter(places.map(|place| (words, Some(place)))), now);
-            worker.sent = worker.wanted;
+            worker.sent = worker.wanted - postponed;
         }
     }
 
-    /// Returns how many writes were acknowledged.
-    pub fn check(&self, store: &Store) -> u64 {
+    /// It sends everything to a redirect's node until its next map has arrived.
+    fn move_like_ioredis(
+        &mut self,
+        gateways: &mut [Gateway],
+        mapped: usize,
+        reloads: bool,
+        random: &mut Random,
+        now: Time,
+    ) {
+        if self.follows_at.is_none() && !self.workers[0].redirected.is_empty() {
+            self.follows_at = Some(now);
+            if self.habit == Habit::ReloadingStream && random.random_bool(0.7) {
+                let delay = if self.crowd.may_be_late { 4000 } else { random.random_range(1..40) };
+                (self.map_due, self.follows_at) = (Some(now), Some(now + millis(delay)));
+            }
+        }
+        let follows = self.follows_at.take_if(|at| *at <= now).is_some();
+        let mut sends = Vec::<(&[&str], _)>::new();
+        let worker = &mut self.workers[0];
+        let (to, increment) = (worker.redirected_to, ["INCR", &worker.key]);
+        if follows {
+            if to == STOPOVER && worker.lines[to].is_none() && random.random_bool(0.5) {
+                // As when the next map comes before the connection is ready.
+                sends.push((&["READONLY"], None));
+            }
+            if to == STOPOVER && self.is_stopover_a_replica.replace(false) == Some(true) {
+                sends.push((&["READWRITE"], None));
+            }
+            (self.gateway, worker.sent) = (to, worker.sent + worker.redirected.len());
+            sends.extend(worker.redirected.drain(..).map(|place| (&increment[..], Some(place))));
+        }
+        if reloads || follows {
+            self.map_due.get_or_insert(now + millis(random.random_range(1..60)));
+        }
+        if self.map_due.take_if(|at| *at <= now).is_some() {
+            self.gateway = mapped;
+            if mapped == NEW && self.is_stopover_a_replica.replace(true) == Some(false) {
+                sends.push((&["READONLY"], None));
+            }
+        }
+        if !sends.is_empty() {
+            // Calls queue for a new connection, and later ones to the main port can leave first.
+            let gap = if to == STOPOVER { millis(random.random_range(0..20)) } else { self.path.gap };
+            let (who, path) = ((self.source, self.library, false), Path { gap, ..self.path });
+            worker.lines[to]
+                .get_or_insert_with(|| Line::open(gateways, to, who, path, now))
+                .send(&sends, now);
+        }
+    }
+
+    /// Adds its acknowledged writes to `expected`.
+    pub fn check(&self, expected: &mut Store) {
         for Worker { key, acknowledged, counts, .. } in &self.workers {
-            let (habit, count) = (self.habit, store.get(&slot_of(key.as_bytes())).copied().unwrap_or(0));
-            require!(
-                Linearizable,
-                count == *acknowledged,
-                "{habit:?}: {acknowledged} writes of {key} counted {count} times"
-            );
+            let habit = self.habit;
+            *expected.entry(slot_of(key.as_bytes())).or_default() += acknowledged;
             let mut counts = counts.clone();
             counts.sort_unstable();
-            let is_in_order = counts.is_sorted_by_key(|(_, count)| count);
-            require!(Linearizable, is_in_order, "{habit:?}: the writes of {key} lost their order");
+            let swapped = counts.windows(2).find(|pair| pair[0].1 > pair[1].1);
+            require!(
+                Linearizable,
+                swapped.is_none(),
+                "{habit:?} in {:?}: the writes of {key} lost their order at {swapped:?}",
+                self.crowd
+            );
         }
-        self.workers.iter().map(|worker| worker.acknowledged).sum()
     }
 }
 
 impl Worker {
     /// Returns whether its client loads a new map.
-    fn receive(&mut self, is_stream: bool, timeout: Duration, habit: Habit, now: Time) -> bool {
+    fn receive(&mut self, is_stream: bool, timeout: Duration, habit: Habit, crowd: Crowd, now: Time) -> bool {
         let mut reloads = false;
         for gateway in 0..self.lines.len() {
             let Some(line) = &mut self.lines[gateway] else { continue };
@@ -263,13 +296,17 @@ impl Worker {
                     self.counts.push((place, count.trim().parse().expect("it is a number")));
                 } else if reply.starts_with("-MOVED") && is_stream {
                     self.redirected.push_back(place);
+                    self.redirected_to =
+                        if reply.contains(&address(NEW).to_string()) { NEW } else { STOPOVER };
                     self.sent -= 1;
                 } else if reply.starts_with("-MOVED") {
                     self.moved += 1;
                 } else {
-                    let may_be_cut_off = matches!(habit, Habit::SlowPipelines | Habit::Transactions);
-                    let is_fair =
-                        reply.starts_with("-UNCERTAIN") && (may_be_cut_off || !reply.contains("sealed"));
+                    let may_be_cut_off =
+                        matches!(habit, Habit::SlowPipelines | Habit::Transactions) || crowd.may_be_late;
+                    let may_be_unordered = habit != Habit::Stream && !reply.contains("sealed");
+                    let is_fair = reply.starts_with("-UNCERTAIN")
+                        && (may_be_cut_off || may_be_unordered || reply.contains("stalled"));
                     require!(Invariant, is_fair, "{habit:?} got {reply}");
                 }
             }

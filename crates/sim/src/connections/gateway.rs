@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
+use ebb_gateway::block::SidePort;
 use ebb_gateway::connection::{Backend, Connection, KeptReplies};
 use ebb_gateway::forward::{PATIENCE, Patience, Submission, Tag};
 use ebb_gateway::hand_over::{Census, Plan};
@@ -37,6 +38,7 @@ struct Forwarded {
     source: Source,
     moves: Rc<RefCell<Moves>>,
     gateway: usize,
+    is_watching: bool,
 }
 
 fn ranking(mapped: usize) -> Ranking {
@@ -67,7 +69,7 @@ impl Gateway {
         letters
     }
 
-    pub fn accept(&mut self, source: Source, socket: End, now: Time) {
+    pub fn accept(&mut self, source: Source, side_port: Option<SidePort>, socket: End, now: Time) {
         let (requests, metrics, kept_replies) = Default::default();
         let (patience, gateway) = (Patience::of(PATIENCE), self.number);
         let forwarded = Forwarded {
@@ -78,8 +80,11 @@ impl Gateway {
             source,
             moves: self.moves.clone(),
             gateway,
+            is_watching: false,
         };
-        self.clients.push((source, Connection::new(socket, 1, now), forwarded));
+        let mut connection = Connection::new(socket, 1, now);
+        connection.side_port = side_port;
+        self.clients.push((source, connection, forwarded));
     }
 
     /// Returns whether a write ran.
@@ -97,6 +102,12 @@ impl Gateway {
                 .requests
                 .pop_front_if(|it| !is_stalled || now >= it.since + forwarded.patience.usual)
             {
+                let is_watch = request.operation.is_watch();
+                if std::mem::replace(&mut forwarded.is_watching, is_watch) || is_watch {
+                    let state_or_abort = if is_watch { "$9\r\n000000000\r\n" } else { "_\r\n" };
+                    connection.replies.fill(request.tag, state_or_abort.into());
+                    continue;
+                }
                 let count = store.entry(request.operation.slot()).or_default();
                 *count += u64::from(!is_stalled);
                 has_written |= !is_stalled;

@@ -6,6 +6,8 @@
 
 mod client;
 mod gateway;
+mod line;
+mod watcher;
 mod wire;
 
 use std::net::SocketAddr;
@@ -16,8 +18,9 @@ use ebb_protocol::Time;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
-use self::client::Client;
+use self::client::{Client, Crowd};
 use self::gateway::{Gateway, Store};
+use self::watcher::Watcher;
 use crate::environment::millis;
 use crate::verdict::{self, require};
 use crate::{Broken, Summary};
@@ -36,8 +39,10 @@ pub fn run(seed: u64) -> Result<Summary, Broken> {
 
 fn play(random: &mut Random) -> Summary {
     let (mut gateways, mut store) = ([OLD, NEW].map(Gateway::new), Store::default());
+    let is_alike = random.random_bool(0.25);
+    let crowd = Crowd { is_alike, may_be_late: is_alike && random.random_bool(0.2) };
     let mut clients =
-        Vec::from_iter((0..random.random_range(1..6)).map(|number| Client::new(number, random)));
+        Vec::from_iter((0..random.random_range(1..6)).map(|number| Client::new(number, crowd, random)));
     let purpose = if random.random_bool(0.8) { Purpose::Seal } else { Purpose::Spread };
     let hands_over = random.random_bool(0.85);
     // First a stall that may outlast any timeout. Then a short one in the hand-over, as when primaries move.
@@ -53,6 +58,7 @@ fn play(random: &mut Random) -> Summary {
     let (mut now, mut hand_over, mut is_complete) = (Time::ZERO, None, false);
     let hears_at = [OLD, NEW]
         .map(|it| asked + millis(random.random_range(0..if it == OLD && hands_over { 1 } else { 200 })));
+    let mut watcher = random.random_bool(0.2).then(Watcher::new);
     let mut post = Vec::<Letter>::new();
     while now < last_call || clients.iter().any(Client::is_busy) {
         now += millis(1);
@@ -67,6 +73,7 @@ fn play(random: &mut Random) -> Summary {
         clients
             .iter_mut()
             .for_each(|client| client.step(&mut gateways, mapped, now < last_call, random, now));
+        watcher.iter_mut().for_each(|it| it.step(&mut gateways, mapped, random, now));
         gateways[NEW].step(&mut store, outage.contains(&now), now);
         for (number, gateway) in gateways.iter_mut().enumerate() {
             if now == hears_at[number] {
@@ -95,12 +102,24 @@ fn play(random: &mut Random) -> Summary {
         if work.is_complete() && !std::mem::replace(&mut is_complete, true) {
             if purpose == Purpose::Seal {
                 clients.iter_mut().for_each(|client| client.lose(OLD));
+                watcher.iter_mut().for_each(|it| it.lose(OLD));
             } else {
                 gateways[OLD].census(&Default::default(), now);
+                gateways[OLD].moves.borrow_mut().set_handing_over(false, now);
                 hand_over = None;
             }
         }
     }
-    let acknowledged_writes = clients.iter().map(|client| client.check(&store)).sum();
+    let mut expected = Store::default();
+    clients.iter().for_each(|client| client.check(&mut expected));
+    for (slot, acknowledged) in &expected {
+        let count = store.get(slot).unwrap_or(&0);
+        require!(
+            Linearizable,
+            count == acknowledged,
+            "{acknowledged} writes of slot {slot} counted {count} times"
+        );
+    }
+    let acknowledged_writes = expected.values().sum();
     Summary { steps: now.as_millis() as u64, length: now, acknowledged_writes, ..Summary::default() }
 }

@@ -26,7 +26,7 @@ pub use self::requests::UserRequest;
 pub use self::schemes::{Scheme, Sequel};
 pub use self::slowness::Slowness;
 pub use self::splits::SplitFault;
-use crate::environment::{Cut, HostId, Random, Side, Site, millis};
+use crate::environment::{HostId, Partition, Random, Side, Site, millis};
 use crate::member::End;
 use crate::scenario::Plot;
 use crate::world::{Event, World};
@@ -196,7 +196,7 @@ impl Moment {
 pub enum Repair {
     SwitchOn(HostId),
     Resume(MemberId),
-    Heal(Cut),
+    Heal(Partition),
     ResumeOperator(u64),
     RefreshView,
     StartOrchestrator,
@@ -384,7 +384,7 @@ impl World {
         let (ways, holds) = (self.env.random.random_range(0..4), self.env.chance(0.5));
         for (way, (from, to)) in [(one, other), (other, one)].into_iter().enumerate() {
             if way != ways {
-                let cut = Cut { from, to, holds };
+                let cut = Partition { from, to, holds };
                 info!("{cut:?}");
                 self.env.cut(cut);
                 self.env.after(length, Event::Repair(Repair::Heal(cut)));

@@ -7,7 +7,7 @@ use ebb_protocol::{MemberId, ShardId};
 use tracing::info;
 
 use super::{DiskFault, Fault, Reach, Repair};
-use crate::environment::{Cut, Side, Site, millis};
+use crate::environment::{Partition, Side, Site, millis};
 use crate::member::End;
 use crate::world::{Event, World};
 
@@ -263,7 +263,7 @@ impl World {
         };
         info!("FAULT SupersededEpoch, its second step, on shard {} and {:?}", sequel.shard, sequel.cast);
         let length = self.env.between(millis(200), millis(800));
-        let cut = Cut { from: Side::of(&[epoch.primary]), to: Side::of(&[old]), holds: false };
+        let cut = Partition { from: Side::of(&[epoch.primary]), to: Side::of(&[old]), holds: false };
         self.env.cut(cut);
         self.env.after(length, Event::Repair(Repair::Heal(cut)));
         self.repair(Repair::Resume(old));
@@ -277,7 +277,7 @@ impl World {
     pub fn isolate(&mut self, members: &[MemberId], length: Duration) {
         let side = Side::of(members);
         for (from, to) in [(side, Side::Everyone), (Side::Everyone, side)] {
-            let cut = Cut { from, to, holds: false };
+            let cut = Partition { from, to, holds: false };
             self.env.cut(cut);
             self.env.after(length, Event::Repair(Repair::Heal(cut)));
         }

@@ -59,11 +59,11 @@ impl World {
             _ => None,
         };
         if let Some(reply) = reply
-            && let Some(seen @ Seen { wrote, ticket, .. }) = Seen::decode(reply)
+            && let Some(seen @ Seen { wrote, cookie, .. }) = Seen::decode(reply)
         {
             self.checks.history.note_answer(seen);
             if wrote {
-                self.checks.logs.answered(ticket, Some(id));
+                self.checks.logs.answered(cookie, Some(id));
                 self.notice(Moment::WriteAcknowledged, id);
             }
         }

@@ -13,7 +13,7 @@ use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::{MemberId, Time};
 use tracing::info;
 
-use crate::environment::{Cut, Side, millis};
+use crate::environment::{Partition, Side, millis};
 use crate::faults::Fault;
 use crate::member::Input;
 use crate::old_quorum::note_epochs_of_the_old_quorum;
@@ -40,7 +40,7 @@ struct BothSides {
     due: Time,
     heals_at: Time,
     far: BTreeSet<MemberId>,
-    cuts: Vec<Cut>,
+    cuts: Vec<Partition>,
     has_restarted_quorum: bool,
 }
 
@@ -97,7 +97,7 @@ impl BothSides {
         let far = Vec::from_iter(self.far.iter().copied());
         let rest = bridge.map_or(Side::Everyone, |bridge| Side::all_but(&[&far[..], &[bridge]].concat()));
         self.cuts = [(Side::of(&far), rest), (rest, Side::of(&far))]
-            .map(|(from, to)| Cut { from, to, holds: false })
+            .map(|(from, to)| Partition { from, to, holds: false })
             .into();
         self.cuts.iter().for_each(|cut| world.env.cut(*cut));
         world.story.person.given_up.members.clone_from(&self.far);

@@ -18,7 +18,7 @@ impl Export {
         tables.chain([in_memory]).map(|rows| self.ranked(rows))
     }
 
-    /// For each of those.
+    /// Each table's checksum, oldest first, and then `None` for the rows in memory.
     pub fn checksums(&self) -> impl Iterator<Item = Option<u128>> {
         self.oldest_first().map(|table| Some(table.meta.checksum)).chain([None])
     }

@@ -51,7 +51,7 @@ pub struct Housekeeping {
     /// Something other than an append has happened since the last look at the replicas.
     pub due: bool,
     clock_at_last_look: u64,
-    /// By a replica that is catching up.
+    /// The read that a replica which is catching up waits for.
     awaited_entries: Option<PendingRead>,
     /// The one under which the summaries were made.
     pub merge_policy: MergePolicy,

@@ -55,7 +55,7 @@ pub struct DiskCopy {
     pub(super) checksum: Checksum,
     pub(super) clock: Option<ClockRecord>,
     pub(super) runs: Vec<Run>,
-    /// Those that were damaged at the source.
+    /// The tables that were damaged at the source.
     pub(super) bad_tables: Vec<BadTable>,
 }
 

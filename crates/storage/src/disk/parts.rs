@@ -34,7 +34,7 @@ pub struct PartialCopy {
     pub held_bytes: AtomicU64,
     pub total_bytes: AtomicU64,
     pub work: AtomicU64,
-    /// By all of the volume's copies.
+    /// The bytes received by all of the volume's copies.
     pub received_bytes: Arc<AtomicU64>,
 }
 

@@ -25,7 +25,7 @@ use crate::memtable::{self, Row};
 use crate::rules;
 
 const OPENERS: usize = 4;
-/// With fewer, one thread opens them all.
+/// Each thread opens at least this many tables, so that a few tables need only one.
 const TABLES_FOR_AN_OPENER: usize = 128;
 
 #[derive(Clone, PartialEq, Eq, Hash)]

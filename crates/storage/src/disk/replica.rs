@@ -161,7 +161,7 @@ impl Replica {
         }
     }
 
-    /// Even once its files cover them.
+    /// The index after which entries are kept, even once the replica's files cover them.
     pub fn keeps_entries_after(&self, backed_up: u64) -> u64 {
         if self.state.log_only || !self.released { 0 } else { backed_up }
     }

@@ -53,7 +53,7 @@ pub struct Summaries {
     pub space: Space,
     pub replicas_with_tables: usize,
     by_runs: Queue<usize>,
-    /// Those with recent entries.
+    /// The shards that have recent entries, ordered by the oldest of those.
     pub by_oldest: Queue<Stamp>,
     /// Those that aren't being flushed, and would gain by it, by their memory.
     pub flushable: Queue<u64>,

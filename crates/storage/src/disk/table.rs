@@ -7,6 +7,7 @@
 
 mod cached;
 mod footer;
+mod meta;
 mod parity;
 mod repair;
 pub mod unindexed;
@@ -27,14 +28,13 @@ use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::table::{Block, DataBlock, IndexBlock};
 use lsm_tree::{Checksum, CompressionType, DescriptorTable, InternalValue, SeqNo, Slice, ValueType};
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::footer::Tail;
+pub use self::meta::{BadTable, Fault, TableMeta};
 use self::unindexed::Blocks;
 pub use self::writer::TableWriter;
 use super::direct::{self, open_for_small_reads};
-use super::expiry::Deadlines;
 use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTable, OpenTables};
 use super::residency::Mapping;
@@ -52,53 +52,8 @@ const LARGE_VALUE_BYTES: usize = 64 << 10;
 const SAMPLED_BYTES: u64 = 128;
 const SCAN_BYTES: u64 = 256 << 10;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableMeta {
-    /// Names the file. It is random, so that no older state of the log can mistake a later file for its own.
-    pub number: u64,
-    pub bytes: u64,
-    /// Of the whole file.
-    pub checksum: u128,
-    /// Of the file's [`Tail`].
-    pub tail_checksum: u64,
-    /// No row is below it.
-    pub first_rank: u64,
-    /// These two leave receipts out.
-    pub rows: u64,
-    pub deletions: u64,
-    /// Stored by the run.
-    #[serde(skip)]
-    pub deadlines: Option<Deadlines>,
-}
-
-/// A table failed a checksum or couldn't be read.
-#[derive(Clone, Debug)]
-pub struct BadTable {
-    pub number: u64,
-    pub cause: String,
-    pub is_io_error: bool,
-}
-
 /// `Some(None)` if the key was deleted.
 type Lookup = Result<Option<Option<Value>>, BadTable>;
-
-/// Why tables couldn't be written.
-#[derive(Debug)]
-pub enum Fault {
-    Input(BadTable),
-    Output(io::Error),
-    CalledOff,
-}
-
-impl Fault {
-    /// The cause, if a new table didn't read back as it was written.
-    pub fn damaged_output(&self) -> Option<&io::Error> {
-        match self {
-            Self::Output(error) if error.kind() == io::ErrorKind::InvalidData => Some(error),
-            _ => None,
-        }
-    }
-}
 
 /// What all of a process's tables share.
 pub struct TableCache {

@@ -74,7 +74,7 @@ impl Kind {
     fn extension(self) -> &'static str {
         match self {
             Self::Segment => "log",
-            Self::Mirror => "mirror",
+            Self::Mirror => ebb_protocol::launch::MIRROR,
             Self::Manifest => "manifest",
             Self::Spare => "spare",
             Self::Table => "table",

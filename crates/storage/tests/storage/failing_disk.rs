@@ -98,9 +98,8 @@ fn a_table_whose_rows_are_sound_offers_none_to_a_salvage_while_it_cannot_be_writ
     rebuild_a_table_on_a_full_disk(true);
 }
 
-/// The next start may flush, which logs. A log that waits for room rings no alarm, and nothing else wakes this test.
+/// Only the log's alarm wakes this test.
 #[test]
-#[ignore = "expected to fail"]
 fn a_table_is_checked_again_while_the_log_waits_for_room() {
     rebuild_a_table_on_a_full_disk(false);
 }
@@ -123,6 +122,9 @@ fn rebuild_a_table_on_a_full_disk(is_flushed: bool) {
     }
     let mut running = home.open(TINY);
     device.is_full.store(true, SeqCst);
+    if !is_flushed {
+        running.store.append(SHARD, &Vec::from_iter((501..=2500).map(numbered)));
+    }
     assert!(running.store.scan(SHARD, 0, 1000).is_err());
     // Holes are shown once they have lasted 3 s.
     let start = Instant::now();

@@ -9,7 +9,9 @@ use ebb_protocol::read_back::{Exclusion, ReadBackOrder};
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
-use crate::support::{EXCLUSION, Home, Running, SHARD, TINY, at, copy, put, spoil_table};
+use crate::support::{
+    EXCLUSION, Home, Running, SHARD, TINY, at, copy, flip_two_bits, numbered, put, spoil_table,
+};
 
 const OTHER: ShardId = ShardId(1);
 
@@ -60,6 +62,35 @@ fn a_pass_for_one_exclusion_does_not_serve_a_later_one() {
     read_ahead(&mut running, Exclusion(0));
     spoil_table(&table, 100);
     assert!(!running.vouches(SHARD));
+}
+
+#[test]
+fn a_reading_of_the_last_segment_reaches_its_last_entry_wherever_that_lies_even_after_a_restart() {
+    for (last, is_spoilt) in (1..=80).flat_map(|last| [(last, false), (last, true)]) {
+        let home = Home::in_memory();
+        let mut running = open(&home);
+        for index in 1..=last {
+            running.write(SHARD, index..=index);
+            if index + 1 == last && last % 3 == 1 {
+                assert!(running.vouches(OTHER));
+            }
+        }
+        if last % 3 == 0 {
+            drop(running);
+            running = open(&home);
+        }
+        // Pieces of two blocks, so that the open block's two places are often in different ones.
+        running.store.pace_read_back(None, 0.005);
+        let log = home.files("log").remove(0);
+        let bytes = fs::read(&log).unwrap();
+        memchr::memmem::find_iter(&bytes, numbered(last).encoded())
+            .filter(|_| is_spoilt)
+            .for_each(|at| flip_two_bits(&log, at));
+        assert!(home.files("table").is_empty());
+        running.store.commit(SHARD, u64::MAX);
+        assert!(running.vouches(SHARD));
+        assert_eq!(!home.files("table").is_empty(), is_spoilt, "whether entry {last} was written again");
+    }
 }
 
 #[test]

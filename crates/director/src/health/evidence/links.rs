@@ -7,7 +7,7 @@ use ebb_protocol::waits::{SlowPart, Slowness};
 use ebb_protocol::{MemberId, Time};
 
 use super::{Evidence, Record};
-use crate::health::{
+use crate::health::thresholds::{
     HOLD_DOWN, LINKS_STAND_OUT_BY, LONG_WAIT, LONGEST_DISTANCE, MEMORY, PEAK_MEMORY, SCORE_MARGIN,
     WAIT_MARGIN, faded, median, stands_out,
 };

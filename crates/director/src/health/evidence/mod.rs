@@ -9,7 +9,7 @@ use ebb_protocol::control::{HEARTBEAT_INTERVAL, HUNG_DISK, STALL};
 use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
 use ebb_protocol::{COPIES, MemberId, Time};
 
-use super::{
+use super::thresholds::{
     BUDGET_ONE_IN, LONG_WAIT, MEMORY, PEAK_MEMORY, SATURATING_BYTES_PER_SECOND, SCORE_MARGIN,
     SOUND_BYTES_PER_SECOND, STANDS_OUT_BY, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median, stands_out,
 };
@@ -350,6 +350,7 @@ impl Evidence {
         // In a cluster that is slow all over, whoever is worst off would be no sooner gone than another took its turn.
         let counts = |slowness: &Slowness| slowness.takes > patience.saturating_sub(STALL);
         slow.retain(|_, slowness| counts(slowness));
+        slow.extend(self.lagging_zones(now, roster));
         slow_links
             .retain(|ends, found| found.values().all(counts) && !ends.iter().copied().any(&is_sidelined));
         self.find_bad_links(now, elapsed, &slow_links);
@@ -377,6 +378,24 @@ impl Evidence {
             recent.is_some_and(|disk| stands_out(disk.mean, (self.usual_sync / 2).max(it.load), WAIT_MARGIN))
         };
         self.members.get(&member).is_some_and(lags) && !self.is_bulk_loaded(member)
+    }
+
+    /// The lagging disks of each zone in which they are most, and at least three. Load, or a drain, holds up some disks
+    /// in every zone, so this counts however busy the cluster is.
+    fn lagging_zones(&self, now: Time, roster: &Roster) -> impl Iterator<Item = (MemberId, Slowness)> {
+        let mut zones = BTreeMap::<_, (Vec<_>, usize)>::new();
+        for (&member, record) in &self.members {
+            let (lagging, all) = zones.entry(roster.members[&member].zone).or_default();
+            if let Some(disk) = record.disk.filter(|_| self.has_lagging_disk(now, member)) {
+                let (takes, others_take) = (disk.mean, self.usual_sync);
+                lagging.push((member, Slowness { part: SlowPart::Disk, takes, others_take }));
+            }
+            *all += 1;
+        }
+        zones
+            .into_values()
+            .filter(|(lagging, all)| lagging.len() >= COPIES.max(all / 2 + 1))
+            .flat_map(|it| it.0)
     }
 
     /// Copies excuse a disk only as far as their bytes explain, since they go on at full speed beside slow syncs.

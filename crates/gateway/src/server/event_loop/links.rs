@@ -10,9 +10,9 @@ use super::inquiries::record;
 use super::sockets::Sockets;
 use super::{EventLoop, LINK, token};
 use crate::connection::ALLOWANCE;
-use crate::connection::replies::REPLY_DROPPED;
-use crate::forward::{ClientId, Reply, Shell, Tag};
+use crate::forward::{ClientId, Forwarder, LongReply, REPLY_DROPPED, Reply, Shell, Tag};
 use crate::server::ServiceId;
+use crate::server::answers::{LONG_FRAME_BYTES, Receiver};
 use crate::server::contacts::{Connection, Contacts};
 use crate::server::detours;
 use crate::server::link::Link;
@@ -20,7 +20,7 @@ use crate::server::loops::LoopId;
 use crate::server::service::{self, Service};
 use crate::server::slot_map::SlotMap;
 use crate::traffic::Recorder;
-use crate::wire::Forward;
+use crate::wire::{Answer, CopyId, Forward};
 
 impl EventLoop {
     pub(super) fn add_link(&mut self, id: ServiceId, member: MemberId, connection: Connection) {
@@ -58,8 +58,7 @@ impl EventLoop {
         }
         let (member, forwarder) = (link.member, service.feed(self.sockets.now));
         forwarder.set_unread_limit(self.sockets.budget.unread_limit());
-        forwarder.set_reply_room(self.sockets.budget.room_before_overrun());
-        if link.read(&mut self.scratch[..most_bytes], |answer| forwarder.receive(member, answer)).is_ok() {
+        if link.read(&mut self.scratch[..most_bytes], &mut Inlet { member, forwarder }).is_ok() {
             return link.is_readable;
         }
         self.close_link(key);
@@ -90,7 +89,6 @@ impl EventLoop {
         {
             let Service { contacts, map, forwarder, links, metrics, recorder, due, .. } = service;
             forwarder.set_time(now);
-            forwarder.set_reply_room(self.sockets.budget.room_before_overrun());
             *due = forwarder.flush(&mut Outlet {
                 in_loop: self.id,
                 contacts,
@@ -102,6 +100,22 @@ impl EventLoop {
             });
             service.publish_metrics();
         }
+    }
+}
+
+/// Brings one member's answers to a forwarder.
+struct Inlet<'a> {
+    member: MemberId,
+    forwarder: &'a mut Forwarder<Request>,
+}
+
+impl Receiver for Inlet<'_> {
+    fn announce(&mut self, id: CopyId, is_preview: bool, bytes: usize) -> LongReply {
+        self.forwarder.announce(id, is_preview, bytes)
+    }
+
+    fn receive(&mut self, answer: Answer, long: Option<LongReply>) {
+        self.forwarder.receive_long(self.member, answer, long);
     }
 }
 
@@ -151,13 +165,14 @@ impl Shell<Request> for Outlet<'_> {
             self.contacts.sightings.note_named(self.map.redirect_for(asker.source));
         }
         let mut reply = service::encode(reply, asker.source, self.map, self.metrics);
-        if reply.len() > ALLOWANCE
-            && self.sockets.budget.is_overrun()
+        // A longer one has room reserved.
+        if (ALLOWANCE + 1..LONG_FRAME_BYTES).contains(&reply.len())
+            && self.sockets.budget.reply_room().free() == 0
             && asker.connection.replies.may_drop(tag)
         {
             reply = Bytes::from_static(REPLY_DROPPED);
-            self.metrics.uncertain += 1;
         }
+        self.metrics.uncertain += u64::from(reply == REPLY_DROPPED);
         self.sockets.reply(client, tag, reply);
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ebb_protocol::slots::MAX_VALUE_BYTES;
+
 use super::sockets::Sockets;
 use super::{EventLoop, URGENT_SWEEP};
 use crate::connection::ALLOWANCE;
@@ -47,7 +49,8 @@ impl EventLoop {
         let may_close = |client: &Client| !client.connection.may_resend_a_write();
         while self.sockets.budget.is_exceeded()
             && let Some(key) = self.largest_holder(|key, client| {
-                let stall = if self.sockets.budget.is_overrun() { URGENT_SWEEP } else { STALL };
+                let is_full = self.sockets.budget.reply_room().free() < MAX_VALUE_BYTES;
+                let stall = if is_full { URGENT_SWEEP } else { STALL };
                 let is_at_fault = client.connection.is_stalling()
                     && now > client.connection.last_heard() + stall
                     || self.sockets.budget.has_overstayed(key, now);

@@ -230,6 +230,7 @@ impl EventLoop {
         let now = self.sockets.now;
         if let Event::Open(contacts, entrance) = event {
             let mut service = Service::new(contacts, entrance, self.id);
+            service.forwarder.set_reply_room(self.sockets.budget.reply_room().clone());
             service.metrics.most_connections = self.limits.logged_in() as u64;
             for (place, listener) in service.listeners.iter_mut().enumerate() {
                 let token = token(LISTENER, id as usize * LISTENERS + place);
@@ -272,9 +273,9 @@ impl EventLoop {
             }
             Event::Census(plan, asker) => drop(asker.send(self.take_census(id, plan))),
             Event::Barriers(barriers) => self.put_up(id, &barriers),
-            Event::Counted => {
+            Event::Counted(count) => {
                 service
-                    .finish_count()
+                    .finish_count(count)
                     .into_iter()
                     .for_each(|(client, tag, reply)| self.sockets.reply(client, tag, reply));
             }

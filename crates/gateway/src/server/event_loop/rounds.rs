@@ -15,10 +15,10 @@ use crate::connection::PAUSE;
 use crate::server::ServiceId;
 use crate::server::budget::steps_for_each;
 
-const SLICE: Duration = Duration::from_micros(60);
+const SLICE: Duration = Duration::from_micros(25);
 /// No piece of work may take much longer than that.
-const SLICED_READ_BYTES: usize = 4 << 10;
-const SLICED_STEPS: usize = 64;
+const SLICED_READ_BYTES: usize = 1 << 10;
+const SLICED_STEPS: usize = 32;
 /// Slices cost some speed, so they end once one cluster has had the loop to itself for this long.
 const SHARED_FOR: Duration = Duration::from_secs(30);
 /// The clients that are left come first in the next round.

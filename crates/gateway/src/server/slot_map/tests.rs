@@ -35,7 +35,12 @@ fn map_at(id: u32, view: &View) -> SlotMap {
 }
 
 fn viewer(number: u32, fallback: Fallback) -> Viewer {
-    Viewer { source: IpAddr::from((10 << 24 | number).to_be_bytes()), side_port: None, fallback }
+    Viewer {
+        source: IpAddr::from((10 << 24 | number).to_be_bytes()),
+        side_port: None,
+        stops_over: false,
+        fallback,
+    }
 }
 
 /// The gateway and the standby of each of 3,000 machines.

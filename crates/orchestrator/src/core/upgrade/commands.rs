@@ -6,7 +6,10 @@ use ebb_api::{
 };
 use ebb_protocol::format::Format;
 
-use crate::core::{Observations, Transaction, commands::said, select, specs::Asker};
+use crate::core::commands::said;
+use crate::core::observations::Observations;
+use crate::core::specs::Asker;
+use crate::core::{Transaction, select};
 use crate::lookup;
 
 /// An earlier release catches up once it has joined. A later one may convert the host's disks.

@@ -11,7 +11,7 @@ use crate::core::Transaction;
 const TRIAL: Duration = Duration::from_secs(20);
 
 impl Transaction<'_> {
-    /// With their zones. A controller has none.
+    /// The daemons that are present, each with its zone. A controller has none.
     pub(super) fn present_daemons(&self, upgrade: &Upgrade) -> Vec<(Daemon, String)> {
         let is_recent = |at: &Time, has_moved: bool| {
             let may_be_on_trial = has_moved && upgrade.stage == UpgradeStage::Machines;

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::render::{Kind, Rendered};
-use crate::server::App;
+use crate::server::app::App;
 
 /// Completes those of the items that are clusters or nodes.
 pub async fn add(app: &App, mut items: Vec<&mut Rendered>) {

@@ -1,9 +1,13 @@
 //! What `kubectl` asks before anything else: which resources there are, and what can be done to them.
 
 use axum::{Json, routing::get};
+use ebb_api::{Need, Right};
 use serde_json::{Value, json};
 
-use super::{Routes, view};
+use super::Routes;
+
+pub(super) const PODS: &str = "/api/v1/namespaces/default/pods";
+pub(super) const CLUSTERS: &str = "/apis/ebb/v1/clusters";
 
 const READ: [&str; 3] = ["get", "list", "watch"];
 
@@ -117,4 +121,8 @@ fn open_api_v2() -> Vec<u8> {
     };
     let paths = [(super::CLUSTERS, "ebb", "Cluster"), (super::PODS, "", "Pod")].map(path);
     [nest(&[1], "2.0"), nest(&[8], paths.concat())].concat()
+}
+
+pub(super) fn view(_: &str) -> Need {
+    Need::new(Right::View, "get").filtered()
 }

@@ -1,5 +1,6 @@
 //! Enough of the Kubernetes API for an unmodified `kubectl`.
 
+mod answer;
 mod conditions;
 mod discovery;
 mod nodes;
@@ -8,20 +9,15 @@ mod read;
 mod render;
 mod write;
 
-use axum::{
-    Json,
-    response::{IntoResponse, Response},
-    routing::{delete, get, post, put},
-};
-use ebb_api::{Error, ErrorKind, Need, Right};
+use axum::Json;
+use axum::response::Response;
+use axum::routing::{delete, get, post, put};
+use ebb_api::{Error, Need, Right};
 use render::Kind;
-use serde_json::{Value, json};
 
+pub use self::answer::failure;
+use self::discovery::{CLUSTERS, PODS, view};
 use super::gate::{NeedOf, Routes};
-use super::http_status;
-
-const PODS: &str = "/api/v1/namespaces/default/pods";
-const CLUSTERS: &str = "/apis/ebb/v1/clusters";
 
 /// A write is checked again as the command that it becomes.
 pub fn routes() -> Routes {
@@ -67,50 +63,6 @@ pub fn routes() -> Routes {
         .route(&scale, |name| Need::new(Right::Operate, "scale").on(name), change_scale)
 }
 
-fn view(_: &str) -> Need {
-    Need::new(Right::View, "get").filtered()
-}
-
 pub async fn no_such_path() -> Response {
     failure(Error::not_found("Ebb has only pods (in namespace default), nodes, volumes and clusters"))
-}
-
-type Answer<T = Json<Value>> = Result<T, Failure>;
-
-/// An error as a Kubernetes `Status`.
-struct Failure(Error);
-
-pub fn failure(error: Error) -> Response {
-    Failure(error).into_response()
-}
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Failure(error)
-    }
-}
-
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        let Failure(Error { kind, message }) = self;
-        let reason = match kind {
-            ErrorKind::Invalid => "BadRequest",
-            ErrorKind::Refused => "Forbidden",
-            ErrorKind::Unauthorized => "Unauthorized",
-            ErrorKind::NotFound => "NotFound",
-            ErrorKind::Conflict => "Conflict",
-            ErrorKind::NotLeader => "ServiceUnavailable",
-            _ => "InternalError",
-        };
-        let code = http_status(kind);
-        (code, Json(status(code.as_u16(), reason, &message))).into_response()
-    }
-}
-
-fn status(code: u16, reason: &str, message: &str) -> Value {
-    json!({"kind": "Status", "apiVersion": "v1", "status": "Failure", "code": code, "reason": reason, "message": message})
-}
-
-fn not_found(kind: Kind, name: &str) -> Error {
-    Error::not_found(format!("{}s {name:?} not found", kind.name().to_lowercase()))
 }

@@ -14,13 +14,10 @@ use axum::{
 use ebb_api::{Command, OPERATOR_POD, PodSelection};
 use serde_json::{Value, json};
 
+use super::answer::{Answer, not_found, status};
+use super::render::{self, Kind, Rendered};
 use super::write::{WriteOptions, current, read_only, updated};
-use super::{
-    Answer, not_found,
-    render::{self, Kind, Rendered},
-    status,
-};
-use crate::server::App;
+use crate::server::app::App;
 
 /// The start of such a pod's name, which no member's can have.
 const GATEWAY: &str = "gateway.";

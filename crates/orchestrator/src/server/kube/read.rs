@@ -15,11 +15,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{
-    Answer, conditions, nodes, not_found,
-    render::{Kind, Rendered},
-};
-use crate::{feed::View, server::App};
+use super::answer::{Answer, not_found};
+use super::render::{Kind, Rendered};
+use super::{conditions, nodes};
+use crate::feed::View;
+use crate::server::app::App;
 
 /// How often a watch of clusters or nodes has them judged again.
 const JUDGEMENT_POLL: Duration = Duration::from_millis(500);
@@ -227,7 +227,8 @@ async fn watch(mut watcher: Watcher, options: &ListOptions) -> Response {
     let rest = stream::unfold(Some(watcher), async |watcher| {
         let mut watcher = watcher?;
         let Some(lines) = watcher.news().await else {
-            let expired = super::status(410, "Expired", "that resourceVersion is too old; list again");
+            let expired =
+                super::answer::status(410, "Expired", "that resourceVersion is too old; list again");
             return Some((format!("{}\n", json!({"type": "ERROR", "object": expired})), None));
         };
         Some((lines, Some(watcher)))

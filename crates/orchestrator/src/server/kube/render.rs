@@ -36,7 +36,7 @@ impl Rendered {
         if is_cluster { Some(self.name()) } else { self.object["metadata"]["labels"][CLUSTER_LABEL].as_str() }
     }
 
-    /// For a cluster.
+    /// Sets a cluster's phase, in its object and its row.
     pub fn set_phase(&mut self, phase: String) {
         self.object["status"]["phase"] = phase.clone().into();
         self.set_cell(Kind::Cluster, "Phase", phase.into());

@@ -10,8 +10,10 @@ use ebb_api::{Command, Error, Manifest, Need, PodSelection, Right, Scale};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Answer, not_found, patch, read, render::Kind};
-use crate::server::App;
+use super::answer::{Answer, not_found};
+use super::render::Kind;
+use super::{patch, read};
+use crate::server::app::App;
 
 const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creationTimestamp"];
 

@@ -417,8 +417,16 @@ impl Syncer {
             self.retire(batch.orders, true);
             self.segments.remove_spares();
             std::thread::sleep(FULL_DISK_RETRY);
+            self.ring_alarm_if_due();
         }
         true
+    }
+
+    fn ring_alarm_if_due(&self) {
+        if self.shared.queue.lock().unwrap().alarm.take_if(|alarm| *alarm <= Instant::now()).is_some() {
+            self.shared.alarm_rang.store(true, Ordering::Release);
+            (self.wake)();
+        }
     }
 
     fn next_batch(&self) -> Option<Batch> {
@@ -426,10 +434,8 @@ impl Syncer {
         while !queue.closed {
             let until_alarm = queue.alarm.map(|alarm| alarm.saturating_duration_since(Instant::now()));
             if until_alarm == Some(Duration::ZERO) {
-                queue.alarm = None;
                 drop(queue);
-                self.shared.alarm_rang.store(true, Ordering::Release);
-                (self.wake)();
+                self.ring_alarm_if_due();
                 queue = self.shared.queue.lock().unwrap();
             } else if let Some(batch) = queue.batches.pop_front() {
                 return Some(batch);

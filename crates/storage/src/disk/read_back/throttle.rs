@@ -8,7 +8,7 @@ use super::seats::{Reader, Seats};
 use crate::disk::direct::{BLOCK_BYTES, READ_BYTES};
 use crate::disk::governor::GOVERNOR;
 
-/// So that a change takes effect soon.
+/// No pause is longer, so that a change of pace takes effect soon.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// What a reader has in front of the logs' syncs, at its full pace.
 const LARGEST_PIECE_BYTES: f64 = (1 << 20) as f64;

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use bytes::Buf;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::TableMeta;
+use super::meta::TableMeta;
 use crate::disk::direct::BLOCK_BYTES;
 
 /// Tables of version 1 end with the trailer alone, and have no parity and no compression.

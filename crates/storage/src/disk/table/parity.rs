@@ -17,8 +17,8 @@ use std::io;
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::TableMeta;
 use super::footer::FOOTER_BYTES;
+use super::meta::TableMeta;
 use crate::disk::direct::{self, BLOCK_BYTES as PAGE_BYTES};
 
 const PAGES_IN_A_STRIPE: usize = 64;

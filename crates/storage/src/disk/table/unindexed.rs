@@ -16,7 +16,8 @@ use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::block::{BlockType, Header};
 use lsm_tree::table::{Block, BlockHandle, BlockOffset, DataBlock};
 
-use super::{BadTable, Table, detach_item, to_row};
+use super::meta::BadTable;
+use super::{Table, detach_item, to_row};
 use crate::disk::direct::open_for_small_reads;
 use crate::memtable::Row;
 
@@ -40,7 +41,7 @@ fn read_rows(file: &File, handle: BlockHandle) -> Option<Vec<Row>> {
 }
 
 impl Table {
-    /// By its table of contents.
+    /// Where the rows end, according to the file's table of contents.
     fn end_of_rows(&self) -> Option<u64> {
         let contents = sfa::Reader::from_reader(&mut self.file_with_sound_tail().ok()?).ok()?;
         contents.toc().section(b"data").map(|rows| rows.pos() + rows.len())

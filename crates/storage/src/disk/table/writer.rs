@@ -9,9 +9,8 @@ use lsm_tree::{CompressionType, InternalValue};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::footer::Tail;
-use super::{
-    BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, TableMeta, parity, to_io, to_item,
-};
+use super::meta::TableMeta;
+use super::{BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, parity, to_io, to_item};
 use crate::disk::expiry::Sampler;
 use crate::disk::volume::{WRITE_BEHIND_BYTES, write_behind};
 use crate::memtable::Row;

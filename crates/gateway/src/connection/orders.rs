@@ -1,0 +1,59 @@
+//! What a [hand-over](crate::hand_over) tells a connection, and what it hears back.
+
+use std::net::SocketAddr;
+
+/// How far the hand-over of one client address has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Those who asked for notices are told of the successor. All are served.
+    Notify,
+    /// Each connection is sealed at the end of its pipeline, and its later requests wait.
+    Drain,
+    /// Sealed connections answer `MOVED`.
+    Redirect,
+    /// And the others refuse what is left of their pipelines.
+    CutOff,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// Of the hand-over. A client acts once on each.
+    pub number: u32,
+    pub stage: Stage,
+    pub from: SocketAddr,
+    /// `None` while no successor is known.
+    pub to: Option<SocketAddr>,
+    /// For the pilot of a client whose connection to its successor may be dead.
+    pub detour: Option<SocketAddr>,
+    /// The gateway is being sealed, and so its machine may go off.
+    pub is_seal: bool,
+    /// The next page of a scan may come over any connection of a pool, and isn't asked for again if that fails.
+    pub spares_pools: bool,
+}
+
+/// What a hand-over may still have to wait for, of one connection or of any among several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outstanding {
+    /// It was told of its successor, and may still send requests here.
+    pub is_following: bool,
+    /// It was told, so it may send requests there that must not overtake those here.
+    pub may_be_overtaken: bool,
+    /// A request of it has started and not ended, or another may yet start.
+    pub may_write: bool,
+    /// Closing it could make its client send a request again that has run.
+    pub is_unsettled: bool,
+    /// It is still scanning or following a redirect, or it has had none and may not know that the gateway is going.
+    pub is_lingering: bool,
+    pub has_just_scanned: bool,
+}
+
+impl Outstanding {
+    pub fn add(&mut self, other: Self) {
+        self.is_following |= other.is_following;
+        self.may_be_overtaken |= other.may_be_overtaken;
+        self.may_write |= other.may_write;
+        self.is_unsettled |= other.is_unsettled;
+        self.is_lingering |= other.is_lingering;
+        self.has_just_scanned |= other.has_just_scanned;
+    }
+}

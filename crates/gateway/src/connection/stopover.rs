@@ -1,0 +1,71 @@
+//! ioredis's *stopover* at its successor's unlisted port, from when it follows its pilot until it has loaded a map.
+//!
+//! At the main port, a pilot looks like any equal call of a client that has the next map. No map makes the unlisted port a
+//! primary, so a connection there begins with a pilot. The client's next calls follow it, and those at the main port wait
+//! for them.
+//!
+//! Maps name the port as a replica, or ioredis would close it under those calls. The client then tells it of each change of role:
+//! `READONLY` ends the stopover, and `READWRITE` shows that the client had been at the main port before it came.
+
+use ebb_protocol::Time;
+use ebb_resp::Role;
+
+use super::Connection;
+use crate::block::SidePort;
+use crate::moves::{InUse, Series, TO_FOLLOW_SURELY};
+
+#[derive(Default)]
+pub(super) struct Stopover {
+    /// Kept from its pilot until its last request has ended, with the time of the pilot.
+    pub open: Option<(InUse, Time)>,
+    /// The pilots that it carries. Its later calls must not pass for a neighbour's.
+    pub series: Option<Series>,
+    has_ended: bool,
+    /// Calls at the main port may then be earlier than its own or later, and nothing tells which.
+    pub came_from_the_main_port: bool,
+}
+
+impl<S> Connection<S> {
+    /// Due after each command.
+    pub(super) fn note_role(&mut self) {
+        match self.session.take_role_change() {
+            // If the map comes before the connection is ready, one more `READONLY` goes ahead of the pilot.
+            Some(Role::Replica) => self.stopover.has_ended |= self.stopover.open.is_some(),
+            Some(Role::Primary) => {
+                (self.stopover.has_ended, self.stopover.came_from_the_main_port) = (false, true)
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn may_be_stopping_over(&self) -> bool {
+        self.side_port == Some(SidePort::UNLISTED)
+            && self.current_library().stops_over
+            && !self.stopover.has_ended
+    }
+
+    pub(super) fn is_stopping_over(&self) -> bool {
+        self.stopover.open.is_some() && !self.stopover.has_ended
+    }
+
+    /// Until then, its client may have gone on to the main port with calls for this one still unsent. Later, it is taken
+    /// to be loading no map.
+    pub(super) fn stopovers_end(&self, now: Time) -> Option<Time> {
+        let began = match &self.stopover.open {
+            Some((_, began)) => Some(*began).filter(|_| !self.stopover.has_ended),
+            None => Some(self.opened).filter(|_| self.may_bring_a_pilot()),
+        };
+        Some(began? + TO_FOLLOW_SURELY).filter(|end| now < *end && !self.is_ending)
+    }
+
+    /// Nothing else waits for one that has been given up.
+    pub(super) fn may_bring_a_pilot(&self) -> bool {
+        let is_unused = self.side_port == Some(SidePort::UNLISTED) && !self.has_run_requests();
+        is_unused && (self.session.library().is_none_or(<[u8]>::is_empty) || self.may_be_stopping_over())
+    }
+
+    /// Due while it has no request under way.
+    pub(super) fn end_stopover(&mut self) {
+        self.stopover.open.take_if(|_| self.stopover.has_ended);
+    }
+}

@@ -1,0 +1,69 @@
+//! What every handler of the port shares.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use ebb_api::{Caller, ErrorKind, Grant};
+use tokio::sync::Semaphore;
+
+use crate::access;
+use crate::access::{Access, HomeTokens};
+use crate::controller::Controller;
+use crate::service::Service;
+
+pub(super) const LARGEST_BODY: usize = 16 << 20;
+
+/// What a request gets once this controller is known to lead.
+#[derive(Clone)]
+pub(super) struct App {
+    pub service: Arc<Service>,
+    pub controller: Arc<Controller>,
+    pub front: Arc<Front>,
+    pub caller: Caller,
+    pub grant: Grant,
+}
+
+impl App {
+    pub(super) fn access(&self) -> Access<'_> {
+        Access { service: &self.service, home_tokens: &self.front.home_tokens, caller: &self.caller }
+    }
+
+    /// Leaves out the rows that concern a cluster which the caller's selector doesn't cover.
+    pub(super) fn covered<T>(&self, mut rows: Vec<T>, clusters_of: impl Fn(&T) -> Vec<&str>) -> Vec<T> {
+        if self.grant.selector.is_some() {
+            let objects = &self.service.feed.read().objects;
+            rows.retain(|row| clusters_of(row).iter().all(|name| access::covers(&self.grant, name, objects)));
+        }
+        rows
+    }
+
+    pub(super) async fn fleet(&self) -> Vec<ebb_api::Status> {
+        self.covered(self.service.fleet().await, |status| vec![&status.name])
+    }
+
+    pub(super) fn rollouts(&self) -> Vec<ebb_api::RolloutRow> {
+        let rows = self.service.feed.read().objects.rollout_rows();
+        self.covered(rows, |row| row.clusters.iter().map(|step| step.name.as_str()).collect())
+    }
+}
+
+pub(super) struct Front {
+    pub controller: Arc<Controller>,
+    pub home_tokens: HomeTokens,
+    /// For questions to the leader, which strangers can cause.
+    pub admissions: Semaphore,
+    /// Where a browser on this machine finds the web page.
+    pub page_address: std::net::SocketAddr,
+}
+
+pub(super) fn http_status(kind: ErrorKind) -> StatusCode {
+    match kind {
+        ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+        ErrorKind::Refused => StatusCode::FORBIDDEN,
+        ErrorKind::NotFound => StatusCode::NOT_FOUND,
+        ErrorKind::Conflict | ErrorKind::Fenced | ErrorKind::NotJoined => StatusCode::CONFLICT,
+        ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+        ErrorKind::NotLeader => StatusCode::SERVICE_UNAVAILABLE,
+        ErrorKind::Unreachable | ErrorKind::Failed => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}

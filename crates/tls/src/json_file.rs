@@ -1,0 +1,19 @@
+//! Reads the recovery file or an identity's file, and checks its version.
+
+use crate::error::invalid;
+
+/// Of the recovery file and of an identity's file.
+pub(crate) const FORMAT: u32 = 1;
+
+pub(crate) fn read_json<T: serde::de::DeserializeOwned>(file: &std::path::Path) -> std::io::Result<T> {
+    let read = || {
+        let value: serde_json::Value = serde_json::from_slice(&std::fs::read(file)?)?;
+        if value["format"] != FORMAT {
+            return Err(invalid("it is of another version of ebb"));
+        }
+        Ok(serde_json::from_value(value)?)
+    };
+    read().map_err(|error| {
+        std::io::Error::new(error.kind(), format!("cannot read {}: {error}", file.display()))
+    })
+}

@@ -1,25 +1,0 @@
-# A default client resends a write when its gateway dies or freezes
-
-Known from the project's own tests, and still open in part.
-
-**What was removed.** A gateway no longer [exits by itself](agent-restart-kills-gateway.md) when its agent joins another controller, or [closes a client that reads](steady-reader-is-cut-off.md).
-One that wakes from a freeze [runs nothing](unread-request-runs-later.md) that its clients have given up on, so that can neither double a write nor overwrite a later one.
-Sending redis-py away from a retired host [was tried, and did more harm](retired-hosts-double-writes.md).
-
-**What is left.** A write has run, and its gateway dies or freezes before the reply leaves. redis-py, ioredis, redis-rs and `redis-cli -c` then send it again on a new connection.
-A [very slow link](slow-link-makes-redis-py-resend.md) has the same effect.
-
-**Why no server can fix that.** Take two histories. In the first, a client sends `INCR k`, the reply is lost with the gateway, and the client sends `INCR k` again. In the second, that client
-dies too, and another process on its machine sends `INCR k` of its own. The surviving processes receive the same bytes in both, since the protocol gives a request no id and a client no name that outlasts
-its connection. The first must count once and the second twice. The lost gateway may also have sent its reply just before it died, and then even the same client's next `INCR k` is new.
-
-| Option | Verdict |
-| --- | --- |
-| Answer an equal request from the old receipt | It loses an acknowledged write in the second history |
-| Refuse equal requests with `UNCERTAIN` for a while | Each receipt would need its request, and nothing bounds when a resend comes. Every counter that the gateway had raised would fail for all clients meanwhile |
-| Let a successor take over the sockets | It covers the death of the process, but not a freeze or the machine's. It also needs each connection's place in both streams to be saved atomically with each read and write |
-| Commit only once the client has the reply | A reply must not come before the commit |
-
-So the rest takes the client's help: the settings in `docs/clients.md`, or a write that is safe to resend.
-
-**Tests.** `crates/cli/tests/clients/dead_machine.rs` shows the resend, and that those settings stop it. `regressions/wrong/kb4_gateway_dies.py` is expected to fail.

@@ -1,0 +1,64 @@
+# The course of a restart
+
+## The problem
+
+In the main job, 1.2 to 1.5 s pass from the deletion of every pod until every shard has taken a write. The target is 1 s. Only the opening of stores had been timed. The path has a dozen
+timers of 10 to 500 ms, and we expected to find some of them in the way.
+
+## Where the time goes
+
+[`trial.patch`](../experiments/write-cost/README.md) logs each step. These are two runs of the main job, on two virtual machines with 32 cores whose hosts withheld 2 to 3 of them.
+Times are milliseconds from the request, for the median and the last of the members, shards or writes.
+
+| Step | First run | Second | What limits it |
+|---|---|---|---|
+| The request is stored, and pods get their signal | 52; 57 | 42; 45 | A sync on the busy disk |
+| **The old process has ended** | 368; 778 | 359; 724 | A lock in the kernel |
+| The new one runs | 410; 790 | 389; 742 | |
+| **Its log is replayed** | 715; 924 | 736; 964 | Cores |
+| Its store is open | 731; 931 | 755; 968 | |
+| The coordinators have a leader | 845 | 786 | Most voters' stores |
+| The member is up | 879; 938 | 830; 972 | One commit |
+| It has a lease | 915; 944 | 860; 979 | |
+| The shard serves | 1,018 | 1,043 | The last member, two commits and a sync |
+| Writes that had waited in the gateway are done | 1,087; 1,198 | 1,175; 1,238 | The backlog |
+| **The demo's own writes are done** | 1,395 | 1,406; 1,495 | The backlog |
+
+- **No timer is in the way.** Hosts hear of addresses in batches 90 ms apart, but had them all 100 to 170 ms before the last store opened. From then to the median shard's service is 75 to 87 ms.
+  Every shard waits for the last member, since any disk may show that the map is old.
+- **From 0.1 to 0.7 s, 30 to 32 cores are busy.** In the first 0.8 s, 28% of all processor time, or 7 s, went to the dying members' `exit_mmap`. The unmapping itself was 2%, and the kernel's spin locks were 31% in all.
+  A member had 76 MiB, of which 60 were in pages of 4 KiB, so 90 processes gave back 1.4 million pages at once. A member with a machine to itself has no such queue.
+- **The demo's writes wait behind the load's.** A second's stall leaves 180,000 requests, and copies resume at the same moment, at 1 GB/s. The demo's writes reached the gateway at 781 ms.
+  They were [fenced off](bugs/uncertain-lands-later.md) at a median of 1,237 ms, some again at 1,365, and done at 1,406.
+
+With a million keys, no drain and members that were only 5 s old, the last process had ended after 91 to 152 ms, and the longest stalls were 0.77, 0.78 and 0.81 s.
+That cluster's first restart, when its members were 45 s old, had taken 506 ms and 2.1 s.
+
+## What was tried
+
+| Way | Figures | Verdict |
+|---|---|---|
+| Young members with and without huge pages | The last had ended after 71 to 162 ms in five runs, against 199, 244 and 370 | Small pages are the likely cause |
+| An agent stops all its pods, and kills one at a time | 177, 191 and 239 ms, against those three. The last store opened after 784 to 972 ms, against 710 to 937 | No gain. Its run of the main job timed out before the deletion |
+| The allocator frees only whole huge pages (`MIMALLOC_ALLOW_THP=2`) | Nine members of 270 MB had 123 and 126 MiB each, against 88 and 93. Small pages were 81 MiB, against 75 | No gain: a range that began with small pages keeps them |
+| The kernel is told to gather a heap into huge pages (`MADV_COLLAPSE`) | Small pages fell from 40 MiB to 15, and the whole rose from 49 to 74 | Not built |
+
+A member starts without huge pages, so that an empty one takes under 2 MiB. Later ones are split whenever the allocator frees a part. So only the last two ways together would keep a heap in them.
+That costs every member 40 to 50% more memory, and helps only where dozens die on one machine at once. We left it.
+
+Three earlier changes to this path were switched off in turn, eight times each, with 30 members at 3,000 requests a second on a crowded machine. Figures are milliseconds after the last member was up, as median and range.
+
+| | The last lease | The gateway's last link | The stall's end, roughly |
+|---|---|---|---|
+| With all three | 16 (6 to 176) | −8 (−57 to −3) | 100 (61 to 181) |
+| A new process asks for its lease only twice a second | 7 (4 to 17) | −4 (−8 to 3) | 96 (48 to 129) |
+| A failed dial drops its messages | 22 (4 to 47) | −10 (−33 to −4) | 98 (73 to 200) |
+| A gateway doesn't dial a member as soon as the map shows it back | 18 (3 to 75) | −6 (−80 to −1) | 83 (45 to 271) |
+
+**None shows a gain of its own.** They were made for [a wait of half a second](rooflines-of-requests.md#the-restart) at 90 members, which these runs never met, and nor did the 18 traced restarts at that size.
+One may cover for another, so the first two were also switched off together, eight times at 90 members. The last lease came after 134 ms (30 to 323), against 59 (18 to 389), which the noise could explain.
+
+## Since a start syncs the files that it finds
+
+Three restarts of young members at `0dcc8c01a` stalled writes for 0.92, 0.95 and 1.23 s, against the 0.77 to 0.81 above. The last store was open after 0.70 to 0.77 s, against 0.58 to 0.69, and the last member then waited at most 20 ms for those syncs.
+That was another machine, so the change's cost isn't settled.

@@ -1,0 +1,9 @@
+#!/usr/bin/env python3
+"""The case of ioredis_is_overtaken_without_side_ports holds if the second call is answered before the first is sent again."""
+
+import runpy
+
+from harness import *
+
+os.environ["FOLLOWS_LATE"] = "1"
+runpy.run_path(pathlib.Path(__file__).with_name("ioredis_is_overtaken_without_side_ports.py"))
