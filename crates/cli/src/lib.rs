@@ -39,6 +39,7 @@ pub use exit::report;
 
 pub fn main() -> ExitCode {
     ebb_host::reserve_descriptors();
+    ebb_protocol::format::commit(*ebb_protocol::format::build().formats.start());
     let Cli { home, output: format, action } = match Cli::try_parse() {
         // Only now is the program's hash worth working out.
         Err(asked) if asked.kind() == clap::error::ErrorKind::DisplayVersion => {

@@ -44,10 +44,13 @@ pub fn installation_of(certificate: &str) -> Option<u64> {
 #[serde(rename_all = "camelCase")]
 pub struct Authority {
     format: u32,
-    /// No rotation changes these three.
+    /// No rotation changes these four.
     pub installation: u64,
     pub root_key: [u8; 32],
     pub created: Seconds,
+    /// The format of messages and files with which the installation began, or 0 for the oldest.
+    #[serde(default)]
+    pub first_format: u8,
     /// Counts the steps of rotations.
     pub steps: u32,
     /// Differs after each of them. It is 0 before the first.
@@ -70,6 +73,7 @@ impl Authority {
             installation,
             root_key: rand::random(),
             created: now,
+            first_format: 0,
             steps: 0,
             id: 0,
             certificate: of_authority(&name).self_signed(&key).expect("the key is new").pem(),
@@ -161,6 +165,7 @@ impl Authority {
             ip,
             issued,
             issuer: self.id,
+            first_format: self.first_format,
             authorities: self.certificate.clone() + self.previous.as_deref().unwrap_or_default(),
             for_peers: for_peers + &self.cross_certificates[..self.is_rotating().into()].concat(),
             for_clients: for_clients + &self.cross_certificates.concat(),

@@ -105,6 +105,9 @@ pub struct Certificates {
     pub issued: Seconds,
     /// The [`Authority::id`](crate::Authority::id).
     pub issuer: u64,
+    /// The [`Authority::first_format`](crate::Authority::first_format), which a host so knows before its first pod.
+    #[serde(default)]
+    pub first_format: u8,
     /// Those that the holder is to trust.
     pub authorities: String,
     pub for_peers: String,

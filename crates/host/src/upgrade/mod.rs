@@ -42,12 +42,14 @@ pub fn enter(role: Role, path: &Path) -> Result<()> {
             unit.home.root().display(),
             upgrade.settled()
         );
-        format::commit(upgrade.format);
     }
+    let commit =
+        move || format::commit(programs.upgrade().map_or_else(|| unit.first_format(), |it| it.format));
+    commit();
     let await_finalizing = move || {
         while format::committed() < *build.formats.end() {
             std::thread::sleep(COMMIT_POLL);
-            programs.upgrade().iter().for_each(|it| format::commit(it.format.min(*build.formats.end())));
+            commit();
         }
     };
     if format::committed() < *build.formats.end() {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ebb_api::{ControllerPlace, Daemon, Home, Release, Upgrade};
+use ebb_protocol::format::Format;
 use ebb_release::Programs;
+use ebb_tls::Identity;
 
 use super::trial::Trial;
 use crate::gateway::folder::{endpoint_folder, folder_beside};
@@ -37,6 +39,12 @@ impl Unit {
 
     pub fn programs(&self) -> Programs {
         Programs::of(&self.home)
+    }
+
+    /// The format with which the installation began, or 0 until this machine has an identity.
+    pub(super) fn first_format(&self) -> Format {
+        let mut folders = self.path.ancestors().take_while(|it| it.starts_with(self.home.root()));
+        folders.find_map(|it| Identity::read(it).ok()).map_or(0, |it| it.certificates.first_format)
     }
 
     /// This process's name in an upgrade, and its zone if it has one.

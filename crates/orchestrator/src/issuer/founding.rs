@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ebb_api::{ControllerPlace, Credentials, Home, Link, Login, OldSecrets, SharedIdentity};
+use ebb_protocol::format;
 use ebb_tls::{Authority, Identity, Keyring, installation_of};
 use futures::FutureExt;
 use rand::distr::{Alphanumeric, SampleString};
@@ -34,7 +35,11 @@ impl Issuer {
         }
         let authority = match (token, old) {
             _ if home.recovery_file().try_exists()? => Authority::read(&home.recovery_file())?,
-            (None, _) => Authority::new(rand::random(), ebb_tls::now()),
+            (None, _) => {
+                let mut authority = Authority::new(rand::random(), ebb_tls::now());
+                authority.first_format = *format::build().formats.end();
+                authority
+            }
             (_, Some(old)) if others.iter().all(|other| *other > place.address) => {
                 Authority::new(old.installation(), ebb_tls::now())
             }
@@ -48,6 +53,7 @@ impl Issuer {
                 )
             }
         };
+        format::commit(authority.first_format);
         let is_ours =
             |it: &Identity| installation_of(&it.certificates.authorities) == Some(authority.installation);
         let trust = Identity::read(home.root()).ok().filter(is_ours).map(|it| it.trust);

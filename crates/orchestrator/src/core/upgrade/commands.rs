@@ -4,7 +4,7 @@ use ebb_api::{
     Effect, Error, Objects, Outcome, Preview, Release, Result, RolloutPace, Scope, Selection, StepChange,
     Upgrade, UpgradeCommand, UpgradeStage, member_name, version_numbers, words,
 };
-use ebb_protocol::format::Format;
+use ebb_protocol::format::{self, Format};
 
 use crate::core::commands::said;
 use crate::core::observations::Observations;
@@ -82,7 +82,8 @@ impl Transaction<'_> {
     /// Stands in for the record of an installation that has had no upgrade.
     fn as_installed(&mut self) -> Upgrade {
         let own = self.core.settings.release.clone();
-        let upgrade = Upgrade::new(self.new_uid(), own.clone(), own.clone(), *own.formats.start());
+        let committed = format::committed().clamp(*own.formats.start(), *own.formats.end());
+        let upgrade = Upgrade::new(self.new_uid(), own.clone(), own.clone(), committed);
         let (controllers, zones, clusters) = (Scope::All, Scope::All, Scope::All);
         let signatures = vec![self.core.settings.root_key.sign_program(&own.hash)];
         Upgrade { stage: UpgradeStage::Upgraded, controllers, zones, clusters, signatures, ..upgrade }
@@ -247,7 +248,8 @@ impl Transaction<'_> {
         if self.left_behind(upgrade).next().is_some() {
             return Err(self.clusters_left_behind(upgrade));
         }
-        if let Some(why) = self.laggard(upgrade, true) {
+        // Daemons report only on a stored record. Without one, the rise itself waits for them.
+        if let Some(why) = self.laggard(upgrade, objects.upgrade().is_some()) {
             return Err(Error::refused(format!("not everything runs {} yet: {why}", upgrade.to)));
         }
         let serving = observed.iter().flat_map(|(cluster, seen)| {

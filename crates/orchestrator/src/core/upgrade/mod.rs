@@ -87,6 +87,9 @@ impl Transaction<'_> {
             (UpgradeStage::Finalizing, _) if is_unsaved => {
                 return Some("too few hosts have saved the request".into());
             }
+            (UpgradeStage::Finalizing, _) if upgrade.from == upgrade.to && laggard.is_some() => {
+                return laggard;
+            }
             (UpgradeStage::Finalizing, _) => {
                 (upgrade.stage, upgrade.format) = (UpgradeStage::Finalized, *upgrade.to.formats.end());
                 format!("{} is final, and writes format {}", upgrade.to, upgrade.format)
