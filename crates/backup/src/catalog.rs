@@ -161,7 +161,8 @@ pub struct Recipe {
 
 impl Recipe {
     pub async fn read(archive: Archive, source: Source, wanted: Vec<Slots>) -> Result<Self> {
-        let Step { newest, clocks, .. } = archive.step(source.cluster, source.step).await?;
+        let Step { newest, mut clocks, moment, .. } = archive.step(source.cluster, source.step).await?;
+        clocks.iter_mut().for_each(|(_, clock)| *clock = clock.current_at(moment.at.as_millisecond()));
         let series = newest.filter(|_| cover_all(clocks.iter().map(|(slots, _)| slots)));
         let series = series.ok_or_else(|| archive.damaged(format::path(STEPS, source.step)))?;
         let pieces = archive.value::<Snapshot>(&series.snapshot).await?.pieces;
@@ -213,9 +214,13 @@ impl Recipe {
                 row.value =
                     self.clocks[self.clocks.partition_point(|(it, _)| it.end <= slot)].1.in_unix_time(value);
             }
-            // A gap may lie between a piece and the log before it.
-            let piece = || &self.pieces[self.pieces.partition_point(|it| it.slots.end <= slot)];
-            !matches!(place, Restored::Log { step, .. } if *step <= piece().step)
+            let owner = self.pieces.partition_point(|it| it.slots.end <= slot);
+            match *place {
+                // A gap may lie between a piece and the log before it.
+                Restored::Log { step, .. } => step > self.pieces[owner].step,
+                // The halves of a split share their parent's chunks, which have the other half's old rows.
+                place => matches!(place, Restored::Tables { piece, .. } if piece == owner),
+            }
         });
         Ok(rows)
     }
