@@ -95,6 +95,9 @@ impl Row {
     }
 }
 
+/// While any key has a deadline, its shard logs the time once a minute.
+const RECORD_LASTS_MILLIS: i64 = 75_000;
+
 /// A shard's clock, as its log last had it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedTime {
@@ -108,6 +111,17 @@ impl LoggedTime {
             millis: it.millis(),
             unix_offset_millis: it.unix_offset_millis,
         })
+    }
+
+    /// A deadline leaves its shard by the later of two clocks that disagree, so that the key lives longer.
+    pub fn after_jump(self, millis: i64) -> Self {
+        Self { unix_offset_millis: self.unix_offset_millis + millis.max(0), ..self }
+    }
+
+    /// The same, where another clock says that the record was still the latest at this Unix time.
+    pub fn current_at(self, unix_millis: i64) -> Self {
+        let age = unix_millis - self.unix_offset_millis - self.millis as i64;
+        if self.millis > 0 && age > RECORD_LASTS_MILLIS { self.after_jump(age) } else { self }
     }
 
     /// The value with its deadline in Unix time, unless the shard had found it expired.
@@ -205,6 +219,22 @@ mod tests {
         {
             assert!(Location::parse(url).is_err(), "{url}");
         }
+    }
+
+    #[test]
+    fn a_deadline_leaves_by_the_later_of_two_clocks() {
+        let time = LoggedTime { millis: 100, unix_offset_millis: 0 };
+        let unix = |time: LoggedTime| time.in_unix_time(Value::new("v".into(), Deadline::new(900)));
+        let times = [
+            time.after_jump(-500),
+            time.current_at(60_000),
+            time.after_jump(99_000),
+            time.current_at(99_100),
+        ];
+        assert_eq!(
+            times.map(|it| unix(it).unwrap().header.deadline.unwrap().get()),
+            [900, 900, 99_900, 99_900]
+        );
     }
 
     #[test]

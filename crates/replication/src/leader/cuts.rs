@@ -32,12 +32,15 @@ impl Leader {
             true => (local.committed(id), local.store.clock(id)),
             false => (log.last().index, self.overlay.clock.last_record()),
         };
+        // A record doesn't say how far the time of day has jumped. The next heartbeat measures that.
+        let is_in_doubt = self.overlay.clock.last_record().is_some_and(|it| it.jumped_at.is_some());
+        let jump = self.overlay.clock.jump.or((!is_in_doubt).then_some(0))?;
         let shard = ShardCut {
             primary: local.me,
             shard: id,
             slots: slots_of(local.routing.sharding(), id)?,
             entry: EntryId { position: log.position_at(index)?, checksum: self.checksums.at(index)? },
-            time: LoggedTime::of(clock),
+            time: LoggedTime::of(clock).after_jump(jump),
         };
         let void_at = local.now + hold.limit.min(timing::HOLD);
         self.cuts.push(OpenCut { id: hold.cut, shard: shard.clone(), confirming_round: None, void_at });
