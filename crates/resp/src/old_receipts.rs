@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use ebb_protocol::slots::{SLOTS, slot_of};
 
-pub(crate) const PREFIX: &[u8] = b"\0\xffebb-receipt\x01";
+const PREFIX: &[u8] = b"\0\xffebb-receipt\x01";
 
 /// The hash tag that it used for each slot.
 static TAGS: LazyLock<Vec<[u8; 2]>> = LazyLock::new(|| {
@@ -18,9 +18,20 @@ static TAGS: LazyLock<Vec<[u8; 2]>> = LazyLock::new(|| {
 });
 
 pub fn is_old_receipt(key: &[u8]) -> bool {
-    key.starts_with(PREFIX)
+    matches!(key.strip_prefix(PREFIX), Some([b'{', .., b'}', _, _, _, _]))
 }
 
 pub fn old_receipt_key(slot: u16, lane: u32) -> Vec<u8> {
     [PREFIX, b"{", &TAGS[usize::from(slot)], b"}", &lane.to_be_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_only_begins_like_a_receipt_is_the_users() {
+        assert!(is_old_receipt(&old_receipt_key(7, 1)));
+        assert!(!is_old_receipt(&[PREFIX, b"mine"].concat()));
+    }
 }

@@ -75,9 +75,9 @@ impl Page {
 
     pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
         let mut found = keys.scan(self.cursor, self.count)?;
-        found.keys.retain(|key| {
-            !key.starts_with(old_receipts::PREFIX) && first_rank(slot_of(key)) < self.shard_end
-        });
+        found
+            .keys
+            .retain(|key| !old_receipts::is_old_receipt(key) && first_rank(slot_of(key)) < self.shard_end);
         if let Some(pattern) = &self.pattern {
             end_within_steps(&mut found, pattern);
             found.keys.retain(|key| glob::matches(pattern, key));
