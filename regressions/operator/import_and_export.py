@@ -91,10 +91,10 @@ with Lab() as lab:
         "only the lost keys are put back",
     )
     cut = exported("cut", "db", "--match", "spread*")
-    cut.write_bytes(cut.read_bytes()[:-1])
+    cut.write_bytes(cut.read_bytes().rpartition(b"*2\r\n")[0][:-1])
     report = imported("-f", cut, code=1)
     lab.expect(
-        report["loaded"] == 99 and "command 100, at byte" in report["said"],
+        report["loaded"] == 99 and "command 101, at byte" in report["said"],
         "a cut file says where, and what was loaded",
     )
 

@@ -8,13 +8,15 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
 use ebb_api::Client;
 use ebb_api::words::{count, list};
+use ebb_import::{FIRST_MARK, last_mark};
 use ebb_protocol::backup::LoggedTime;
 use ebb_protocol::launch::DATA;
 use ebb_protocol::log::Effect;
 use ebb_protocol::recovery::SET_ASIDE;
 use ebb_protocol::value::Value;
+use jiff::Timestamp;
 
-use crate::output::{self, Progress, ReaderLeft};
+use crate::output::{self, Progress};
 
 #[derive(Args)]
 pub struct Options {
@@ -29,35 +31,37 @@ pub struct Options {
 }
 
 pub async fn run(client: &Client, Options { name, pattern, .. }: Options) -> Result<()> {
-    let name = name.unwrap_or_default();
+    let (name, mut out) = (name.unwrap_or_default(), Output::begin()?);
     let id = client.begin_export(&name, pattern).await?;
-    let (mut out, mut progress, mut keys) =
-        (BufWriter::with_capacity(1 << 20, io::stdout()), Progress::new(), 0);
+    let mut progress = Progress::new();
     for page in 0.. {
-        let cut_short = || format!("the export is cut short after {}", count(keys, "key"));
-        let Some(page) = client.export_page(&name, id, page).await.with_context(cut_short)? else { break };
-        let rows = ebb_backup::rows::decode(&BASE64_STANDARD.decode(page)?.into()).with_context(cut_short)?;
-        keys += rows.len();
+        let page = client.export_page(&name, id, page).await;
+        let Some(page) = page.with_context(|| out.cut_short())? else { break };
+        let rows = ebb_backup::rows::decode(&BASE64_STANDARD.decode(page)?.into());
+        let rows = rows.with_context(|| out.cut_short())?;
         let mut values = rows.iter().filter_map(|row| Some((&row.key, row.value.as_ref()?)));
-        values.try_for_each(|(key, value)| write_key(&mut out, key, value)).map_err(unwritten)?;
-        let line = || format!("exported {}", count(keys, "key"));
+        values.try_for_each(|(key, value)| out.key(key, value)).with_context(|| out.cut_short())?;
+        let line = || format!("exported {}", count(out.keys, "key"));
         progress.show(line, line);
     }
-    out.flush().map_err(unwritten)
+    out.mark(&last_mark(out.keys))
 }
 
 pub fn from_folder(folder: &Path, pattern: Option<String>) -> Result<()> {
-    let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
+    let (mut out, now) = (Output::begin()?, Timestamp::now().as_millisecond());
     let is_wanted = |key: &[u8]| {
         !ebb_resp::is_old_receipt(key)
             && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it.as_bytes(), key))
     };
-    let read = ebb_storage::read_folder(&data_folder(folder)?, |Effect { key, value }, clock| {
-        let value = value.filter(|_| is_wanted(&key)).and_then(|it| LoggedTime::of(clock).in_unix_time(it));
-        value.map_or(Ok(()), |value| write_key(&mut out, &key, &value))
-    });
-    out.flush().map_err(unwritten)?;
-    Ok(read?)
+    ebb_storage::read_folder(&data_folder(folder)?, |Effect { key, value }, clock| {
+        // A record doesn't say how far the time of day had jumped, so then its keys' lives go on from now.
+        let jump = clock.filter(|it| it.jumped_at.is_some());
+        let jump = jump.map_or(0, |it| now - it.unix_offset_millis - it.time / 1000);
+        let time = LoggedTime::of(clock).after_jump(jump);
+        let value = value.filter(|_| is_wanted(&key)).and_then(|it| time.in_unix_time(it));
+        value.map_or(Ok(()), |value| out.key(&key, &value))
+    })?;
+    out.mark(&last_mark(out.keys))
 }
 
 /// A whole volume stands for its data. Copies that were set aside differ in age, so they are named, and never merged.
@@ -73,16 +77,33 @@ fn data_folder(folder: &Path) -> Result<PathBuf> {
     Ok(Some(folder.join(DATA)).filter(|it| it.is_dir()).unwrap_or_else(|| folder.into()))
 }
 
-/// Its deadline is in Unix time.
-fn write_key(out: &mut impl Write, key: &[u8], value: &Value) -> io::Result<()> {
-    let deadline = value.header.deadline.map(|deadline| deadline.to_string());
-    let expiry = deadline.iter().flat_map(|deadline| [&b"PXAT"[..], deadline.as_bytes()]);
-    out.write_all(&ebb_resp::command(&Vec::from_iter([b"SET", key, &value.bytes].into_iter().chain(expiry))))
+struct Output {
+    out: BufWriter<io::Stdout>,
+    keys: usize,
 }
 
-fn unwritten(error: io::Error) -> anyhow::Error {
-    match error.kind() {
-        io::ErrorKind::BrokenPipe => ReaderLeft.into(),
-        _ => anyhow::Error::from(error).context("cannot write to standard output"),
+impl Output {
+    /// Before anything can fail, so that a reader can tell a failure from a cluster with no keys.
+    fn begin() -> Result<Self> {
+        let mut output = Self { out: BufWriter::with_capacity(1 << 20, io::stdout()), keys: 0 };
+        output.mark(FIRST_MARK)?;
+        Ok(output)
+    }
+
+    fn mark(&mut self, mark: &str) -> Result<()> {
+        let written = self.out.write_all(&ebb_resp::command(&[b"ECHO", mark.as_bytes()]));
+        written.and_then(|()| self.out.flush()).with_context(|| self.cut_short())
+    }
+
+    /// Its deadline is in Unix time.
+    fn key(&mut self, key: &[u8], value: &Value) -> io::Result<()> {
+        let deadline = value.header.deadline.map(|deadline| deadline.to_string());
+        let expiry = deadline.iter().flat_map(|deadline| [&b"PXAT"[..], deadline.as_bytes()]);
+        let words = Vec::from_iter([b"SET", key, &value.bytes].into_iter().chain(expiry));
+        self.out.write_all(&ebb_resp::command(&words)).map(|()| self.keys += 1)
+    }
+
+    fn cut_short(&self) -> String {
+        format!("the export is cut short after {}", count(self.keys, "key"))
     }
 }

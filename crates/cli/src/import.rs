@@ -1,7 +1,7 @@
 //! `ebb import`.
 
 use std::fs::File;
-use std::io::{self, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -58,7 +58,14 @@ pub async fn run(client: &Client, options: Options, format: Format) -> Result<()
 fn read(options: Options, take: impl FnMut(Item) -> Result<()>) -> Result<()> {
     match options.file {
         None => read_server(&options.from.unwrap_or_default(), take),
-        Some(path) if path.as_os_str() == "-" => read_export(io::stdin().lock(), take),
+        Some(path) if path.as_os_str() == "-" => {
+            let mut input = io::stdin().lock();
+            ensure!(
+                !input.fill_buf()?.is_empty(),
+                "standard input is empty, so whatever feeds it has failed"
+            );
+            read_export(input, take)
+        }
         Some(path) => {
             let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
             read_export(BufReader::with_capacity(1 << 20, file), take)

@@ -1,14 +1,27 @@
 //! Reads an export: RESP commands of the form `SET key value [PXAT milliseconds]`.
+//!
+//! `ebb export` puts an `ECHO` before and after them, which any server takes, and which shows whether they are all there.
 
 use std::io::{self, BufRead, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 
-use crate::{Item, VALUE_TOO_LONG, Value};
+use crate::{Deadline, Item, VALUE_TOO_LONG, Value};
 
+pub const FIRST_MARK: &str = "ebb export begins";
+const LACKS_KEYS: &str = "the export was cut short, so it lacks keys";
 const CUT_SHORT: &str = "the file ends inside it";
 const LONGEST_LINE: u64 = 32;
+
+pub fn last_mark(keys: usize) -> String {
+    format!("ebb export ends, keys: {keys}")
+}
+
+enum Command {
+    Set(Item),
+    Echo(Vec<u8>),
+}
 
 struct Reader<R> {
     input: R,
@@ -24,18 +37,29 @@ pub fn read_export(input: impl BufRead, mut take: impl FnMut(Item) -> Result<()>
         !start.starts_with(b"REDIS") && !start.starts_with(b"VALKEY"),
         "this is an RDB file; start a server on it, and import from that with --from"
     );
+    let (mut keys_since_mark, mut is_whole) = (None, true);
     for number in 1_u64.. {
         let offset = reader.offset;
         match reader.command().with_context(|| format!("cannot read command {number}, at byte {offset}"))? {
-            Some(item) => take(item)?,
+            Some(Command::Set(item)) => {
+                keys_since_mark = keys_since_mark.map(|keys| keys + 1);
+                take(item)?;
+            }
+            Some(Command::Echo(mark)) if mark == FIRST_MARK.as_bytes() => {
+                is_whole &= keys_since_mark.replace(0).is_none();
+            }
+            Some(Command::Echo(mark)) => {
+                is_whole &= keys_since_mark.take().is_some_and(|keys| mark == last_mark(keys).as_bytes());
+            }
             None => break,
         }
     }
+    ensure!(is_whole && keys_since_mark.is_none(), LACKS_KEYS);
     Ok(())
 }
 
 impl<R: BufRead> Reader<R> {
-    fn command(&mut self) -> Result<Option<Item>> {
+    fn command(&mut self) -> Result<Option<Command>> {
         // Editors and shells add a last empty line.
         while let [b'\r' | b'\n', ..] = self.input.fill_buf()? {
             self.input.consume(1);
@@ -45,11 +69,15 @@ impl<R: BufRead> Reader<R> {
             return Ok(None);
         }
         let (words, name) = (self.number(b'*')?, self.word()?.unwrap_or_default());
+        if words == 2 && name == b"ECHO" {
+            return Ok(Some(Command::Echo(self.word()?.unwrap_or_default())));
+        }
         ensure!(name.eq_ignore_ascii_case(b"SET"), "it is {}, and only SET is taken", shown(&name));
         ensure!(matches!(words, 3 | 5), "it is not SET key value [PXAT milliseconds]");
         let (key, bytes) = (self.word()?.context("its key has over 8 MiB")?, self.word()?);
         let deadline = (words == 5).then(|| self.deadline()).transpose()?;
-        Ok(Some((key, bytes.map(|bytes| Value { bytes, deadline }).ok_or_else(|| VALUE_TOO_LONG.into()))))
+        let value = bytes.map(|bytes| Value { bytes, deadline: deadline.map(Deadline::UnixMillis) });
+        Ok(Some(Command::Set((key, value.ok_or_else(|| VALUE_TOO_LONG.into())))))
     }
 
     fn deadline(&mut self) -> Result<u64> {
@@ -121,7 +149,8 @@ mod tests {
     fn a_byte_order_mark_and_a_last_empty_line_change_nothing() {
         let item =
             |key: &str, bytes: &str, deadline| (key.into(), Ok(Value { bytes: bytes.into(), deadline }));
-        let expected = (vec![item("a", "\r\n", None), item("", "", Some(17))], String::new());
+        let expected =
+            (vec![item("a", "\r\n", None), item("", "", Some(Deadline::UnixMillis(17)))], String::new());
         assert_eq!(read(&format!("\u{feff}{FIRST}{SECOND}\n")), expected);
     }
 
@@ -131,6 +160,19 @@ mod tests {
             let (items, error) = read(&format!("{FIRST}{}", &SECOND[..cut]));
             let expected = format!("cannot read command 2, at byte {}: {CUT_SHORT}", FIRST.len());
             assert_eq!((items.len(), error), (1, expected));
+        }
+    }
+
+    #[test]
+    fn an_export_that_lacks_any_part_fails_even_among_others() {
+        let echo = |mark: &str| format!("*2\r\n$4\r\nECHO\r\n${}\r\n{mark}\r\n", mark.len());
+        let parts = [echo(FIRST_MARK), FIRST.into(), SECOND.into(), echo(&last_mark(2))];
+        let whole = parts.concat();
+        let (items, error) = read(&format!("{whole}{FIRST}{whole}"));
+        assert_eq!((items.len(), &error[..]), (5, ""));
+        (1..whole.len()).for_each(|cut| assert_ne!(read(&whole[..cut]).1, "", "{cut}"));
+        for part in parts {
+            assert_eq!(read(&(whole.replace(&part, "") + &whole)).1, LACKS_KEYS);
         }
     }
 

@@ -4,7 +4,7 @@ mod file;
 mod loader;
 mod server;
 
-pub use file::read_export;
+pub use file::{FIRST_MARK, last_mark, read_export};
 pub use loader::{Loader, Mode, Report, Skipped};
 pub use server::read_server;
 
@@ -17,6 +17,12 @@ pub type Item = (Vec<u8>, Result<Value, String>);
 #[derive(Debug, PartialEq, Eq)]
 pub struct Value {
     pub bytes: Vec<u8>,
-    /// In Unix milliseconds.
-    pub deadline: Option<u64>,
+    pub deadline: Option<Deadline>,
+}
+
+/// Neither rests on this machine's time of day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deadline {
+    UnixMillis(u64),
+    Monotonic(std::time::Instant),
 }

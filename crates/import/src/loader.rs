@@ -11,7 +11,7 @@ use redis::{Client, Connection, ConnectionLike, IntoConnectionInfo, TlsCertifica
 use serde::Serialize;
 
 use crate::server::connect;
-use crate::{Item, KEY_TOO_LONG, Value};
+use crate::{Deadline, Item, KEY_TOO_LONG, Value};
 
 const LANES: usize = 8;
 const BATCH_KEYS: usize = 1024;
@@ -163,7 +163,10 @@ impl Target {
         let mut pipeline = redis::pipe();
         for (key, Value { bytes, deadline }) in *keys {
             let options = (
-                deadline.map(|deadline| ("PXAT", deadline)),
+                deadline.map(|deadline| match deadline {
+                    Deadline::UnixMillis(time) => ("PXAT", time),
+                    Deadline::Monotonic(end) => ("PX", (end - Instant::now()).as_millis() as u64 + 1),
+                }),
                 (self.mode == Mode::OnlyMissing).then_some("NX"),
             );
             pipeline.cmd("SET").arg(key).arg(bytes).arg(options);

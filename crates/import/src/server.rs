@@ -1,7 +1,7 @@
 //! Reads the strings of a Redis or Valkey server, or of every primary of its cluster. It is a scan, not a snapshot.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
@@ -9,14 +9,20 @@ use redis::{
     Client, Connection, ConnectionAddr, ConnectionInfo, ConnectionLike, IntoConnectionInfo, from_redis_value,
 };
 
-use crate::{Item, VALUE_TOO_LONG, Value};
+use crate::{Deadline, Item, VALUE_TOO_LONG, Value};
 
 const TIMEOUT: Duration = Duration::from_secs(40);
 /// Of the values that are asked for at once.
 const MOST_BYTES: usize = 16 << 20;
 
-/// Each range's first and last slot, and its primary's host and port.
-type Slots = BTreeSet<(u16, u16, String, u16)>;
+/// A line of `CLUSTER NODES`.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Primary {
+    host: String,
+    port: u16,
+    /// Only the node's own line shows those that are being moved, in brackets.
+    slots: Vec<String>,
+}
 
 pub(crate) fn connect(client: &Client) -> Result<Connection> {
     let connection = client.get_connection_with_timeout(Duration::from_secs(10))?;
@@ -28,34 +34,60 @@ pub(crate) fn connect(client: &Client) -> Result<Connection> {
 pub fn read_server(url: &str, mut take: impl FnMut(Item) -> Result<()>) -> Result<()> {
     let first =
         url.into_connection_info().context("--from takes redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE]")?;
-    let ask_for_slots = || slots(&first).with_context(|| format!("cannot read from {}", first.addr()));
-    let before = ask_for_slots()?;
-    let primaries = BTreeSet::from_iter(before.iter().map(|(_, _, host, port)| (host, *port)));
-    let nodes = primaries.iter().map(|(host, port)| at(&first, host, *port));
-    for node in nodes.chain(primaries.is_empty().then(|| first.clone())) {
+    let before = settled_primaries(&first)?;
+    let nodes = before.iter().map(|it| at(&first, &it.host, it.port));
+    for node in nodes.chain(before.is_empty().then(|| first.clone())) {
         scan(&node, &mut take).with_context(|| format!("cannot read from {}", node.addr()))?;
     }
     ensure!(
-        ask_for_slots()? == before,
+        settled_primaries(&first)? == before,
         "the source's slots have moved, so keys may be missing; import again"
     );
     Ok(())
 }
 
-/// Empty for a server that is in no cluster.
-fn slots(node: &ConnectionInfo) -> Result<Slots> {
+/// Those with slots, once every primary agrees on them and is moving none. Empty for a server that is in no cluster.
+fn settled_primaries(first: &ConnectionInfo) -> Result<BTreeSet<Primary>> {
+    let ask =
+        |node: &ConnectionInfo| primaries(node).with_context(|| format!("cannot read from {}", node.addr()));
+    let slots = |all: &[Primary]| BTreeSet::from_iter(all.iter().flat_map(|it| it.slots.clone()));
+    let all = ask(first)?;
+    for node in all.iter().map(|it| at(first, &it.host, it.port)) {
+        let own = slots(&ask(&node)?);
+        ensure!(
+            own == slots(&all) && !own.iter().any(|it| it.starts_with('[')),
+            "{} is moving a slot, so keys may be missing; finish that, and import again",
+            node.addr()
+        );
+    }
+    Ok(all.into_iter().filter(|it| !it.slots.is_empty()).collect())
+}
+
+fn primaries(node: &ConnectionInfo) -> Result<Vec<Primary>> {
     let mut connection = connect(&Client::open(node.clone())?)?;
     let info: String = redis::cmd("INFO").arg("cluster").query(&mut connection)?;
     if !info.contains("cluster_enabled:1") {
-        return Ok(Slots::new());
+        return Ok(Vec::new());
     }
-    let ranges: Vec<Vec<redis::Value>> = redis::cmd("CLUSTER").arg("SLOTS").query(&mut connection)?;
-    let range = |range: Vec<redis::Value>| {
-        let primary =
-            range.get(2).and_then(|it| it.as_sequence()?.get(..2)).context("a slot has no primary")?;
-        Ok(from_redis_value(redis::Value::Array([&range[..2], primary].concat()))?)
-    };
-    ranges.into_iter().map(range).collect()
+    parse_primaries(&redis::cmd("CLUSTER").arg("NODES").query::<String>(&mut connection)?)
+}
+
+fn parse_primaries(nodes: &str) -> Result<Vec<Primary>> {
+    let mut all = Vec::new();
+    for line in nodes.lines() {
+        let (words, unknown) =
+            (Vec::from_iter(line.split_whitespace()), || format!("it lists the node {line:?}"));
+        let ([_, address, flags, _, _, _, _, _], slots) = words.split_first_chunk().with_context(unknown)?;
+        let has = |flag| flags.split(',').any(|it| it == flag);
+        // A primary that failed stays listed after a replica has taken its slots.
+        if has("master") && !(slots.is_empty() && (has("fail") || has("noaddr"))) {
+            let address = address.split('@').next().and_then(|it| it.rsplit_once(':'));
+            let (host, port) = address.with_context(unknown)?;
+            let slots = slots.iter().map(|it| it.to_string()).collect();
+            all.push(Primary { host: host.into(), port: port.parse().with_context(unknown)?, slots });
+        }
+    }
+    Ok(all)
 }
 
 fn at(first: &ConnectionInfo, other_host: &str, other_port: u16) -> ConnectionInfo {
@@ -107,12 +139,13 @@ fn read_strings(
 ) -> Result<()> {
     let mut replies = ask(connection, &["GET", "PTTL"], &keys)?.into_iter();
     // After the replies, so that no key's life is cut short.
-    let now = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let now = Instant::now();
     let mut next = || replies.next().expect("each command has a reply").extract_error();
     for key in keys {
         let (bytes, life): (Option<Vec<u8>>, i64) = (from_redis_value(next()?)?, from_redis_value(next()?)?);
         if let Some(bytes) = bytes.filter(|_| life >= -1) {
-            take((key, Ok(Value { bytes, deadline: u64::try_from(life).ok().map(|life| now + life) })))?;
+            let end = u64::try_from(life).ok().map(|life| now + Duration::from_millis(life));
+            take((key, Ok(Value { bytes, deadline: end.map(Deadline::Monotonic) })))?;
         }
     }
     Ok(())
@@ -127,4 +160,20 @@ fn ask(connection: &mut Connection, commands: &[&str], keys: &[Vec<u8>]) -> Resu
         commands.iter().for_each(|command| _ = pipeline.cmd(command).arg(key));
     }
     Ok(connection.req_packed_commands(&pipeline.get_packed_pipeline(), 0, commands.len() * keys.len())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_primary_with_no_slot_is_asked_unless_it_has_failed() {
+        let nodes = "a :1@11 myself,master - 0 0 1 connected 0-9 [5->-b]\n\
+                     b ::1:2@12,name master - 0 0 0 connected\n\
+                     c ::1:3@13 master,fail - 0 0 2 disconnected\n\
+                     d ::1:4@14 slave a 0 0 1 connected\n";
+        let found = parse_primaries(nodes).unwrap();
+        let found = Vec::from_iter(found.iter().map(|it| (&it.host[..], it.port, it.slots.len())));
+        assert_eq!(found, [("", 1, 2), ("::1", 2, 0)]);
+    }
 }

@@ -31,7 +31,8 @@ pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
             waits.extend(config(world));
             let restore = world.cluster.requests.restore.as_ref();
             waits.extend(restore.map(|it| Wait::on(format!("the data to be loaded from {}", it.from))));
-            let lacks_window = seen.once_window != Some(world.cluster.spec.once_window().0);
+            let lacks_window =
+                restore.is_none() && seen.once_window != Some(world.cluster.spec.once_window().0);
             waits.extend(lacks_window.then(|| Wait::on("the coordinators to take the spec's onceWindow")));
         }
         // Why they are silent is for the judgement to say.
