@@ -346,7 +346,9 @@ fn orders(
     let awaits_nobody = policy.awaited.is_empty();
     changes.extend(rests::renewal(world, seen, &policy.resting));
     let window = world.cluster.spec.once_window().0;
-    changes.extend((seen.once_window != Some(window)).then_some(Change::SetOnceWindow(window)));
+    // Tokens don't age until their shard knows the window, and a restore's must not before clients can come.
+    let is_due = seen.once_window != Some(window) && world.cluster.requests.restore.is_none();
+    changes.extend(is_due.then_some(Change::SetOnceWindow(window)));
     // Any change shuts out older operators, so a new one sends this one even if it says nothing new.
     if policy != seen.policy || seen.fence < lease {
         changes.push(Change::SetPolicy(policy));
