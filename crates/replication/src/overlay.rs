@@ -227,7 +227,8 @@ impl<S: Store, R> operation::Receipts for View<'_, S, R> {
     }
 
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError> {
-        let entry = (self.shard, self.last_index() + 1);
+        // A record of the clock is logged ahead of it.
+        let entry = (self.shard, self.last_index() + 1 + u64::from(self.needs_record));
         self.receipts = self.overlay.receipts.keep(&mut self.local.store, entry, (*stamp, turn), receipt)?;
         self.overlay.made.push_back((entry.1, self.local.now));
         Ok(())
@@ -316,6 +317,8 @@ impl<S: Store, R> Keys for View<'_, S, R> {
 
 #[cfg(test)]
 mod tests {
+    use ebb_protocol::log::{Entry, Position};
+    use ebb_protocol::operation::{Receipts as _, Session};
     use ebb_protocol::{BootId, DiskId, MemberId};
     use ebb_storage::{MemoryDisk, MemoryStore};
 
@@ -351,5 +354,28 @@ mod tests {
         let mut view = View::new(ShardId(0), &epoch, &mut local, &mut overlay);
         view.get(b"k").unwrap();
         assert_eq!(view.bytes_read, 100);
+    }
+
+    #[test]
+    fn a_resend_gets_its_own_reply_while_only_the_clock_record_before_it_is_committed() {
+        let (epoch, mut local, mut overlay) = with_uncommitted(&[]);
+        for (number, reply) in [(1, "another client's"), (2, "its own")] {
+            let turn = Turn { number, oldest_open: number, ..Turn::default() };
+            let stamp =
+                Stamp { slot: 0, session: Session { generation: 1, id: 1 }, after: 0, turn: Some(turn) };
+            let receipt = Receipt::Reply(reply.into());
+            let mut view = View::new(ShardId(0), &epoch, &mut local, &mut overlay);
+            view.needs_record = true;
+            view.keep(&stamp, turn, Some(&receipt)).unwrap();
+            for (index, rows) in [(2 * number - 1, Vec::new()), (2 * number, view.finish().1)] {
+                let entry = Entry::with_receipts(Position { epoch: 1, index }, &[], None, &rows);
+                local.store.append(ShardId(0), &[entry]);
+            }
+            for committed in [2 * number - 1, 2 * number] {
+                local.store.commit(ShardId(0), committed);
+                let recall = View::new(ShardId(0), &epoch, &mut local, &mut overlay).recall(&stamp);
+                assert_eq!(recall, Ok(Recall::Ran(receipt.clone())));
+            }
+        }
     }
 }

@@ -399,7 +399,7 @@ impl<S: Store> Stored<'_, S> {
     fn receipt(
         &mut self,
         seat: usize,
-        Cell { place, index, .. }: Cell,
+        Cell { place, index, number }: Cell,
     ) -> Result<Option<Receipt>, ReadError> {
         let key = cell_key(self.slot, seat, place);
         let row = if index > self.store.state(self.shard).committed {
@@ -411,7 +411,9 @@ impl<S: Store> Stored<'_, S> {
         } else {
             self.row(&key)?
         };
-        Ok(row.as_ref().and_then(decode_cell).ok_or_else(|| self.malformed())?.1)
+        // Cells are used again, and another request's reply may be another client's value.
+        let cell = row.as_ref().and_then(decode_cell).filter(|(stored, _)| *stored == number);
+        Ok(cell.ok_or_else(|| self.malformed())?.1)
     }
 
     fn row(&mut self, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
