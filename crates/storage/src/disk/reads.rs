@@ -28,15 +28,15 @@ const OPENERS: usize = 4;
 /// Each thread opens at least this many tables, so that a few tables need only one.
 const TABLES_FOR_AN_OPENER: usize = 128;
 
+/// All that a result depends on, besides the files. A split changes a shard's `end`, and leaves it the same files.
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Question {
     Value(Place),
-    Keys(u64, usize),
-    Rows(Place, usize),
+    Keys { from: u64, end: u64, limit: usize },
+    Rows { from: Place, end: u64, max_bytes: usize },
     Entries(u64, usize),
-    Layers(Place, usize),
-    /// With the tree's last entry.
-    RowsInHole(Place, usize, u64),
+    Layers { from: Place, end: u64, max_bytes: usize },
+    RowsInHole { from: Place, end: u64, max_bytes: usize, applied: u64 },
     Names,
 }
 
@@ -185,7 +185,8 @@ impl DiskStore {
             if tree.runs.is_empty() {
                 return Ok(tree.scan(from..end, limit));
             }
-            let (key, files) = ((shard, tree.files(), Question::Keys(from, limit)), tree.without_memtables());
+            let (key, files) =
+                ((shard, tree.files(), Question::Keys { from, end, limit }), tree.without_memtables());
             Ok(reads.answer(key, move || (files.scan(from..end, limit), 0))?.and_then(|older| {
                 let row = |key: Bytes| Row { rank: rank_of(&key), key, value: Some(Value::default()) };
                 let mut rows = Vec::from_iter(older.keys.into_iter().map(row));
@@ -210,7 +211,7 @@ impl DiskStore {
             if tree.runs.is_empty() {
                 return Ok(tree.rows(from, end, max_bytes));
             }
-            let key = (shard, tree.files(), Question::Rows(from.clone(), max_bytes));
+            let key = (shard, tree.files(), Question::Rows { from: from.clone(), end, max_bytes });
             let (files, start) = (tree.without_memtables(), from.clone());
             Ok(reads.answer(key.clone(), move || (files.rows(&start, end, max_bytes), 0))?.and_then(
                 |older| {
@@ -257,7 +258,7 @@ impl DiskStore {
     ) -> Result<Vec<Layer>, ReadError> {
         let Some(tree) = self.snapshot(shard) else { return Ok(Vec::new()) };
         let (end, from) = (self.sharding.ranks(shard).end, from.clone());
-        let key = (shard, tree.files(), Question::Layers(from.clone(), max_bytes));
+        let key = (shard, tree.files(), Question::Layers { from: from.clone(), end, max_bytes });
         self.reads.answer(key, move || (tree.layers(&from, end, max_bytes), 0))
     }
 
@@ -269,7 +270,11 @@ impl DiskStore {
     ) -> Result<Option<RowPage>, ReadError> {
         let Some(tree) = self.snapshot(shard) else { return Ok(None) };
         let (end, from) = (self.sharding.ranks(shard).end, from.clone());
-        let key = (shard, tree.files(), Question::RowsInHole(from.clone(), max_bytes, tree.applied));
+        let key = (
+            shard,
+            tree.files(),
+            Question::RowsInHole { from: from.clone(), end, max_bytes, applied: tree.applied },
+        );
         self.reads.answer(key, move || (tree.rows_in_hole(&from, end, max_bytes), 0))
     }
 
