@@ -3,6 +3,7 @@
 //! Nothing is logged for an expired key. Each replica's flushes and merges take it for a deletion, by the last committed
 //! record of the shard's clock.
 
+use ebb_protocol::format;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::table::TableMeta;
@@ -10,9 +11,15 @@ use super::tree::{Run, Tree};
 use crate::memtable::Row;
 
 const QUANTILES: usize = 8;
+/// How many thousandths of a table's rows outlive each of its quantiles by rows. The steps shrink, so that the count of
+/// keys stays near the truth even when few are left.
+const ROWS_LEFT: [usize; 20] =
+    [875, 750, 625, 500, 375, 250, 180, 130, 90, 64, 45, 32, 22, 16, 11, 8, 5, 3, 1, 0];
 const MOST_SAMPLES: usize = 1024;
 /// A table of less would take more room than it frees.
 const LEAST_FLUSHED_BYTES: u64 = 32 << 10;
+
+type RowQuantiles = [u64; ROWS_LEFT.len()];
 
 /// Of a table's rows that have deadlines. Part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,43 +29,84 @@ pub struct Deadlines {
     share: u16,
     /// Each is the last deadline in an equal part of those bytes.
     quantiles: [u64; QUANTILES],
+    #[serde(skip)]
+    row_quantiles: Option<RowQuantiles>,
 }
 
-/// Samples a table's deadlines by their rows' bytes. Rows come in the order of a hash, so even steps will do.
+/// The first two have the bytes of format 1's `Option`.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    None,
+    ByBytes(Deadlines),
+    ByBytesAndRows(Deadlines, RowQuantiles),
+}
+
+/// Samples deadlines by their weights. Rows come in the order of a hash, so even steps will do.
+#[derive(Default)]
+struct Samples {
+    weight: u64,
+    last: u64,
+    /// One for every `2^halvings` of the weight.
+    deadlines: Vec<u64>,
+    halvings: u32,
+}
+
+impl Samples {
+    fn add(&mut self, deadline: u64, weight: u64) {
+        (self.weight, self.last) = (self.weight + weight, self.last.max(deadline));
+        while self.weight >> self.halvings > MOST_SAMPLES as u64 {
+            self.deadlines = self.deadlines.iter().copied().skip(1).step_by(2).collect();
+            self.halvings += 1;
+        }
+        self.deadlines.resize((self.weight >> self.halvings) as usize, deadline);
+    }
+
+    fn sorted(mut self) -> Option<Vec<u64>> {
+        self.deadlines.sort_unstable();
+        *self.deadlines.last_mut()? = self.last;
+        Some(self.deadlines)
+    }
+}
+
 #[derive(Default)]
 pub struct Sampler {
-    rows: u64,
     all_bytes: u64,
-    bytes: u64,
-    last: u64,
-    /// One for every `2^halvings` bytes.
-    samples: Vec<u64>,
-    halvings: u32,
+    by_bytes: Samples,
+    by_rows: Samples,
 }
 
 impl Sampler {
     pub fn add(&mut self, row: &Row) {
         self.all_bytes += 1 + row.bytes();
         let Some(deadline) = row.deadline() else { return };
-        (self.rows, self.bytes, self.last) =
-            (self.rows + 1, self.bytes + 1 + row.bytes(), self.last.max(deadline));
-        while self.bytes >> self.halvings > MOST_SAMPLES as u64 {
-            self.samples = self.samples.iter().copied().skip(1).step_by(2).collect();
-            self.halvings += 1;
-        }
-        self.samples.resize((self.bytes >> self.halvings) as usize, deadline);
+        self.by_bytes.add(deadline, 1 + row.bytes());
+        self.by_rows.add(deadline, 1);
     }
 
-    pub fn finish(mut self) -> Option<Deadlines> {
-        self.samples.sort_unstable();
-        *self.samples.last_mut()? = self.last;
-        let quantile = |part: usize| self.samples[((part + 1) * self.samples.len()).div_ceil(QUANTILES) - 1];
-        let share = (self.bytes * u64::from(u16::MAX) / self.all_bytes) as u16;
-        Some(Deadlines { rows: self.rows, share, quantiles: std::array::from_fn(quantile) })
+    pub fn finish(self) -> Option<Deadlines> {
+        let (rows, bytes) = (self.by_rows.weight, self.by_bytes.weight);
+        let (by_bytes, by_rows) = (self.by_bytes.sorted()?, self.by_rows.sorted()?);
+        let quantile = |sorted: &[u64], part: usize, whole| sorted[(part * sorted.len()).div_ceil(whole) - 1];
+        Some(Deadlines {
+            rows,
+            share: (bytes * u64::from(u16::MAX) / self.all_bytes) as u16,
+            quantiles: std::array::from_fn(|part| quantile(&by_bytes, part + 1, QUANTILES)),
+            row_quantiles: format::is_finalized()
+                .then(|| ROWS_LEFT.map(|left| quantile(&by_rows, 1000 - left, 1000))),
+        })
     }
 }
 
 impl Deadlines {
+    fn rows_before(&self, millis: u64) -> f64 {
+        let Some(quantiles) = &self.row_quantiles else {
+            return self.rows as f64 * self.share_before(millis);
+        };
+        let left = ROWS_LEFT[..quantiles.partition_point(|deadline| *deadline < millis)].last();
+        self.rows as f64 * left.map_or(0.0, |left| (1000 - left) as f64 / 1000.0)
+    }
+
+    /// Of the bytes.
     fn share_before(&self, millis: u64) -> f64 {
         self.quantiles.partition_point(|deadline| *deadline < millis) as f64 / QUANTILES as f64
     }
@@ -89,7 +137,7 @@ impl Tree {
     }
 
     fn keys_with_deadlines_before(&self, millis: u64) -> u64 {
-        let in_runs = self.runs.iter().map(|run| run.sum(|_, it| it.rows as f64 * it.share_before(millis)));
+        let in_runs = self.runs.iter().map(|run| run.sum(|_, it| it.rows_before(millis)));
         let in_memory = self.memtables.iter().map(|memtable| memtable.deadlines.count_before(millis));
         if self.clock.is_some() { in_runs.chain(in_memory).fold(0, u64::saturating_add) } else { 0 }
     }
@@ -115,7 +163,9 @@ impl Tree {
 
     /// When the estimates change next.
     pub fn next_deadline(&self) -> Option<u64> {
-        let in_tables = self.tables().filter_map(|table| table.meta.deadlines).flat_map(|it| it.quantiles);
+        let in_tables = self.tables().filter_map(|table| table.meta.deadlines.as_ref());
+        let in_tables =
+            in_tables.flat_map(|it| it.quantiles.iter().chain(it.row_quantiles.iter().flatten())).copied();
         let in_memory = self.memtables.iter().filter_map(|it| it.deadlines.next_from(self.millis()));
         in_tables.filter(|deadline| *deadline >= self.millis()).chain(in_memory).min()
     }
@@ -123,12 +173,19 @@ impl Tree {
 
 /// A run's tables are stored with their deadlines. Spill files and older manifests have none.
 pub fn serialize<S: Serializer>(tables: &[TableMeta], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(tables.iter().map(|meta| (meta, &meta.deadlines)))
+    let stored =
+        |it: Deadlines| it.row_quantiles.map_or(Stored::ByBytes(it), |rows| Stored::ByBytesAndRows(it, rows));
+    serializer.collect_seq(tables.iter().map(|meta| (meta, meta.deadlines.map_or(Stored::None, stored))))
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TableMeta>, D::Error> {
-    let tables = Vec::<(TableMeta, Option<Deadlines>)>::deserialize(deserializer)?;
-    Ok(tables.into_iter().map(|(meta, deadlines)| TableMeta { deadlines, ..meta }).collect())
+    let tables = Vec::<(TableMeta, Stored)>::deserialize(deserializer)?;
+    let deadlines = |stored| match stored {
+        Stored::None => None,
+        Stored::ByBytes(deadlines) => Some(deadlines),
+        Stored::ByBytesAndRows(deadlines, rows) => Some(Deadlines { row_quantiles: Some(rows), ..deadlines }),
+    };
+    Ok(tables.into_iter().map(|(meta, stored)| TableMeta { deadlines: deadlines(stored), ..meta }).collect())
 }
 
 #[cfg(test)]
@@ -148,5 +205,19 @@ mod tests {
         let deadlines = sampler.finish().unwrap();
         assert_eq!((deadlines.rows, u32::from(deadlines.share) * 100 / 65_535), (5001, 75));
         assert_eq!([7, 8, 9001].map(|millis| deadlines.share_before(millis)), [0.0, 0.625, 1.0]);
+    }
+
+    #[test]
+    fn the_count_of_rows_that_are_left_does_not_go_by_their_sizes() {
+        for ([small, large], left) in [([10u64, 9000], 700.0..1500.0), ([9000, 10], 45_000.0..51_001.0)] {
+            let mut sampler = Sampler::default();
+            for rank in 0..51_000u64 {
+                let (bytes, deadline) = if rank % 51 == 0 { (100_000, large) } else { (1, small) };
+                let value = Value::new(vec![0; bytes].into(), deadline.try_into().ok());
+                sampler.add(&Row { rank, key: Default::default(), value: Some(value) });
+            }
+            let counted = 51_000.0 - sampler.finish().unwrap().rows_before(11);
+            assert!(left.contains(&counted), "{counted}");
+        }
     }
 }
