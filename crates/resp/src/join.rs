@@ -20,6 +20,8 @@ pub struct Join {
     replies: Vec<Bytes>,
     missing: usize,
     bytes: usize,
+    /// The part of those that a shard would count towards the limit on a reply.
+    value_bytes: usize,
 }
 
 enum Kind {
@@ -52,7 +54,13 @@ impl Request {
             }
             work => unreachable!("{work:?} needs no join"),
         };
-        let join = Join { kind, replies: vec![Bytes::new(); parts.len()], missing: parts.len(), bytes: 0 };
+        let join = Join {
+            kind,
+            replies: vec![Bytes::new(); parts.len()],
+            missing: parts.len(),
+            bytes: 0,
+            value_bytes: 0,
+        };
         (parts, join)
     }
 
@@ -80,7 +88,8 @@ impl Join {
 
     /// Takes the reply to one part. The last to come gets the command's.
     pub fn add(&mut self, part: usize, reply: Bytes) -> Option<Bytes> {
-        let fits = self.bytes + reply.len() <= MAX_REPLY_BYTES;
+        self.value_bytes += value_bytes(&reply);
+        let fits = self.value_bytes <= MAX_REPLY_BYTES;
         self.bytes += if fits { reply.len() } else { 0 };
         self.replies[part] = if fits { reply } else { encoded(Reply::error(REPLY_TOO_LARGE)) };
         self.missing -= 1;
@@ -104,11 +113,7 @@ impl Join {
             Kind::Values(parts) => {
                 let mut joined = BytesMut::from(format!("*{}\r\n", parts.len()).as_bytes());
                 joined.reserve(self.bytes);
-                for &part in parts {
-                    let line = take_line(&mut replies[part]);
-                    let rest = usize::try_from(number(&line)).map_or(0, |length| length + 2);
-                    joined.extend([line, replies[part].split_to(rest)]);
-                }
+                parts.iter().for_each(|&part| joined.extend(take_value(&mut replies[part])));
                 joined.freeze()
             }
         }
@@ -118,6 +123,20 @@ impl Join {
 /// For a reply that is the same in both versions of the protocol.
 fn encoded(reply: Reply) -> Bytes {
     reply.to_bytes(Protocol::Resp2)
+}
+
+/// Of an array of values. Any other reply has none.
+fn value_bytes(reply: &Bytes) -> usize {
+    let mut rest = reply.clone();
+    let count = if reply.starts_with(b"*") { number(&take_line(&mut rest)) } else { 0 };
+    (0..count).map(|_| take_value(&mut rest)[1].len().saturating_sub(2)).sum()
+}
+
+/// Its header and its body, each with its line's end. A null has no body.
+fn take_value(reply: &mut Bytes) -> [Bytes; 2] {
+    let line = take_line(reply);
+    let rest = usize::try_from(number(&line)).map_or(0, |length| length + 2);
+    [line, reply.split_to(rest)]
 }
 
 fn take_line(reply: &mut Bytes) -> Bytes {

@@ -146,3 +146,14 @@ fn outcomes_carry_the_codes_that_clients_act_on() {
         assert!(readable(&reply).starts_with(start), "{reply:?}");
     }
 }
+
+#[test]
+fn only_values_count_towards_the_limit_on_a_reply_across_slots() {
+    let mut connection = Connection::default();
+    assert_eq!(connection.say("AUTH proxy secret;SET one 1"), "+OK +OK");
+    for key in "abcdefgh".bytes() {
+        assert_eq!(connection.call(&[b"SET", &[key], &vec![key; 8 << 20]]), "+OK");
+    }
+    assert!(connection.feed(b"MGET a b c d e f g h none\r\n").starts_with(b"*9\r\n$8388608\r\naaa"));
+    assert!(connection.say("MGET a b c d e f g h one").starts_with("-ERR reply is too large"));
+}
