@@ -39,7 +39,7 @@ pub(super) fn snapshot(member: &Member) -> Result<String> {
     let (launch, copy) = (member.pod.launch(), snapshot_of(member));
     let mut running = process::find(|_, path| path == launch)?;
     running.retain(|found| !found.process.is_frozen());
-    running.iter().try_for_each(|found| found.process.signal(Signal::STOP))?;
+    process::freeze(&running)?;
     // Lets its threads finish the system calls that they are in.
     std::thread::sleep(Duration::from_millis(50));
     let copied = files::remove_dir(&copy).and_then(|()| copy_state(&member.launch.volume, &copy));

@@ -97,7 +97,8 @@ pub fn inject(installation: &Installation, fault: &Fault) -> Result<String> {
     match fault {
         Fault::Kill(targets) => Ok(format!("killed {}", processes(kill(&select(targets)?)?))),
         Fault::Freeze(targets) => {
-            Ok(format!("froze {}", processes(signal(&select(targets)?, Signal::STOP)?)))
+            let found = select(targets)?.processes()?;
+            process::freeze(&found).map(|()| format!("froze {}", processes(found.len())))
         }
         Fault::Thaw(targets) => Ok(format!("thawed {}", processes(signal(&select(targets)?, Signal::CONT)?))),
         Fault::Down(targets) => hold_down(&select(targets)?),

@@ -12,7 +12,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ebb_files::Readers;
@@ -155,8 +155,13 @@ impl Process {
     }
 
     pub fn is_frozen(&self) -> bool {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
-        stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with('T'))
+        state_of(format!("/proc/{}", self.pid).as_ref()) == Some('T')
+    }
+
+    /// A thread that waits for a disk doesn't count, since it stops as soon as its call returns.
+    fn has_an_awake_thread(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        threads.flatten().any(|thread| matches!(state_of(&thread.path()), Some('R' | 'S')))
     }
 
     /// Whether a later mount hides the folder that it was started in, which its log shows.
@@ -272,6 +277,24 @@ pub fn kill_all(look: impl Fn() -> Result<Vec<Found>>) -> Result<usize> {
         }
     }
     Ok(killed)
+}
+
+/// Returns once every thread has stopped. The signal reaches one of them, and the others run on until it has had its turn.
+pub fn freeze(found: &[Found]) -> Result<()> {
+    found.iter().try_for_each(|found| found.process.signal(Signal::STOP))?;
+    let began = Instant::now();
+    for Found { role, process, .. } in found {
+        while process.has_an_awake_thread() {
+            ensure!(began.elapsed() < DYING, "the {} with pid {} won't stop", role.name(), process.pid);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+    Ok(())
+}
+
+/// The kernel's letter for a process or a thread, given its folder in `/proc`.
+fn state_of(folder: &Path) -> Option<char> {
+    fs::read_to_string(folder.join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
 }
 
 pub fn await_ends(killed: &[Found]) -> Result<()> {
