@@ -27,7 +27,7 @@ const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
 const LONGEST_NOTICE: Duration = Duration::from_secs(2);
 const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
 /// With the withdrawal, this is well within the five seconds that a seal may take.
-const GIVE_UP_AFTER: Duration = Duration::from_millis(3700);
+pub const GIVE_UP_AFTER: Duration = Duration::from_millis(3700);
 /// A scan that lasts longer keeps its connections for good.
 const LONGEST_SPREAD: Duration = Duration::from_secs(15);
 

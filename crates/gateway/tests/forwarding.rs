@@ -561,3 +561,17 @@ fn no_write_runs_behind_one_of_its_pipeline_that_was_given_up_unless_it_is_in_do
     gateway.answer(Verdict::Done(OK));
     assert_eq!(gateway.replies(), [Reply::Done(OK)]);
 }
+
+#[test]
+fn the_answer_to_one_part_of_a_command_does_not_renew_the_wait_for_the_others() {
+    let mut gateway = Gateway::new();
+    let part =
+        |slot| Submission { is_a_later_part: slot > 7, ..Submission::new(0, Op::Set(slot, 1), Time::ZERO) };
+    gateway.core.submit(1, &mut vec![part(7), part(8)]);
+    gateway.flush();
+    gateway.outside.sent.truncate(1);
+    gateway.wait(Duration::from_millis(400), |_| {});
+    gateway.answer(Verdict::Done(OK));
+    gateway.wait(PATIENCE - gateway.now, |_| {});
+    assert_eq!(gateway.replies(), [Reply::Done(OK), Reply::Uncertain]);
+}

@@ -5,6 +5,7 @@
 
 mod channel;
 pub(crate) mod folder;
+pub(crate) mod maintenance;
 mod succession;
 
 use std::cell::LazyCell;
@@ -18,6 +19,7 @@ use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
 use ebb_protocol::traffic::Inquiry;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -41,6 +43,8 @@ const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// Changes that come closer together than this are handled as one.
 const BATCH: Duration = Duration::from_millis(5);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// After `SIGTERM`.
+pub const STOPS_WITHIN: Duration = Duration::from_secs(6);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 /// The running endpoint or host's gateway, or a new one. `None` while someone else is starting it.
@@ -109,7 +113,11 @@ pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
     let (mut follower, news) = Follower::new(Unit::new(process::Role::Endpoint, home.root())?);
     let client = Client::for_home(&home)?;
     let mut front = Front::start(None, home.clone(), endpoint_folder(&home), ports, news, &client).await?;
-    front.serve(&client, &mut follower).await;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        () = front.serve(&client, &mut follower) => {}
+        _ = terminate.recv() => front.stop().await,
+    }
     Ok(())
 }
 
@@ -123,9 +131,14 @@ pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
     let (mut follower, news) = Follower::new(Unit::new(process::Role::Gateway, settings_file)?);
     let mut front =
         Front::start(Some(&settings), home, folder_beside(settings_file), ports, news, &client).await?;
+    let mut terminate = signal(SignalKind::terminate())?;
     while settings.ip == front.ports.ip {
         (settings, client) = tokio::select! {
             () = front.serve(&client, &mut follower) => break,
+            _ = terminate.recv() => {
+                front.stop().await;
+                break;
+            }
             changed = next_settings(settings_file, &settings) => changed,
         };
         info!("the agent's settings have changed");
@@ -224,12 +237,27 @@ impl Front {
         Ok(front)
     }
 
+    /// Answers the requests that have started, so that no client sends one again.
+    async fn stop(&self) {
+        self.services.values().for_each(Service::stop);
+        let empty = async {
+            for service in self.services.values() {
+                while !service.is_empty().await {
+                    sleep(BATCH).await;
+                }
+            }
+            sleep(ebb_gateway::connection::TO_READ_REPLIES).await;
+        };
+        let _ = tokio::time::timeout(STOPS_WITHIN, empty).await;
+    }
+
     async fn follow(&mut self, client: &Client) -> ! {
         let name = self.host.clone().map_or(GatewayName::Endpoint(self.ports.ip), GatewayName::Host);
         let meters = self.meters.subscribe();
         let (sealer, host, ip) = (self.sealer.clone(), self.host.clone().unwrap_or_default(), self.ports.ip);
         tokio::select! {
-            never = sealer.keep_reporting(client, (&host, ip), meters.clone()), if self.host.is_some() => never,
+            never = sealer.keep_reporting(client, (self.home.clone(), &host, ip), meters.clone()), if self.host.is_some() => never,
+            never = maintenance::follow_hosts(self.home.clone(), client, meters.clone()), if self.host.is_none() => never,
             never = self.follow_objects(client) => never,
             never = keep_reporting(client, name, meters) => never,
         }

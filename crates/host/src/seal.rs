@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ebb_api::{Client, GatewayStatus, HostGateway, Request, Seal, Uid};
+use ebb_api::{Client, GatewayStatus, Home, HostGateway, Request, Seal, Uid};
 use ebb_gateway::server::{Meter, Service};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use crate::files;
+use crate::gateway::maintenance::awaits_endpoint;
 use crate::runtime::off_thread;
 
 const FORMAT: u32 = 1;
@@ -48,6 +49,18 @@ fn boot_file(folder: &Path) -> PathBuf {
     folder.join("boot.json")
 }
 
+fn seal_file(folder: &Path) -> PathBuf {
+    folder.join("seal.json")
+}
+
+pub(crate) fn saved_in(folder: &Path) -> Option<Seal> {
+    match files::read_json(&seal_file(folder)) {
+        Ok(SealFile { format: FORMAT, seal }) => seal,
+        // The orchestrator lifts a seal that has no reason.
+        _ => seal_file(folder).exists().then(|| Seal { id: Uid(rand::random()), ..Seal::default() }),
+    }
+}
+
 /// For an agent that starts, and finds no gateway running.
 pub(crate) fn note_host_restart(folder: &Path) {
     let _ = std::fs::remove_file(boot_file(folder));
@@ -58,14 +71,9 @@ impl Sealer {
     pub fn start(folder: &Path) -> Self {
         let boot = files::read_json(&boot_file(folder)).unwrap_or_else(|_| Uid(rand::random()));
         let _ = files::write_json(&boot_file(folder), &boot);
-        let file = folder.join("seal.json");
-        let seal = match files::read_json(&file) {
-            Ok(SealFile { format: FORMAT, seal }) => seal,
-            // The orchestrator lifts a seal that has no reason.
-            _ => file.exists().then(|| Seal { id: Uid(rand::random()), ..Seal::default() }),
-        };
+        let seal = saved_in(folder);
         let known = watch::Sender::new(Known { seal, saved: seal, stored: None });
-        tokio::spawn(keep_saved(file, known.clone()));
+        tokio::spawn(keep_saved(seal_file(folder), known.clone()));
         Self { boot, known }
     }
 
@@ -85,7 +93,7 @@ impl Sealer {
                 return false;
             }
             known.seal = stored.next_seal(known.seal);
-            services.values().for_each(|service| service.set_sealing(known.seal.is_some()));
+            services.values().for_each(|service| service.meter().set_sealing(known.seal.is_some()));
             // One from before this process began was about other clients.
             if let Some(spread) = &stored.spread
                 && before.is_some_and(|before| before.spread != stored.spread)
@@ -103,10 +111,12 @@ impl Sealer {
     pub async fn keep_reporting(
         &self,
         client: &Client,
-        (host, ip): (&str, IpAddr),
+        (home, host, ip): (Home, &str, IpAddr),
         mut meters: watch::Receiver<BTreeMap<String, Meter>>,
     ) -> ! {
         let (mut changes, mut reported_at) = (self.known.subscribe(), Instant::now());
+        // The seal that the endpoint was last seen to have followed.
+        let mut vouched = None;
         loop {
             let (served, mut clients) = (meters.borrow_and_update().clone(), BTreeMap::new());
             for (name, meter) in &served {
@@ -115,6 +125,9 @@ impl Sealer {
             let Known { seal, saved, stored } = changes.borrow_and_update().clone();
             // A service that was opened meanwhile counts too.
             let has_handed_over = seal.is_some() && meters.borrow().values().all(Meter::is_sealed);
+            let has_handed_over =
+                has_handed_over && (vouched == seal || !awaits_endpoint(home.clone()).await);
+            vouched = seal.filter(|_| has_handed_over && seal == saved);
             let status =
                 GatewayStatus { boot: self.boot, seal, has_handed_over, is_saved: seal == saved, clients };
             let is_due = |stored: HostGateway| {

@@ -18,6 +18,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitCode, Stdio};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use ebb_api::Home;
@@ -25,7 +26,7 @@ use ebb_host::host_dir::{HostDir, children};
 use ebb_host::memory::Memory;
 use ebb_host::process::{self, Found, Role};
 use ebb_host::{files, limits};
-use rustix::process::geteuid;
+use rustix::process::{Signal, geteuid};
 
 pub use self::connect::ConnectOptions;
 pub use self::join::JoinOptions;
@@ -108,12 +109,25 @@ impl Installation {
         files::lock(&self.home.root().join("lock"))
     }
 
-    /// Kills every process of this home, and returns how many there were. A member is always ready to be
-    /// killed, so there is no gentler way.
+    /// Lets the gateways answer what they have started, while the members still run and nothing can start others.
+    fn stop_gateways(&self) -> Result<usize> {
+        let is_gateway = |found: &Found| matches!(found.role, Role::Endpoint | Role::Gateway);
+        let is_unneeded = |found: &Found| !is_gateway(found) && found.role != Role::Member;
+        let killed = process::kill_all(|| Ok(self.processes()?.into_iter().filter(is_unneeded).collect()))?;
+        let mut gateways = self.processes()?;
+        gateways.retain(|found| is_gateway(found) && !found.process.is_frozen());
+        gateways.iter().try_for_each(|found| found.process.signal(Signal::TERM))?;
+        let deadline = Instant::now() + ebb_host::gateway::STOPS_WITHIN;
+        gateways
+            .retain(|found| found.process.ends_within(deadline.saturating_duration_since(Instant::now())));
+        Ok(killed + gateways.len())
+    }
+
+    /// Ends every process of this home, and returns how many there were. A member is always ready to be killed.
     pub fn down(&self) -> Result<usize> {
         // A home that is gone or full must still be stopped.
         let _turn = self.take_turn();
-        let killed = process::kill_all(|| self.processes())?;
+        let killed = self.stop_gateways()? + process::kill_all(|| self.processes())?;
         let _ = std::fs::remove_file(self.home.orchestrator_pid());
         if killed > 0 {
             self.renew_stamp(false);

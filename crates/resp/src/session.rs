@@ -66,6 +66,8 @@ pub struct Session {
     role_change: Option<Role>,
     #[serde(skip)]
     last_command: Option<&'static str>,
+    #[serde(skip)]
+    refusal: Option<&'static str>,
 }
 
 impl Session {
@@ -180,6 +182,7 @@ impl Session {
         }
         let parsed = self.parser.next(input, self.sender()).transpose()?;
         let step = match parsed {
+            Ok(_) if let Some(error) = self.refusal => Err(Reply::error(error)),
             Ok(Parsed::Request(words)) => self.dispatch(words, server),
             Ok(Parsed::TooLarge(reason)) => Err(Reply::error(reason)),
             Err(ProtocolError(cause)) => Ok(self.close(Reply::error(format!("ERR Protocol error: {cause}")))),
@@ -189,6 +192,11 @@ impl Session {
             self.abort_transaction(EXEC_ABORT);
             self.reply(refusal)
         }))
+    }
+
+    /// Every further request gets this error, and has no effect.
+    pub fn refuse_all(&mut self, error: &'static str) {
+        (self.refusal, self.transaction) = (Some(error), None);
     }
 
     fn sender(&self) -> Sender {

@@ -110,11 +110,11 @@ impl Library {
             return if ignores_redirects { PATIENT } else { Self { patience, is_redirected, ..PATIENT } };
         };
         let heeds_notices = greeting.is_awaited() && session.speaks_resp3();
-        // redis-py's asyncio client with its name turned off. ioredis may seem to await its greeting too.
-        if name.is_empty() && greeting.is_awaited() && !session.logs_in_in_lower_case() {
+        let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
+        // redis-py's asyncio client with its name changed or turned off. ioredis may seem to await its greeting too.
+        if known.is_none() && greeting.is_awaited() && !session.logs_in_in_lower_case() {
             return Self { heeds_notices, ..POOLED };
         }
-        let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
         let library = known.map_or(UNKNOWN, |(_, library)| *library);
         let is_blocking_redis_py = library.sends_in_parts && greeting.is_pipelined();
         Self {

@@ -8,6 +8,7 @@
 
 mod arrival;
 mod departure;
+mod dismissal;
 mod gate;
 mod gathering;
 mod greeting;
@@ -37,6 +38,7 @@ use ebb_resp::Session;
 use self::arrival::Arrival;
 use self::departure::Departure;
 pub use self::departure::TO_READ_REPLIES;
+pub use self::dismissal::Dismissal;
 use self::gate::Deferred;
 use self::gathering::Gathering;
 use self::greeting::Greeting;
@@ -83,7 +85,7 @@ pub struct Connection<S> {
     pub is_writable: bool,
     /// The end of the stream has arrived, so a short read doesn't mean that there is nothing left.
     has_hung_up: bool,
-    /// The connection was reset, or its stream ended after a wait.
+    /// The connection was reset, its stream ended after a wait, or it has ignored its dismissal.
     has_left: bool,
     hold: Hold,
     gathering: Option<Box<Gathering>>,
@@ -101,6 +103,10 @@ pub struct Connection<S> {
     session: Session,
     /// It was known to have sent more than the last burst.
     is_in_a_pipeline: bool,
+    /// The network may have cut its last burst from a longer pipeline.
+    may_be_cut: bool,
+    /// It has just come from the gateway's predecessor, and nobody read it on its way.
+    was_in_transit: bool,
     has_sent_a_write: bool,
     input: Input,
     /// `input` holds no whole request.
@@ -131,6 +137,8 @@ pub struct Connection<S> {
     stopover: Stopover,
     watching: Watching,
     departure: Option<Box<Departure>>,
+    /// And since when.
+    dismissal: Option<(Dismissal, Time)>,
 }
 
 impl<S> Connection<S> {
@@ -155,6 +163,8 @@ impl<S> Connection<S> {
             has_left: false,
             hold: Hold::default(),
             is_in_a_pipeline: false,
+            may_be_cut: false,
+            was_in_transit: false,
             has_sent_a_write: false,
             library: Library::NAMELESS,
             session: Session::new(number),
@@ -177,6 +187,7 @@ impl<S> Connection<S> {
             stopover: Stopover::default(),
             watching: Watching::default(),
             departure: None,
+            dismissal: None,
         }
     }
 
@@ -220,9 +231,10 @@ impl<S> Connection<S> {
         self.has_left || self.has_hung_up && (self.library.times_out || was_held)
     }
 
-    /// Whether closing it could make its library send a write again. redis-py resends even those that were answered.
+    /// Whether closing it could make its library send a write again. redis-py resends even those that were answered,
+    /// and a library that gives no name may do the same.
     pub fn may_resend_a_write(&self) -> bool {
-        self.has_sent_a_write && self.session.library().is_some()
+        self.has_sent_a_write
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -310,10 +322,11 @@ impl<S> Connection<S> {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.is_ending
-            && self.needs_bytes
-            && self.deferred.is_none()
-            && self.replies.awaits_none()
-            && self.replies.output.is_empty()
+        self.has_left
+            || self.is_ending
+                && self.needs_bytes
+                && self.deferred.is_none()
+                && self.replies.awaits_none()
+                && self.replies.output.is_empty()
     }
 }

@@ -4,6 +4,7 @@ use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Step};
 
+use super::departure::WHOLE_SEND_BYTES;
 use super::gate::{CUT_OFF, OLD_MAP};
 use super::hold::Hold;
 use super::input::Input;
@@ -55,6 +56,7 @@ impl<S: Socket> Connection<S> {
             };
             match step {
                 None => self.drop_refused_part(backend),
+                Some(_) if self.dismissal.is_some() => self.push_refusal(backend),
                 Some(Step::Reply(reply)) if !self.is_refusing() || is_small(&reply) => {
                     self.replies.push(reply);
                 }
@@ -75,7 +77,10 @@ impl<S: Socket> Connection<S> {
                     Gate::Open if request.needs_a_join() => {
                         let (parts, join) = request.split();
                         self.replies.join(parts.len(), join);
-                        burst.extend(parts.into_iter().map(|part| self.submission(part, since, now)));
+                        burst.extend(parts.into_iter().enumerate().map(|(place, part)| Submission {
+                            is_a_later_part: place > 0,
+                            ..self.submission(part, since, now)
+                        }));
                     }
                     Gate::Open => burst.push(self.submission(request, since, now)),
                     Gate::Wait => self.defer(request, came, now),
@@ -94,14 +99,17 @@ impl<S: Socket> Connection<S> {
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
         self.is_in_a_pipeline = more_follows;
         self.sends.classify(burst, self.taken - taken_before, more_follows.then_some(self.input.len()));
-        if !(more_follows || self.is_refusing() && self.library.is_pooled) {
-            self.hold = Hold::default();
+        if !(more_follows || self.withholds_a_refusal()) {
+            (self.hold, self.was_in_transit) = (Hold::default(), false);
+        }
+        let is_lone = was_at_rest && steps == 1 && !more_follows;
+        if steps > 0 {
+            self.may_be_cut = !(is_lone || was_at_rest && self.last_read_bytes <= WHOLE_SEND_BYTES);
         }
         if burst.is_empty() && self.replies.awaits_none() {
             return;
         }
         // A stock client follows the redirect of a lone command. That of a pipeline or a transaction it may not.
-        let is_lone = was_at_rest && steps == 1 && !more_follows;
         if self.library.is_redirected {
             for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
                 *is_elsewhere = is_lone && backend.is_elsewhere(operation.slot());
@@ -141,7 +149,7 @@ impl<S: Socket> Connection<S> {
 
     /// When the timeout began to run for the requests that start now.
     fn waits_since(&self, now: Time) -> Time {
-        match self.hold.since.filter(|_| self.library.times_out) {
+        match self.hold.since.filter(|_| self.library.times_out || self.was_in_transit) {
             held if !self.library.patience.is_renewed => held.unwrap_or(self.last_read),
             held => held.map_or(now, |since| since.max(self.last_written)),
         }
@@ -155,6 +163,11 @@ impl<S: Socket> Connection<S> {
 
     fn push_refusal(&mut self, backend: &mut impl Backend) {
         backend.metrics().cluster_down += 1;
-        self.replies.push_refusal(self.hold.refusal.unwrap_or(NO_ROOM), self.library.is_pooled);
+        self.replies.push_refusal(self.hold.refusal.unwrap_or(NO_ROOM), self.withholds_a_refusal());
+    }
+
+    /// So that the client falls silent where its pipeline ends.
+    fn withholds_a_refusal(&self) -> bool {
+        self.is_refusing() && (self.library.is_pooled || self.dismissal.is_some())
     }
 }

@@ -12,11 +12,11 @@ use ebb_protocol::Time;
 use ebb_resp::{Request, Session};
 use serde::{Deserialize, Serialize};
 
-use super::Connection;
 use super::gate::Deferred;
 use super::greeting::Greeting;
 use super::library::Library;
 use super::replies::NO_ROOM;
+use super::{Connection, PAUSE};
 use crate::moves::Introduction;
 
 /// It is sent as JSON, so that either gateway may have a field that the other lacks.
@@ -77,10 +77,26 @@ impl<S> Connection<S> {
         let must_stay = self.deferred.as_ref().is_some_and(|it| !it.request.is_self_contained())
             || self.is_refusing() && !(is_overdue && self.replies.awaits_none())
             || self.is_ending
+            || self.dismissal.is_some()
             || self.has_hung_up
             || self.lent_bytes.is_some();
         self.is_moving = !must_stay && (is_overdue || !had_better_stay);
         self.is_moving && self.replies.awaits_none()
+    }
+
+    /// Lets its requests start again, until it is its turn to move.
+    pub fn stay(&mut self) {
+        self.is_moving = false;
+    }
+
+    /// Due after [`Self::restore`], with how long ago its socket last received and sent anything. Its client's timeout has
+    /// run on meanwhile.
+    pub fn note_transit(&mut self, received_ago: Duration, sent_ago: Duration, now: Time) {
+        (self.was_in_transit, self.last_written) = (true, now.saturating_sub(sent_ago));
+        let waited = received_ago.min(sent_ago);
+        if waited > PAUSE && !self.input.is_empty() {
+            self.hold.note(now.saturating_sub(waited));
+        }
     }
 
     /// What its caller hasn't sent of the output that it was lent.

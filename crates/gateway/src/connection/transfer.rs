@@ -18,7 +18,11 @@ impl<S: Socket> Connection<S> {
     pub fn read(&mut self, scratch: &mut [u8], may_be_old: bool, now: Time) -> io::Result<()> {
         // The rest of a patient client's pipeline is left unread on purpose.
         let matters = self.library.times_out || !self.is_in_a_pipeline;
-        let age = if may_be_old && matters { self.socket.silence()? } else { Duration::ZERO };
+        let age = if (may_be_old || self.was_in_transit) && matters {
+            self.socket.silence()?
+        } else {
+            Duration::ZERO
+        };
         match self.socket.read(scratch) {
             Ok(0) => {
                 self.watching.is_let_go |= !self.has_hung_up;

@@ -22,6 +22,7 @@ impl<S: Socket> Connection<S> {
             self.greeting.review(&mut self.replies, now),
             self.review_gathering(now),
             self.review_hold(has_budget, now),
+            self.review_dismissal(now),
             self.review_refusal(now),
             self.review_notice(now),
             self.review_deferred(now),

@@ -120,6 +120,8 @@ pub struct Submission<O> {
     pub is_elsewhere: bool,
     /// The client would follow a `MOVED`.
     pub is_redirectable: bool,
+    /// The client gets one reply for this and the request before it.
+    pub is_a_later_part: bool,
 }
 
 impl<O> Submission<O> {
@@ -133,6 +135,7 @@ impl<O> Submission<O> {
             since,
             is_elsewhere: false,
             is_redirectable: false,
+            is_a_later_part: false,
         }
     }
 }
@@ -208,6 +211,7 @@ struct Work<O> {
     client: ClientId,
     tag: Tag,
     operation: O,
+    is_a_later_part: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -271,6 +275,10 @@ impl<O: Operation> Request<O> {
             Stage::Read { .. } => !self.is_under_way,
             Stage::Numbered(_) => self.copies == self.void_copies,
         }
+    }
+
+    fn is_a_later_part(&self) -> bool {
+        self.work.as_ref().is_some_and(|work| work.is_a_later_part)
     }
 
     fn is_in_doubt(&self) -> bool {
@@ -402,11 +410,13 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let may_redirect = is_lone && !has_stray(burst[0].operation.slot());
         let Some(&Submission { sending, .. }) = burst.first() else { return };
         let first = self.last_request + 1;
-        for Submission { tag, operation, bytes, since, is_elsewhere, is_redirectable, .. } in burst.drain(..)
+        for Submission {
+            tag, operation, bytes, since, is_elsewhere, is_redirectable, is_a_later_part, ..
+        } in burst.drain(..)
         {
             let slot = operation.slot();
             if is_redirectable && client.redirects.sends_away(slot, may_redirect && is_elsewhere) {
-                let work = Work { client: client_id, tag, operation };
+                let work = Work { client: client_id, tag, operation, is_a_later_part };
                 self.replies.push(Finished {
                     request: Box::new(Request::new(Some(work), slot, since)),
                     reply: Reply::Moved { slot },
@@ -419,7 +429,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 .entry((client_id, slot))
                 .or_insert_with(|| self.spare_lanes.pop().unwrap_or_default())
                 .push(self.last_request, operation.may_write());
-            let work = Work { client: client_id, tag, operation };
+            let work = Work { client: client_id, tag, operation, is_a_later_part };
             let claim = Claim::new(bytes, sending == Sending::Bulk);
             self.requests.insert(
                 self.last_request,
@@ -683,7 +693,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
         for id in requests.front().map(|first| credit.unpark(*first, self.unread_limit)).unwrap_or_default() {
             let request = self.requests.get_mut(&id).expect("a parked read is open");
             let Stage::Parked { follows } = request.stage else { unreachable!("it was parked") };
-            (request.stage, *served_at) = (Stage::Read { follows }, self.now);
+            request.stage = Stage::Read { follows };
+            *served_at = if request.is_a_later_part() { *served_at } else { self.now };
             stream_of(&mut self.streams, request.slot, self.session).add_read(id);
             self.fresh.push(id);
         }
@@ -929,13 +940,16 @@ impl<O: Operation + Serialize> Forwarder<O> {
         }
         let Some(Work { client, .. }) = request.work else { return };
         if let Some(Client { requests, served_at, credit, .. }) = self.clients.get_mut(&client) {
+            let is_first = requests.front() == Some(&id);
+            while requests.pop_front_if(|id| !self.requests.contains_key(id)).is_some() {}
             if let Reply::Done(reply) = &reply {
-                let is_first = requests.front() == Some(&id);
                 credit.note_reply(reply.len(), is_first);
-                *served_at = if is_first { self.now } else { *served_at };
+                // The client gets nothing of a reply in parts until the last.
+                if is_first && !requests.front().is_some_and(|next| self.requests[next].is_a_later_part()) {
+                    *served_at = self.now;
+                }
             }
             credit.parked.remove(&id);
-            while requests.pop_front_if(|id| !self.requests.contains_key(id)).is_some() {}
             if requests.is_empty() {
                 requests.shrink_to(KEPT_REQUESTS);
             }

@@ -137,6 +137,8 @@ enum Event {
     },
     /// [`Contacts::outlook`] has changed.
     News,
+    /// The process is about to end.
+    Stop,
     /// Every connection is to obey the plan.
     Census(Plan, oneshot::Sender<Census>),
     Succession(succession::Step),
@@ -196,7 +198,7 @@ impl Gateway {
     }
 }
 
-/// Reads a service's figures.
+/// Reads a service's figures, and seals it.
 #[derive(Clone)]
 pub struct Meter(Arc<Contacts>);
 
@@ -212,6 +214,15 @@ impl Meter {
 
     pub fn users_version(&self) -> u64 {
         self.0.outlook.borrow().users.version
+    }
+
+    /// Begins to hand every client over, after which no request starts here. Or takes clients again.
+    pub fn set_sealing(&self, is_to_seal: bool) {
+        self.0.asked.send_if_modified(|asked| {
+            let is_news = std::mem::replace(&mut asked.is_to_seal, is_to_seal) != is_to_seal;
+            asked.seals += u64::from(is_news);
+            is_news
+        });
     }
 
     /// No request can start, and no write is under way.
@@ -234,13 +245,14 @@ impl Service {
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 
-    /// Begins to hand every client over, after which no request starts here. Or takes clients again.
-    pub fn set_sealing(&self, is_to_seal: bool) {
-        self.contacts.asked.send_if_modified(|asked| {
-            let is_news = std::mem::replace(&mut asked.is_to_seal, is_to_seal) != is_to_seal;
-            asked.seals += u64::from(is_news);
-            is_news
-        });
+    /// Closes the port, and each connection once it has the replies to what has started.
+    pub fn stop(&self) {
+        self.contacts.loops.all().for_each(|id| self.contacts.loops.tell(id, Event::Stop));
+    }
+
+    /// Asking wakes the event loops, which is how they notice that a connection is overdue to be passed on.
+    pub async fn is_empty(&self) -> bool {
+        self.contacts.loops.measure().await.is_none_or(|metrics| metrics.connections == 0)
     }
 
     /// Hands over the clients whose map would now name another gateway.

@@ -50,6 +50,7 @@ pub struct Service {
     /// For the connections that come before the next census.
     pub plan: Plan,
     pub users: Users,
+    pub is_stopping: bool,
     is_cut_off: bool,
     pub in_loop: LoopId,
     outlook: watch::Receiver<Outlook>,
@@ -82,6 +83,7 @@ impl Service {
             due: None,
             plan: if entrance.is_sealed { Plan::sealed(entrance.address) } else { Plan::default() },
             users,
+            is_stopping: false,
             is_cut_off: false,
             in_loop,
             outlook,
@@ -92,6 +94,11 @@ impl Service {
 
     pub fn accept(&self, place: usize) -> io::Result<(TcpStream, SocketAddr)> {
         self.listeners.get(place).map_or(Err(ErrorKind::WouldBlock.into()), TcpListener::accept)
+    }
+
+    pub fn close_listeners(&mut self, registry: &mio::Registry) {
+        // A socket that another process has too stays in the poll when it is closed.
+        self.listeners.drain(..).for_each(|mut listener| _ = registry.deregister(&mut listener));
     }
 
     /// The forwarder, for a call whose results are to be flushed.

@@ -5,7 +5,9 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use mio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::task::spawn_blocking;
 
 use super::loops::Placement;
 use super::{Event, Gateway, Meter, Service};
@@ -13,6 +15,9 @@ use crate::connection::Snapshot;
 
 /// More connections than a gateway can accept while its successor starts.
 const SPARE_NUMBERS: u64 = 1 << 24;
+/// A snapshot of more takes too long to encode or decode for other connections to wait.
+const SMALL_BYTES: usize = 16 << 10;
+const BYTES_ON_THE_WAY: usize = 8 << 20;
 
 /// A client's connection, between two gateways.
 pub struct Passed {
@@ -20,7 +25,37 @@ pub struct Passed {
     pub state: Vec<u8>,
 }
 
-pub(super) type Courier = Arc<dyn Fn(Passed) + Send + Sync>;
+/// Holds further large connections back, until it is dropped.
+pub struct Turn(Option<OwnedSemaphorePermit>);
+
+/// Nobody serves a connection on its way. So large ones go a few at a time, are served until then, and hold up no others.
+#[derive(Clone)]
+pub(super) struct Courier {
+    deliver: Arc<dyn Fn(Passed, Turn) + Send + Sync>,
+    room: Arc<Semaphore>,
+    runtime: Handle,
+}
+
+impl Courier {
+    /// For a connection whose unfinished request or transaction has this size.
+    pub fn turn(&self, bytes: usize) -> Option<Turn> {
+        if bytes <= SMALL_BYTES {
+            return Some(Turn(None));
+        }
+        let charge = bytes.clamp(BYTES_ON_THE_WAY / 16, BYTES_ON_THE_WAY) as u32;
+        self.room.clone().try_acquire_many_owned(charge).ok().map(|permit| Turn(Some(permit)))
+    }
+
+    /// The connection counts until its `placement` is dropped.
+    pub fn carry(self, socket: OwnedFd, snapshot: Snapshot, placement: Placement, turn: Turn) {
+        let is_small = turn.0.is_none();
+        let carry = move || {
+            (self.deliver)(Passed { socket, state: snapshot.encode() }, turn);
+            drop(placement);
+        };
+        if is_small { carry() } else { drop(self.runtime.spawn_blocking(carry)) }
+    }
+}
 
 pub(super) enum Step {
     ShareListeners(oneshot::Sender<Option<Vec<OwnedFd>>>),
@@ -83,19 +118,19 @@ impl Service {
         loops.ask(loops.all().take(1), |asker| Event::Succession(Step::ShareListeners(asker))).await?.pop()?
     }
 
-    /// Accepts no more, and gives each connection to `courier` as soon as it can move.
-    pub fn pass_on(&self, courier: impl Fn(Passed) + Send + Sync + 'static) {
-        let (loops, courier) = (&self.contacts.loops, Arc::new(courier));
+    /// Accepts no more, and gives each connection to `deliver` as soon as it can move.
+    pub fn pass_on(&self, deliver: impl Fn(Passed, Turn) + Send + Sync + 'static) {
+        let (loops, room) = (&self.contacts.loops, Arc::new(Semaphore::new(BYTES_ON_THE_WAY)));
+        let courier = Courier { deliver: Arc::new(deliver), room, runtime: self.contacts.runtime.clone() };
         loops.all().for_each(|id| loops.tell(id, Event::Succession(Step::PassOn(courier.clone()))));
     }
 
-    /// Asking wakes the event loops, which is how they notice that a connection is overdue.
-    pub async fn has_passed_all(&self) -> bool {
-        self.contacts.loops.measure().await.is_none_or(|metrics| metrics.connections == 0)
-    }
-
-    pub fn inherit(&self, Passed { socket, state }: Passed) -> io::Result<()> {
-        let (mut snapshot, placement) = (Snapshot::decode(&state)?, self.contacts.place());
+    pub async fn inherit(&self, Passed { socket, state }: Passed) -> io::Result<()> {
+        let mut snapshot = match state.len() {
+            ..=SMALL_BYTES => Snapshot::decode(&state)?,
+            _ => spawn_blocking(move || Snapshot::decode(&state)).await??,
+        };
+        let placement = self.contacts.place();
         let session = snapshot.tls.take().map(|saved| ebb_tls::Session::restore(&saved)).transpose()?;
         let introductions = std::mem::take(&mut snapshot.introductions);
         self.contacts.post.moves(|moves, now| moves.predecessors.inherit(introductions, now));

@@ -1,8 +1,8 @@
 //! A client's socket, plain or under TLS, and what only the kernel knows of it.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use ebb_tls::MOST_RECORD_BYTES;
@@ -15,6 +15,9 @@ use crate::connection::Socket;
 
 /// A client that stops reading may leave this much sealed and unsent, which no budget counts.
 const MOST_SEALED_BYTES: usize = 2 * MOST_RECORD_BYTES;
+const LINGER: Duration = Duration::from_secs(30);
+/// The kernel's `TCP_ESTABLISHED`.
+const ESTABLISHED: u8 = 1;
 
 pub struct ClientSocket {
     pub inner: ebb_net::Socket,
@@ -52,6 +55,23 @@ impl ClientSocket {
             self.stage = Stage::Open;
         }
         first == [ebb_tls::FIRST_BYTE]
+    }
+
+    /// How long ago it last sent anything, and whether the client has ended its stream.
+    pub fn last_sent_and_hang_up(&self) -> io::Result<(Duration, bool)> {
+        let info = info(&self.inner)?;
+        Ok((Duration::from_millis(info.tcpi_last_data_sent.into()), info.tcpi_state != ESTABLISHED))
+    }
+
+    /// Ends its stream, and discards what the client still sends. At a closed socket that would cause a reset, which
+    /// destroys the replies that the client has yet to read.
+    pub fn linger(&self) -> io::Result<impl Future<Output = io::Result<u64>> + use<>> {
+        let socket = std::net::TcpStream::from(self.inner.as_fd().try_clone_to_owned()?);
+        socket.shutdown(Shutdown::Write)?;
+        Ok(async move {
+            let mut socket = tokio::net::TcpStream::from_std(socket)?;
+            tokio::time::timeout(LINGER, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await?
+        })
     }
 
     pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {

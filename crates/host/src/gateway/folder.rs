@@ -70,16 +70,14 @@ pub(super) fn port_owners(folder: &Path) -> PathBuf {
     folder.join("ports")
 }
 
-/// Those of a home's gateways and its endpoint.
-fn folders(home: &Home) -> impl Iterator<Item = PathBuf> + use<> {
-    let hosts = children(&home.hosts_dir()).map(|host| folder_beside(&HostDir(host).settings()));
-    hosts.chain([endpoint_folder(home)])
+pub(super) fn folders_of_hosts(home: &Home) -> impl Iterator<Item = PathBuf> + use<> {
+    children(&home.hosts_dir()).map(|host| folder_beside(&HostDir(host).settings()))
 }
 
 /// The ports that a home's gateways and endpoints have, whether or not they have started, with their owners.
 pub(crate) fn remembered_ports(home: &Home) -> Vec<(u16, PathBuf)> {
     let mut ports = Vec::new();
-    for folder in folders(home) {
+    for folder in folders_of_hosts(home).chain([endpoint_folder(home)]) {
         for (cluster, served) in remembered(&folder) {
             let owner = port_owners(&folder).join(&cluster);
             // A power cut may have taken it.

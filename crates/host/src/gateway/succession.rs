@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Client, Filter};
 use ebb_gateway::server::{Meter, Passed};
+use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -99,13 +100,14 @@ impl Front {
                 }
                 anyhow::Ok(())
             });
-            while let Some((socket, cluster, state)) = arrivals.recv().await {
-                if let Some(Err(error)) =
-                    self.services.get(&cluster).map(|it| it.inherit(Passed { socket, state }))
+            let inherit = async |(socket, cluster, state)| {
+                if let Some(service) = self.services.get(&cluster)
+                    && let Err(error) = service.inherit(Passed { socket, state }).await
                 {
                     warn!("cannot take over a connection: {error}");
                 }
-            }
+            };
+            stream::poll_fn(|context| arrivals.poll_recv(context)).for_each_concurrent(None, inherit).await;
             for service in self.services.values() {
                 // Its event loops answer once they have taken every connection in.
                 service.meter().read().await;
@@ -213,11 +215,11 @@ impl Front {
         let (sender, mut leaving) = mpsc::unbounded_channel();
         for (cluster, service) in &self.services {
             let (cluster, sender) = (cluster.clone(), sender.clone());
-            service.pass_on(move |passed| drop(sender.send(Some((cluster.clone(), passed)))));
+            service.pass_on(move |passed, turn| drop(sender.send(Some((cluster.clone(), passed, turn)))));
         }
         let send = off_thread(move || {
             let mut count = 0;
-            while let Some(Some((cluster, Passed { socket, state }))) = leaving.blocking_recv() {
+            while let Some(Some((cluster, Passed { socket, state }, _turn))) = leaving.blocking_recv() {
                 channel.send(&socket, &cluster, &state).context("ended as it took the clients over")?;
                 count += 1;
             }
@@ -226,7 +228,7 @@ impl Front {
         let began = Instant::now();
         let empty = async {
             for service in self.services.values() {
-                while !service.has_passed_all().await {
+                while !service.is_empty().await {
                     ensure!(
                         began.elapsed() < PASSED_WITHIN,
                         "didn't get every client within {PASSED_WITHIN:?}"

@@ -31,7 +31,9 @@ impl EventLoop {
             }
             self.sockets.review(key);
         }
-        service.feed(now).close_within(plan.time_for_requests());
+        if !service.is_stopping {
+            service.feed(now).close_within(plan.time_for_requests());
+        }
         service.plan = plan;
         self.close_clients(|client| client.service == id && client.connection.has_departed(now), None);
         census

@@ -61,6 +61,9 @@ impl EventLoop {
         peer: SocketAddr,
         placement: Placement,
     ) {
+        if self.services[&service].is_stopping {
+            return;
+        }
         let key = self.sockets.clients.vacant_key();
         let _ = socket.set_nodelay(true);
         let _ =
@@ -135,7 +138,11 @@ impl EventLoop {
         let Sockets { clients, budget, pacer, now, .. } = &mut self.sockets;
         let Some(client) = clients.get_mut(key).filter(|client| client.is_due) else { return };
         let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
-        if !service.map.is_ready() && *now < client.connection.opened + FIRST_MAP_WITHIN {
+        // One that a predecessor has logged in may have sent a write, and must be answered before it sends that again.
+        if !service.map.is_ready()
+            && *now < client.connection.opened + FIRST_MAP_WITHIN
+            && client.connection.is_a_stranger()
+        {
             return self.held.push(key);
         }
         client.is_due = false;
@@ -238,9 +245,17 @@ impl EventLoop {
                 service.contacts.post.moves(|moves, now| moves.watches.cut(watch, now));
             }
         }
-        if let Some(error) = farewell {
+        if let Some(error) = farewell.or_else(|| client.connection.dismissal()?.farewell) {
             client.connection.say_farewell(error);
             self.log(error, format_args!("closed a connection from {}", client.source));
+        }
+        if client.connection.may_resend_a_write()
+            && let Some(service) = self.services.get(&client.service)
+            && let Ok(place) = self.lingering.clone().try_acquire_owned()
+            && let Ok(linger) = client.connection.socket.linger()
+        {
+            client.connection.socket.deregister(self.poll.registry());
+            service.contacts.runtime.spawn(async move { (linger.await, place) });
         }
     }
 

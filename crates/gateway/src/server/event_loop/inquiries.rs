@@ -13,6 +13,7 @@ use ebb_protocol::{ShardId, Time};
 use ebb_resp::Request;
 
 use super::EventLoop;
+use super::dismissals::KILLED;
 use crate::forward::{ClientId, Reply};
 use crate::server::ServiceId;
 use crate::server::client::Client;
@@ -55,7 +56,7 @@ impl EventLoop {
                     client.service == id && numbers.contains(&client.connection.session().id())
                 };
                 findings.clients = list(&is_chosen);
-                self.close_clients(is_chosen, None);
+                self.dismiss_clients(is_chosen, KILLED);
             }
             Inquiry::Slowlog => findings.slowlog = recorder.slowest.list(now),
             Inquiry::ResetSlowlog => recorder.slowest = Slowest::default(),

@@ -4,6 +4,7 @@
 
 mod census;
 mod clients;
+mod dismissals;
 mod inquiries;
 mod links;
 mod memory;
@@ -13,7 +14,7 @@ mod succession;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use ebb_net::Stopwatch;
@@ -22,6 +23,7 @@ use ebb_resp::Request;
 use mio::{Interest, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use tokio::sync::Semaphore;
 use tracing::warn;
 
 use self::rounds::Rounds;
@@ -37,6 +39,7 @@ use crate::connection::PAUSE;
 use crate::forward::Submission;
 
 const LINK_READ_BYTES: usize = 256 << 10;
+const EVENTS: usize = 1024;
 const LOGIN_WITHIN: Duration = Duration::from_secs(60);
 const LINK_KEPT_IDLE: Duration = Duration::from_secs(60);
 const SWEEP: Duration = Duration::from_secs(5);
@@ -78,8 +81,12 @@ pub struct EventLoop {
     accepting: Vec<usize>,
     /// Clients that wait for their service's first map.
     held: Vec<usize>,
+    /// For the sockets of closed connections, which no other limit counts.
+    lingering: Arc<Semaphore>,
     rounds: Rounds,
     last_sweep: Time,
+    /// Not `now`, which moves on within a turn: what arrives during any part of one waits for the next.
+    polled_at: Time,
     /// Until then, what it reads may have arrived while it stood still.
     wary_until: Time,
     /// How many requests the client that is being served may start.
@@ -121,8 +128,10 @@ impl EventLoop {
             couriers: FxHashMap::default(),
             accepting: Vec::new(),
             held: Vec::new(),
+            lingering: Arc::new(Semaphore::new(limits.of_one_loop().connections.div_ceil(16))),
             rounds: Rounds::default(),
             last_sweep: Time::ZERO,
+            polled_at: Time::ZERO,
             wary_until: Time::ZERO,
             steps: steps_for_each(0),
             logged: FxHashMap::default(),
@@ -132,9 +141,7 @@ impl EventLoop {
     }
 
     pub fn run(mut self) {
-        let mut events = mio::Events::with_capacity(1024);
-        // Not `now`, which moves on within a turn: what arrives during any part of one waits for the next.
-        let mut last_turn = Time::ZERO;
+        let mut events = mio::Events::with_capacity(EVENTS);
         loop {
             let timeout = self.next_turn().map(|at| at.saturating_sub(self.sockets.now));
             let turn = self.sockets.pacer.turn(self.sockets.now);
@@ -143,14 +150,7 @@ impl EventLoop {
             {
                 std::thread::sleep((self.sockets.now + turn).saturating_sub(self.started.elapsed()));
             }
-            if let Err(error) = self.poll.poll(&mut events, timeout) {
-                assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
-            }
-            self.sockets.now = self.started.elapsed();
-            if self.sockets.now > std::mem::replace(&mut last_turn, self.sockets.now) + PAUSE {
-                self.wary_until = self.sockets.now + URGENT_SWEEP;
-            }
-            events.iter().for_each(|event| self.note_readiness(event));
+            self.take_events(&mut events, timeout);
             std::mem::take(&mut self.accepting).into_iter().for_each(|key| self.accept(key));
             self.sockets.ring_alarms();
             self.serve_clusters();
@@ -161,6 +161,32 @@ impl EventLoop {
             self.sort_due_sockets();
             self.pass_clients_on();
         }
+    }
+
+    /// Events from before a pause say nothing of the clients that have hung up since, so it then asks again.
+    fn take_events(&mut self, events: &mut mio::Events, mut timeout: Option<Duration>) {
+        let mut has_paused = false;
+        loop {
+            if let Err(error) = self.poll.poll(events, timeout.replace(Duration::ZERO)) {
+                assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
+            }
+            self.sockets.now = self.started.elapsed();
+            let are_stale =
+                self.sockets.now > std::mem::replace(&mut self.polled_at, self.sockets.now) + PAUSE;
+            if are_stale {
+                (self.wary_until, has_paused) = (self.sockets.now + URGENT_SWEEP, true);
+            }
+            events.iter().for_each(|event| self.note_readiness(event));
+            if !(are_stale
+                || has_paused && events.iter().count() == EVENTS && self.sockets.now < self.wary_until)
+            {
+                return;
+            }
+        }
+    }
+
+    fn has_paused_in_this_turn(&self) -> bool {
+        self.started.elapsed() > self.polled_at + PAUSE
     }
 
     fn next_turn(&self) -> Option<Time> {
@@ -254,6 +280,7 @@ impl EventLoop {
             Event::Client(socket, peer, placement, _turn) => self.add_client(id, socket, peer, placement),
             Event::Secured { key, number, session } => self.end_handshake(key, number, session),
             Event::News => {}
+            Event::Stop => self.stop(id),
             Event::Succession(step) => self.take_step(id, step),
             Event::Dialled(member, None) => service.feed(now).link_closed(member),
             Event::Dialled(member, Some(connection)) => self.add_link(id, member, connection),
@@ -296,13 +323,13 @@ impl EventLoop {
             let users = self.services[&id].users.clone();
             if Some(users.version) != users_version {
                 let is_revoked = |login: &ebb_resp::Login| login.is_revoked(&users);
-                self.close_clients(
+                self.dismiss_clients(
                     |it| it.service == id && it.connection.session().login().is_some_and(is_revoked),
-                    None,
+                    dismissals::REVOKED,
                 );
-                self.close_clients(
+                self.dismiss_clients(
                     |it| it.service == id && it.connection.is_admitted && it.lacks_tls(&users),
-                    Some(clients::NEEDS_TLS),
+                    dismissals::LACKS_TLS,
                 );
             }
             self.redial_stray_links(id);

@@ -127,8 +127,12 @@ impl EventLoop {
             self.rounds.shared_until = now + SHARED_FOR;
         }
         let end = self.rounds.is_shared(now).then(|| self.started.elapsed() + SLICE);
-        while self.step(id, end.is_some()) {
-            if end.is_some_and(|end| self.started.elapsed() >= end) && self.round(id).left > 0 {
+        // After a pause the round goes on in the next turn, which knows who has hung up meanwhile.
+        while !self.has_paused_in_this_turn() && self.step(id, end.is_some()) {
+            if end.is_some_and(|end| self.started.elapsed() >= end)
+                && self.round(id).left > 0
+                && !self.has_paused_in_this_turn()
+            {
                 return self.flush_forwarder(id);
             }
         }

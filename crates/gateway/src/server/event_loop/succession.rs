@@ -4,10 +4,11 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::EventLoop;
+use crate::connection::Socket;
 use crate::forward::ClientId;
 use crate::server::ServiceId;
 use crate::server::spill::Spill;
-use crate::server::succession::{Passed, Step};
+use crate::server::succession::Step;
 use crate::server::tcp::Stage;
 
 /// After this long, a connection moves even in the middle of a pipeline or a hand-over.
@@ -24,10 +25,7 @@ impl EventLoop {
                     .send(service.listeners.iter().map(|it| it.as_fd().try_clone_to_owned().ok()).collect());
             }
             Step::PassOn(courier) => {
-                // A socket that another process has too stays in the poll when it is closed.
-                std::mem::take(&mut service.listeners)
-                    .iter_mut()
-                    .for_each(|it| _ = self.poll.registry().deregister(it));
+                service.close_listeners(self.poll.registry());
                 self.couriers.insert(id, (courier, self.sockets.now + OVERDUE_AFTER));
             }
             Step::Inherit(socket, placement, state) => {
@@ -38,7 +36,15 @@ impl EventLoop {
                     if !snapshot.is_silent {
                         client.open(session);
                     }
-                    client.connection.restore(snapshot, self.sockets.now);
+                    let (connection, now) = (&mut client.connection, self.sockets.now);
+                    connection.restore(snapshot, now);
+                    // It is served before the poll has had its say.
+                    let (sent_ago, has_hung_up) =
+                        connection.socket.last_sent_and_hang_up().unwrap_or_default();
+                    connection.note_transit(connection.socket.silence().unwrap_or_default(), sent_ago, now);
+                    if has_hung_up {
+                        connection.note_hang_up(false, now);
+                    }
                     let post = &self.services[&id].contacts.post;
                     post.moves(|moves, now| client.connection.restore_watches(client.source, moves, now));
                     // One that isn't served for a minute would otherwise be closed as a stranger.
@@ -79,6 +85,11 @@ impl EventLoop {
                 client.connection.replies.write_refusals_out();
                 client.spill.iter().for_each(Spill::recall);
             }
+            let Some(turn) = courier.turn(client.connection.session().held_bytes()) else {
+                client.connection.stay();
+                self.sockets.review(key);
+                continue;
+            };
             if !client.connection.prepare_to_move(now >= overdue_at || unread_for >= STOPPED_AFTER) {
                 self.sockets.review(key);
                 continue;
@@ -93,7 +104,7 @@ impl EventLoop {
             snapshot.is_silent = matches!(socket.stage, Stage::Silent);
             let (socket, session) = socket.inner.into_parts().expect("it has no spill and no handshake");
             snapshot.tls = session.map(ebb_tls::Session::save);
-            courier(Passed { socket, state: snapshot.encode() });
+            courier.carry(socket, snapshot, client.placement, turn);
         }
     }
 }

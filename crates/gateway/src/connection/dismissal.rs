@@ -1,0 +1,67 @@
+//! Closing a connection without making its client send a write again.
+//!
+//! A client that loses its connection resends what wasn't answered, and some resend all of its pipeline. So a dismissed
+//! connection starts nothing more, and ends only once what has started is answered, and the rest of that pipeline refused.
+
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use super::gathering::LONGEST_QUIET;
+use super::{Connection, Socket};
+
+/// One that goes on sending for this long is a stream, whose end would never come.
+const LONGEST_PIPELINE: Duration = Duration::from_secs(5);
+/// Longer than any request stays under way, so only a client that reads nothing is cut off then.
+const LONGEST_DISMISSAL: Duration = Duration::from_secs(40);
+
+#[derive(Clone, Copy)]
+pub struct Dismissal {
+    /// For the rest of a pipeline. It must be of a kind on which no library resends.
+    pub refusal: &'static str,
+    pub farewell: Option<&'static str>,
+}
+
+impl<S: Socket> Connection<S> {
+    pub fn dismiss(&mut self, dismissal: Dismissal, now: Time) {
+        if self.dismissal.is_some() {
+            return;
+        }
+        self.dismissal = Some((dismissal, now));
+        self.replies.drop_long();
+        let has_more = self.is_in_a_pipeline || self.may_be_cut && now < self.last_read + LONGEST_QUIET;
+        if has_more && !self.is_its_clients_only() {
+            self.session.refuse_all(dismissal.refusal);
+            self.refuse(dismissal.refusal);
+        } else {
+            self.end_dismissed();
+        }
+    }
+
+    pub fn dismissal(&self) -> Option<Dismissal> {
+        self.dismissal.map(|(dismissal, _)| dismissal)
+    }
+
+    /// Returns when to look again.
+    pub(super) fn review_dismissal(&mut self, now: Time) -> Option<Time> {
+        let (_, since) = self.dismissal?;
+        if !self.is_ending {
+            let has_caught_up = self.has_no_backlog() && !self.is_readable;
+            let quiet_at = if has_caught_up { self.last_arrival + LONGEST_QUIET } else { Time::MAX };
+            let end = quiet_at.min(since + LONGEST_PIPELINE);
+            if end > now {
+                return Some(end);
+            }
+            self.end_dismissed();
+        }
+        let end = since.max(self.last_written) + LONGEST_DISMISSAL;
+        self.has_left |= end <= now;
+        (end > now).then_some(end)
+    }
+
+    fn end_dismissed(&mut self) {
+        (self.deferred, self.gathering) = (None, None);
+        self.replies.release_refusal();
+        self.end();
+    }
+}

@@ -1,0 +1,43 @@
+//! Why and how a gateway gets rid of clients that have done nothing wrong.
+
+use super::EventLoop;
+use super::clients::NEEDS_TLS;
+use crate::connection::Dismissal;
+use crate::forward::ClientId;
+use crate::hand_over::GIVE_UP_AFTER;
+use crate::server::ServiceId;
+use crate::server::client::Client;
+
+pub const REVOKED: Dismissal =
+    Dismissal { refusal: "UNCERTAIN not run: this connection's password has been revoked", farewell: None };
+pub const LACKS_TLS: Dismissal =
+    Dismissal { refusal: "UNCERTAIN not run: this cluster now requires TLS", farewell: Some(NEEDS_TLS) };
+pub const KILLED: Dismissal =
+    Dismissal { refusal: "UNCERTAIN not run: this connection has been killed", farewell: None };
+const STOPPING: Dismissal =
+    Dismissal { refusal: "UNCERTAIN not run: the gateway is stopping", farewell: None };
+
+impl EventLoop {
+    pub(super) fn dismiss_clients(&mut self, is_chosen: impl Fn(&Client) -> bool, dismissal: Dismissal) {
+        self.close_clients(|it| is_chosen(it) && !it.connection.may_resend_a_write(), dismissal.farewell);
+        let chosen = self.sockets.clients.iter().filter(|(_, client)| is_chosen(client)).map(|(key, _)| key);
+        for key in Vec::from_iter(chosen) {
+            let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);
+            let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
+            service.give_up_parked(key as ClientId, now);
+            client.connection.dismiss(dismissal, now);
+            match client.connection.is_finished() {
+                true => self.close_client(key, None),
+                false => self.sockets.review(key),
+            }
+        }
+    }
+
+    pub(super) fn stop(&mut self, id: ServiceId) {
+        let service = self.services.get_mut(&id).expect("it had the event");
+        service.close_listeners(self.poll.registry());
+        service.is_stopping = true;
+        service.feed(self.sockets.now).close_within(Some(GIVE_UP_AFTER));
+        self.dismiss_clients(|client| client.service == id, STOPPING);
+    }
+}
