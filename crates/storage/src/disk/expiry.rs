@@ -3,7 +3,10 @@
 //! Nothing is logged for an expired key. Each replica's flushes and merges take it for a deletion, by the last committed
 //! record of the shard's clock.
 
+use std::fmt;
+
 use ebb_protocol::format;
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::table::TableMeta;
@@ -31,14 +34,6 @@ pub struct Deadlines {
     quantiles: [u64; QUANTILES],
     #[serde(skip)]
     row_quantiles: Option<RowQuantiles>,
-}
-
-/// The first two have the bytes of format 1's `Option`.
-#[derive(Serialize, Deserialize)]
-enum Stored {
-    None,
-    ByBytes(Deadlines),
-    ByBytesAndRows(Deadlines, RowQuantiles),
 }
 
 /// Samples deadlines by their weights. Rows come in the order of a hash, so even steps will do.
@@ -173,19 +168,52 @@ impl Tree {
 
 /// A run's tables are stored with their deadlines. Spill files and older manifests have none.
 pub fn serialize<S: Serializer>(tables: &[TableMeta], serializer: S) -> Result<S::Ok, S::Error> {
-    let stored =
-        |it: Deadlines| it.row_quantiles.map_or(Stored::ByBytes(it), |rows| Stored::ByBytesAndRows(it, rows));
-    serializer.collect_seq(tables.iter().map(|meta| (meta, meta.deadlines.map_or(Stored::None, stored))))
+    serializer.collect_seq(tables.iter().copied().map(StoredTable))
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<TableMeta>, D::Error> {
-    let tables = Vec::<(TableMeta, Stored)>::deserialize(deserializer)?;
-    let deadlines = |stored| match stored {
-        Stored::None => None,
-        Stored::ByBytes(deadlines) => Some(deadlines),
-        Stored::ByBytesAndRows(deadlines, rows) => Some(Deadlines { row_quantiles: Some(rows), ..deadlines }),
-    };
-    Ok(tables.into_iter().map(|(meta, stored)| TableMeta { deadlines: deadlines(stored), ..meta }).collect())
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(|StoredTable(meta)| meta).collect())
+}
+
+/// From format 2, deadlines with no rows are a mark: the true count follows, with the quantiles by rows.
+struct StoredTable(TableMeta);
+
+impl Serialize for StoredTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0.deadlines {
+            Some(all @ Deadlines { rows, row_quantiles: Some(quantiles), .. }) => {
+                (self.0, Some(Deadlines { rows: 0, ..all }), (rows, quantiles)).serialize(serializer)
+            }
+            deadlines => (self.0, deadlines).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for StoredTable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, TableVisitor)
+    }
+}
+
+struct TableVisitor;
+
+impl<'de> Visitor<'de> for TableVisitor {
+    type Value = StoredTable;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a table and its deadlines")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<StoredTable, A::Error> {
+        let short = |length| A::Error::invalid_length(length, &self);
+        let meta: TableMeta = parts.next_element()?.ok_or_else(|| short(0))?;
+        let mut deadlines: Option<Deadlines> = parts.next_element()?.ok_or_else(|| short(1))?;
+        if let Some(marked) = deadlines.as_mut().filter(|it| it.rows == 0) {
+            let (rows, quantiles) = parts.next_element()?.ok_or_else(|| short(2))?;
+            (marked.rows, marked.row_quantiles) = (rows, Some(quantiles));
+        }
+        Ok(StoredTable(TableMeta { deadlines, ..meta }))
+    }
 }
 
 #[cfg(test)]

@@ -1,9 +1,9 @@
 //! Reads that leave the wait for the disk to other threads.
 
 use bytes::Bytes;
-use ebb_protocol::Time;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{PendingRead, ReadError, Store};
+use ebb_protocol::{ShardId, Time};
 use ebb_storage::{DiskStore, Options};
 
 use crate::support::{Home, Running, SHARD, TINY, at, noise, put};
@@ -83,21 +83,23 @@ fn keys_rows_and_entries_come_out_whole_with_memory_laid_over_the_files() {
 
 #[test]
 fn pages_that_were_read_before_a_split_end_with_their_shard() {
-    let home = Home::new();
+    let (home, shard) = (Home::new(), ShardId(0));
     let mut running = Running::open(home.options(), Default::default()).unwrap();
-    (0..300).for_each(|number| _ = write(&mut running, format!("key{number}"), Some("value".into())));
-    running.flush(SHARD, 300);
+    let entry = |index| put(at(1, index), format!("key{index}"), Some("value".into()));
+    running.store.append(shard, &Vec::from_iter((1..=300).map(entry)));
+    running.store.commit(shard, 300);
+    running.flush(shard, 300);
     running.store.read_in_background();
     let start = (0, Bytes::new());
     assert!(
-        running.store.scan(SHARD, 0, 250).is_err() && running.store.rows(SHARD, &start, 1 << 20).is_err()
+        running.store.scan(shard, 0, 250).is_err() && running.store.rows(shard, &start, 1 << 20).is_err()
     );
     let _held = finish_reads(&mut running);
 
     running.store.split(Sharding::even(1).with_count(2));
-    let ranks = running.store.sharding().ranks(SHARD);
-    let keys = insist(&mut running, |store| store.scan(SHARD, 0, 250));
-    let rows = insist(&mut running, |store| store.rows(SHARD, &start, 1 << 20)).rows;
+    let ranks = running.store.sharding().ranks(shard);
+    let keys = insist(&mut running, |store| store.scan(shard, 0, 250));
+    let rows = insist(&mut running, |store| store.rows(shard, &start, 1 << 20)).rows;
     assert!(!rows.is_empty() && rows.iter().all(|((rank, _), _)| ranks.contains(rank)));
     assert_eq!((keys.keys.len(), keys.next_rank), (rows.len(), None));
 }
