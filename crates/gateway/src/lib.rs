@@ -20,6 +20,6 @@ pub mod wire;
 #[cfg(test)]
 ebb_pins::pin! {
     postcard: wire::Forward<ebb_resp::Request>, wire::Answer, server::view::Question,
-        server::view::News<server::view::ViewChanges>;
+        server::view::News<server::view::ViewChanges>, server::view::Welcome, server::view::ShardCount;
     json: connection::Snapshot;
 }

@@ -119,9 +119,15 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
                 member.map_feed.checked_in.notify_one();
                 let is_slow =
                     member.node.borrow().sidelined().is_some_and(|it| it.slowness.part == SlowPart::Answers);
-                writer.send(&Welcome { is_slow }).await?;
+                writer.send(&Welcome { keys: sum_of_led_keys(member), is_slow }).await?;
             }
+            // A sum can't say which shards it leaves out.
+            Question::Keys if !serves_all_that_it_leads(member) => return Ok(()),
             Question::Keys => {
+                count_old_receipts(member).await;
+                writer.send(&sum_of_led_keys(member)).await?;
+            }
+            Question::KeysByShard => {
                 count_old_receipts(member).await;
                 writer.send(&led_keys(member)).await?;
             }
@@ -147,6 +153,20 @@ fn view(member: &Member) -> Option<View> {
         primaries: (0..routing.sharding().count()).map(primary).collect(),
         members: routing.peers().map(describe).collect(),
     })
+}
+
+fn serves_all_that_it_leads(member: &Member) -> bool {
+    let node = member.node.borrow();
+    let leads =
+        |shard: &ShardId| node.routing().primary(*shard).is_some_and(|peer| peer.id == member.launch.member);
+    (0..node.routing().sharding().count() as u16)
+        .map(ShardId)
+        .filter(leads)
+        .all(|shard| node.is_serving(shard))
+}
+
+fn sum_of_led_keys(member: &Member) -> KeyCount {
+    led_keys(member).into_iter().map(|shard| shard.count).sum()
 }
 
 fn led_keys(member: &Member) -> Vec<ShardCount> {

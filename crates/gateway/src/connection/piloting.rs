@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
+use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::arrival::digest;
@@ -67,6 +67,8 @@ impl<S> Connection<S> {
         self.current_library().stops_over
             && self.follows_redirects()
             && order.to.is_some_and(|to| backend.has_side_ports(to))
+            // A successor of release 0.4.0 would have the client close that port under its calls.
+            && format::is_finalized()
             && Guard::PilotsHaveTheirOwnPort.holds()
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use ebb_net::frame;
 use serde::{Deserialize, Serialize};
 
 use super::watches::WatchReport;
@@ -34,6 +35,7 @@ pub enum Message {
         client: Source,
         tie: Tie,
         /// Where a hand-over redirects them.
+        #[serde(skip)]
         successor: Option<SocketAddr>,
     },
     /// Asks for [`Message::Passed`] once the caller's requests that have arrived by now have ended.
@@ -54,13 +56,11 @@ pub enum Message {
         /// Its client is known to send them again, and nothing else is redirected.
         is_sure: bool,
         /// Of a connection's pilots, if they go to the unlisted port.
+        #[serde(skip)]
         series: Option<u64>,
         /// No barrier has kept later requests back for it.
+        #[serde(skip)]
         is_late: bool,
-    },
-    /// Answers a late one, which is redirected only then.
-    PilotExpected {
-        number: u64,
     },
     PilotCame {
         number: u64,
@@ -71,9 +71,14 @@ pub enum Message {
         caller: Caller,
         number: u64,
         digests: Vec<u64>,
+        #[serde(skip)]
         series: Option<u64>,
     },
     Watches(Vec<WatchReport>),
+    /// Answers a late pilot, which is redirected only then.
+    PilotExpected {
+        number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,3 +87,42 @@ pub struct Letter {
     pub to: SocketAddr,
     pub message: Message,
 }
+
+/// The fields that a [`Message`] of release 0.4.0 lacks. They follow in a frame of their own, which that release ignores.
+#[derive(Default, Serialize, Deserialize)]
+struct Postscript {
+    successor: Option<SocketAddr>,
+    series: Option<u64>,
+    is_late: bool,
+}
+
+impl Letter {
+    pub fn encode(&self) -> Vec<u8> {
+        let postscript = match self.message {
+            Message::Introduction { successor, .. } => Postscript { successor, ..Postscript::default() },
+            Message::Pilot { series, is_late, .. } => Postscript { series, is_late, successor: None },
+            Message::PilotLost { series, .. } => Postscript { series, ..Postscript::default() },
+            _ => Postscript::default(),
+        };
+        let mut text = Vec::new();
+        frame::encode(self, &mut text)
+            .and(frame::encode(&postscript, &mut text))
+            .expect("a letter is smaller than a frame");
+        text
+    }
+
+    pub fn decode(text: &[u8]) -> Option<Self> {
+        let (mut letter, length) = frame::decode::<Self>(text).ok()??;
+        let (rest, _) = frame::decode::<Postscript>(&text[length..]).ok()?.unwrap_or_default();
+        match &mut letter.message {
+            Message::Introduction { successor, .. } => *successor = rest.successor,
+            Message::Pilot { series, is_late, .. } => (*series, *is_late) = (rest.series, rest.is_late),
+            Message::PilotLost { series, .. } => *series = rest.series,
+            _ => {}
+        }
+        Some(letter)
+    }
+}
+
+#[cfg(test)]
+ebb_pins::pin! { postcard: Letter, Postscript; }

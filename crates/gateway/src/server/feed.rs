@@ -233,7 +233,7 @@ async fn check_in(
                 let address =
                     GatewayAddress { main: contacts.address, has_side_ports: contacts.has_side_ports };
                 let question = Question::CheckIn { address, metrics, is_leaving };
-                let Ok(Welcome { is_slow }) = line.ask(&question).await else { break };
+                let Ok(Welcome { is_slow, .. }) = line.ask(&question).await else { break };
                 let now = Instant::now();
                 slow_spells.send_modify(|spells| match is_slow {
                     true => spells.entry(member).or_insert(now..now).end = now,

@@ -7,7 +7,6 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use bytes::Bytes;
-use ebb_net::frame;
 use ebb_protocol::Time;
 use ring::hmac;
 use tokio::sync::Notify;
@@ -65,15 +64,14 @@ impl Post {
 
     /// The command that carries it.
     pub fn sign(&self, letter: &Letter) -> Bytes {
-        let mut text = Vec::new();
-        frame::encode(letter, &mut text).expect("a letter is smaller than a frame");
+        let text = letter.encode();
         ebb_resp::command(&[b"CLIENT", &b"LETTER"[..], &text, hmac::sign(&self.key, &text).as_ref()])
     }
 
     /// Returns whether it was rightly signed.
     pub fn receive(&self, text: &[u8], signature: &[u8]) -> bool {
-        let signed = hmac::verify(&self.key, text, signature).ok().and_then(|()| frame::decode(text).ok()?);
-        signed.map(|(letter, _)| self.moves(|moves, now| moves.receive(letter, now))).is_some()
+        let signed = hmac::verify(&self.key, text, signature).ok().and_then(|()| Letter::decode(text));
+        signed.map(|letter| self.moves(|moves, now| moves.receive(letter, now))).is_some()
     }
 }
 
@@ -88,13 +86,7 @@ mod tests {
             (std::net::IpAddr::from([10, 0, 0, 1]), ([10, 0, 0, 2], 1).into(), ([10, 0, 0, 3], 1).into());
         let [post, other] = ["key", "password"].map(|key| Post::new(Moves::new(to, true, 0), key));
         let [text, other_text] = [Tie::Serving, Tie::Done].map(|tie| {
-            let mut text = Vec::new();
-            frame::encode(
-                &Letter { from, to, message: Message::Introduction { client, tie, successor: None } },
-                &mut text,
-            )
-            .unwrap();
-            text
+            Letter { from, to, message: Message::Introduction { client, tie, successor: None } }.encode()
         });
         let known = || post.moves(|moves, now| moves.predecessors(client, now));
         for wrong in
