@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """A default client's write takes effect once, unless its gateway dies or freezes, or its link or event loop is too slow.
 
 redis-py takes its password from a `credential_provider`, as it does with a secrets manager. The password is rotated, and the provider has

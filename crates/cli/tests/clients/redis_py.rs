@@ -75,11 +75,13 @@ fn nothing_runs_of_an_unfinished_pipeline_of_the_asyncio_client_with_its_name_tu
 #[test]
 fn a_stalled_pipeline_that_is_sent_again_counts_once_with_tokens() {
     let (_ebb, url) = crate::small_cluster();
-    for (key, name, unfinished) in [("a", NAME, ""), ("b", b"CLIENT SETINFO LIB-NAME shop\r\n", "ONCE")] {
+    // Only a library that doesn't greet as the asyncio client does has the start of an unfinished pipeline run.
+    let unknown: &[&[&[u8]]] = &[&[b"CLIENT SETINFO LIB-NAME shop\r\n"]];
+    for (key, greeting, unfinished) in [("b", unknown, "ONCE"), ("a", &[&[NOTICES], &[NAME]], "")] {
         let requests =
             |count| String::from_iter((1..=count).map(|token| format!("ONCE {key} {token} INCR {key}\r\n")));
         for (count, rest) in [(2, unfinished), (3, "")] {
-            let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[name]]);
+            let mut connection = greeted(log_in_as_proxy(&url), greeting);
             connection.send_bytes((requests(count) + rest).as_bytes()).unwrap();
             (1..=count).for_each(|number| assert_eq!(connection.receive().unwrap(), Value::Integer(number)));
         }
