@@ -10,6 +10,7 @@ use ebb_protocol::slots::MAX_VALUE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::inline;
+use crate::table::is;
 
 /// The most that one request, or all of a transaction, may hold.
 const MAX_REQUEST_BYTES: usize = 32 << 20;
@@ -69,6 +70,9 @@ pub(crate) struct Parser {
     skims: bool,
     /// How many requests have ended.
     requests: u64,
+    /// Of the last request that was thrown away, whose name may not have come yet.
+    #[serde(skip)]
+    pub may_have_skipped_a_watch: bool,
 }
 
 /// Tells where requests end, in bytes that are to be parsed later.
@@ -153,6 +157,7 @@ impl Parser {
     pub fn skip_request(&mut self) -> bool {
         let is_open = !self.is_between_requests() && !self.discarding;
         self.discarding |= is_open;
+        self.may_have_skipped_a_watch = self.arguments.first().is_none_or(|name| is(name, "watch"));
         (self.arguments, self.arguments_bytes, self.body) = Default::default();
         is_open
     }

@@ -12,6 +12,8 @@ use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
 use crate::watch::{self, States, Watched};
 
+const WATCH_AGAIN: &str = "UNCERTAIN not run: this client has changed its gateway; start again from WATCH";
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
     #[serde(skip)]
@@ -145,7 +147,20 @@ impl Request {
     /// The reply that makes its client start again from `WATCH`, if it is a transaction with watched keys.
     pub fn aborted_reply(&self) -> Option<Bytes> {
         let is_watched = matches!(&self.work, Work::Transaction(.., watched) if !watched.is_empty());
-        is_watched.then(|| Reply::Aborted.to_bytes(self.protocol))
+        // An abort says that a token is unused, which only its shard knows.
+        let reply = || if self.has_token() { Reply::error(WATCH_AGAIN) } else { Reply::Aborted };
+        is_watched.then(|| reply().to_bytes(self.protocol))
+    }
+
+    /// Whether it has a token, and would only give the replies that are kept for its writes.
+    fn is_a_repeat(&self, keys: &mut Draft) -> Result<bool, Stop> {
+        if let Work::Transaction(Some(once), ..) = &self.work {
+            return Ok(keys.token(&once.token)?.is_some());
+        }
+        self.calls().iter().try_fold(self.has_token(), |is_repeat, call| match &call.once {
+            Some(once) if is_repeat => keys.token(&once.token).map(|kept| kept.is_some()),
+            _ => Ok(is_repeat && !call.command.may_write()),
+        })
     }
 
     pub fn first_key(&self) -> Option<&Bytes> {
@@ -183,9 +198,9 @@ impl Operation for Request {
                 for watched in watched {
                     // A repeat gets its first reply, whatever has changed since. An abort leaves the token unused.
                     if watched.has_changed(keys)? {
-                        match once {
-                            Some(once) if keys.token(&once.token)?.is_some() => break,
-                            _ => return Ok(Reply::Aborted),
+                        match self.is_a_repeat(keys)? {
+                            true => break,
+                            false => return Ok(Reply::Aborted),
                         }
                     }
                 }

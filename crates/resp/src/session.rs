@@ -131,7 +131,7 @@ impl Session {
     }
 
     pub fn is_watching(&self) -> bool {
-        self.watches.slots().next().is_some()
+        !self.watches.is_empty()
     }
 
     pub fn watched_slots(&self) -> impl Iterator<Item = u16> {
@@ -181,6 +181,10 @@ impl Session {
             return None;
         }
         let parsed = self.parser.next(input, self.sender()).transpose()?;
+        let is_watch = match &parsed {
+            Ok(Parsed::Request(words)) => words.len() > 1 && is(&words[0], "watch"),
+            _ => self.parser.may_have_skipped_a_watch,
+        };
         let step = match parsed {
             Ok(_) if let Some(error) = self.refusal => Err(Reply::error(error)),
             Ok(Parsed::Request(words)) => self.dispatch(words, server),
@@ -190,6 +194,9 @@ impl Session {
         self.has_run_a_request |= matches!(step, Ok(Step::Run(_)));
         Some(step.unwrap_or_else(|refusal| {
             self.abort_transaction(EXEC_ABORT);
+            if is_watch {
+                self.watches.fail();
+            }
             self.reply(refusal)
         }))
     }
@@ -216,7 +223,11 @@ impl Session {
             self.abort_transaction(error);
             self.watches.spoil();
         }
-        self.parser.held_bytes() > most && self.parser.skip_request()
+        let is_dropped = self.parser.held_bytes() > most && self.parser.skip_request();
+        if is_dropped && self.parser.may_have_skipped_a_watch {
+            self.watches.fail();
+        }
+        is_dropped
     }
 
     fn abort_transaction(&mut self, error: &'static str) {

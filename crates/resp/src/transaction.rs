@@ -74,9 +74,12 @@ impl Transaction {
         if self.crosses_slots {
             return Err(CROSS_SLOT);
         }
+        // An abort says that a token is unused, which only its shard knows.
+        if watches.has_failed() && self.once.is_none() && self.calls.iter().all(|call| call.once.is_none()) {
+            return Err(Reply::Aborted);
+        }
         if let Some(slot) = self.slot {
-            let watched = watches.finish().ok_or(Reply::Aborted)?;
-            return Ok((slot, Work::Transaction(self.once, self.calls, watched)));
+            return Ok((slot, Work::Transaction(self.once, self.calls, watches.finish())));
         }
         let replies = self.calls.into_iter().map(|call| match call.command {
             Command::Answered(reply) => Reply::Encoded(reply),

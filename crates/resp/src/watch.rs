@@ -11,6 +11,8 @@ use crate::reply::Reply;
 
 /// A version, and whether the key had a deadline.
 const STATE_BYTES: usize = 9;
+/// Of a `WATCH` that was refused before its slot was known.
+const NO_SLOT: u16 = u16::MAX;
 
 /// Takes the states of one `WATCH`'s keys when its reply arrives. It stays empty if the command fails.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,7 +49,6 @@ impl Watches {
     pub fn add(&mut self, slot: u16, keys: &[Bytes]) -> Result<States, Reply> {
         let (size, states) = (self.size.plus(Size::of(keys)), States::default());
         if size.is_too_large() {
-            self.spoil();
             return Err(Reply::error("ERR too many keys are watched: they may have 32 MiB, in 650,000 keys"));
         }
         self.size = size;
@@ -61,14 +62,30 @@ impl Watches {
         *self = Self { each: Vec::from_iter(failed), size: Size::default() };
     }
 
-    pub fn slots(&self) -> impl Iterator<Item = u16> {
-        self.each.iter().map(|(slot, ..)| *slot)
+    /// A `WATCH` was refused, so the next transaction aborts.
+    pub fn fail(&mut self) {
+        self.each.push((NO_SLOT, Vec::new(), States::default()));
+        self.spoil();
     }
 
-    /// `None` if any of them failed.
-    pub fn finish(self) -> Option<Vec<Watched>> {
-        let watched =
-            |(_, keys, states): (_, _, States)| Some(Watched { keys, states: Option::from(states)? });
+    pub fn has_failed(&self) -> bool {
+        self.each.iter().any(|(.., states)| states.0.get().is_none())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.each.is_empty()
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = u16> {
+        self.each.iter().map(|(slot, ..)| *slot).filter(|slot| *slot != NO_SLOT)
+    }
+
+    pub fn finish(self) -> Vec<Watched> {
+        let watched = |(_, keys, states): (_, _, States)| match states.into() {
+            Some(states) => Watched { keys, states },
+            // A state with no key counts as a change.
+            None => Watched { keys: Vec::new(), states: Bytes::from_static(&[0; STATE_BYTES]) },
+        };
         self.each.into_iter().map(watched).collect()
     }
 }

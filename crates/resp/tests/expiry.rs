@@ -89,3 +89,29 @@ fn a_short_request_cannot_write_much() {
     assert!(client.keys.is_empty());
     assert!(client.say(&format!("MULTI;{}EXEC", "SETRANGE k 8388607 x;".repeat(5))).ends_with(":8388608"));
 }
+
+#[test]
+fn a_refused_watch_aborts_the_next_transaction_alone() {
+    let mut client = Connection::logged_in();
+    for other in [b"elsewhere".to_vec(), vec![b'k'; 17 << 10], vec![b'k'; 9 << 20]] {
+        for (transaction, replies) in [("MULTI;SET k v;EXEC", "+OK +QUEUED *-1"), ("MULTI;EXEC", "+OK *-1")] {
+            assert!(client.call(&[b"WATCH", b"k", &other]).starts_with('-'));
+            assert_eq!(client.say(transaction), replies);
+        }
+        assert_eq!(client.say("MULTI;EXISTS k;EXEC"), "+OK +QUEUED *1 :0");
+    }
+}
+
+#[test]
+fn a_repeat_is_never_told_that_it_aborted() {
+    for write in ["ONCE k t;INCR k", "ONCE k t INCR k"] {
+        for watch in ["WATCH k;SET k 7", "WATCH k elsewhere"] {
+            let mut client = Connection::logged_in();
+            let watched = format!("{watch};MULTI;{write};EXEC");
+            assert!(client.say(&watched).ends_with("*-1"));
+            assert!(client.say(&format!("DEL k;MULTI;{write};EXEC")).ends_with(":1"));
+            assert!(client.say(&watched).ends_with(":1"));
+            assert!(client.say(&format!("{watch};MULTI;ONCE k t INCR k;INCR k;EXEC")).ends_with("*-1"));
+        }
+    }
+}
