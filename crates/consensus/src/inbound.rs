@@ -23,6 +23,7 @@ impl<M: Machine> Quorum<M> {
         match &message.body {
             Body::LogSummary { summary, .. } => {
                 self.compare_with_commit(summary.applied);
+                self.hear_claim(summary.claimed);
                 self.survey.hear(now, summary.clone());
             }
             Body::Checkpoint(checkpoint) => self.compare_with_commit(checkpoint.at),
@@ -64,7 +65,7 @@ impl<M: Machine> Quorum<M> {
     }
 
     fn receive_question(&mut self, now: Time, from: MemberId, question: Question) {
-        self.survey.hear_question(now, from, &question);
+        self.hear_claim(question.claimed);
         // A working leader vouches instead, which spares everyone an election.
         if self.node.leader().is_none() && self.has_log() {
             self.node.raise_term(question.least_term);
@@ -104,6 +105,7 @@ impl<M: Machine> Quorum<M> {
         self.node.raft.step(message);
         if acts_as_leader {
             self.election.heard_leader(now, is_idle);
+            self.drop_claims();
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.heard_from(now, from);
@@ -125,6 +127,14 @@ impl<M: Machine> Quorum<M> {
         let offered = LogPosition { term: message.log_term, index: message.index };
         let reaches_floor = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.floor() <= Some(offered));
         match message.msg_type() {
+            MessageType::MsgRequestVote
+            | MessageType::MsgRequestPreVote
+            | MessageType::MsgRequestVoteResponse
+            | MessageType::MsgRequestPreVoteResponse
+                if self.barred.contains(&member_of(message.from)) =>
+            {
+                return false;
+            }
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if !reaches_floor => return false,
             MessageType::MsgRequestPreVote if self.node.leader().is_none() => {
                 self.consider(now, message, offered)

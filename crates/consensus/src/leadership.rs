@@ -175,12 +175,15 @@ impl<M: Machine> Leadership<M> {
             matched.entry(member_of(id)).and_modify(|best| *best = index.max(*best)).or_insert(index);
         }
         self.stalls.note(now, node.raft.indexes().committed, matched);
+        let is_absent = |it: &MemberId| membership.is_sole(node.id()) && node.machine().is_given_up(*it);
+        let absent = target.iter().copied().filter(is_absent).collect();
         let situation = Situation {
             leader: node.id(),
             membership,
             target: &target,
             announced: &self.announced,
             keeping_up: &keeping_up,
+            absent: &absent,
         };
         let (unidentified, step) = (situation.unidentified(), situation.next_step());
         self.is_settled = situation.is_settled();

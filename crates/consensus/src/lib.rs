@@ -3,7 +3,7 @@
 //! The nodes keep one history. No committed command is lost, and no two nodes lead in one term, through any crash,
 //! pause or partition, with any disks empty or damaged, and with one that is an old copy and doesn't show it.
 //! Where too few logs are left to be sure of that, they elect no one until the quorum is restarted in a new lineage,
-//! by a person or `unaided`.
+//! by force, or by `resume` once a person has given up the voters that are missing.
 //!
 //! `node` turns what Raft has ready into writes and messages, and reaches the library only through `adapter`.
 //! `election` says when to stand. `leadership` proposes, confirms the lead and changes the `voters`. `rejoin` keeps
@@ -29,11 +29,11 @@ mod message;
 pub mod model;
 mod node;
 mod rejoin;
+mod resume;
 mod stalls;
 mod store;
 #[cfg(test)]
 mod tests;
-mod unaided;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,6 +80,8 @@ pub enum Input {
         /// See [`Respondent::version`].
         version: u64,
     },
+    /// The members that a person has said are gone for good. Due with each [`Input::Directory`], if there can be any.
+    GivenUp(BTreeSet<MemberId>),
     /// This write and all before it are durable, and its mark is in place.
     Written(WriteId),
 }
@@ -116,11 +118,16 @@ pub struct Quorum<M: Machine> {
     askers: BTreeMap<MemberId, u64>,
     /// As the host's directory last named them.
     named_voters: BTreeSet<MemberId>,
+    listed: BTreeSet<MemberId>,
+    given_up: BTreeSet<MemberId>,
     has_grown: bool,
     disk: Option<DiskId>,
     version: u64,
     asked_for_checkpoint: Time,
-    survey: unaided::Survey<M>,
+    survey: resume::Survey<M>,
+    own_claim: Option<Lineage>,
+    /// The quorum may have resumed without these, so this node holds no election with them until it has had a leader.
+    barred: BTreeSet<MemberId>,
     /// The write that made it a sole voter.
     founding_write: WriteId,
 }
@@ -167,11 +174,15 @@ impl<M: Machine> Quorum<M> {
             leadership: None,
             askers: BTreeMap::new(),
             named_voters: BTreeSet::new(),
+            listed: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             has_grown: false,
             disk: None,
             version: 0,
             asked_for_checkpoint: now,
             survey: Default::default(),
+            own_claim: None,
+            barred: BTreeSet::new(),
             founding_write: 0,
             member,
             random,
@@ -191,7 +202,7 @@ impl<M: Machine> Quorum<M> {
     fn start_over(&mut self, now: Time, state: Record) {
         self.node.start_over(state, Integrity::Whole);
         self.election = Election::at_start(now, &self.node);
-        (self.rejoin, self.survey) = Default::default();
+        (self.rejoin, self.survey, self.own_claim, self.barred) = Default::default();
         self.notice_lost_lead();
     }
 
@@ -206,12 +217,14 @@ impl<M: Machine> Quorum<M> {
             }
             (Input::Directory { members, voters, has_grown, disk, version }, _) => {
                 if let Some(rejoin) = &mut self.rejoin {
-                    rejoin.read_directory(members, &voters, has_grown, self.node.machine());
+                    rejoin.read_directory(members.clone(), &voters, has_grown, self.node.machine());
                 }
+                self.listed = members;
                 (self.named_voters, self.has_grown, self.disk, self.version) =
                     (voters, has_grown, disk, version);
                 self.enter_least_term();
             }
+            (Input::GivenUp(members), _) => self.given_up = members,
             (Input::Written(id), _) => self.node.written(id),
         }
         self.notice_lost_lead();
@@ -277,6 +290,7 @@ impl<M: Machine> Quorum<M> {
             return;
         }
         assert!(self.rejoin.is_none(), "a node whose log is unconfirmed never leads");
+        self.drop_claims();
         let leadership = self.leadership.get_or_insert_with(|| {
             tracing::info!(term, "leading the quorum");
             Leadership::new(term)
@@ -286,7 +300,7 @@ impl<M: Machine> Quorum<M> {
 
     fn pursue_rejoin(&mut self, now: Time) {
         if self.rejoin.as_ref().is_none_or(|rejoin| now >= rejoin.deadline()) {
-            self.consider_unaided_restart(now);
+            self.consider_resuming(now);
         }
         let Some(rejoin) = &mut self.rejoin else { return };
         if rejoin.floor().is_none_or(|floor| self.node.last() < floor) {
@@ -387,7 +401,7 @@ impl<M: Machine> Quorum<M> {
     }
 
     pub fn abstention(&self) -> Option<ebb_protocol::admin::Abstention> {
-        self.rejoin.as_ref()?.abstention()
+        self.survey.obstacle.clone().or_else(|| self.rejoin.as_ref()?.abstention())
     }
 
     /// It waits for others to confirm that its disk isn't old.

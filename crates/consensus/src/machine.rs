@@ -50,12 +50,23 @@ pub trait Machine: Default {
         BTreeMap::new()
     }
 
-    /// Whether to go on from this state, which may lack the last commits. Everyone in [`Self::residences`] was asked.
+    /// Those who may show that this state is old. The quorum resumes from it only once each has answered, or is given up.
+    /// `listed` is everyone that the host has heard of.
+    fn witnesses(&self, _listed: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+        BTreeSet::new()
+    }
+
+    /// Whether the answers so far allow going on from this state, which may lack the last commits.
     fn may_restart_unaided(&self, _respondents: &BTreeMap<MemberId, Respondent>) -> bool {
         false
     }
 
-    fn restart_unaided(&mut self, _lineage: Lineage) {}
+    fn resume(&mut self, _lineage: Lineage, _given_up: &BTreeSet<MemberId>) {}
+
+    /// A sole voter doesn't wait for such a member before it seats the others.
+    fn is_given_up(&self, _member: MemberId) -> bool {
+        false
+    }
 
     /// Called on every node, in the log's order, when the membership changes.
     fn set_quorum(&mut self, _voters: BTreeSet<MemberId>, _learners: BTreeSet<MemberId>) {}

@@ -49,7 +49,7 @@ pub(crate) struct Question {
     /// Move to this term before answering, unless you have a leader.
     pub least_term: u64,
     pub wants_vouch: bool,
-    /// The highest lineage that the asker knows anyone to have claimed for an unaided restart.
+    /// The highest lineage that the asker knows anyone to have claimed, to resume the quorum in.
     pub claimed: Lineage,
 }
 

@@ -1,5 +1,7 @@
 //! The interface, on the smallest machine. The coordinators' simulation puts it through faults.
 
+use ebb_protocol::admin::Abstention;
+
 use super::*;
 
 #[derive(Default)]
@@ -7,6 +9,7 @@ pub struct Sum {
     total: u64,
     target: Option<BTreeSet<MemberId>>,
     resting: Option<MemberId>,
+    given_up: BTreeSet<MemberId>,
 }
 
 impl Machine for Sum {
@@ -20,11 +23,16 @@ impl Machine for Sum {
     }
 
     fn encode(&self) -> Vec<u8> {
-        store::encode(&(self.total, &self.target, self.resting))
+        store::encode(&(self.total, &self.target, self.resting, &self.given_up))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().map(|(total, target, resting)| Self { total, target, resting })
+        postcard::from_bytes(bytes).ok().map(|(total, target, resting, given_up)| Self {
+            total,
+            target,
+            resting,
+            given_up,
+        })
     }
 
     fn voter_target(&self) -> Option<&BTreeSet<MemberId>> {
@@ -41,6 +49,14 @@ impl Machine for Sum {
 
     fn may_restart_unaided(&self, _: &BTreeMap<MemberId, Respondent>) -> bool {
         true
+    }
+
+    fn resume(&mut self, _: Lineage, given_up: &BTreeSet<MemberId>) {
+        self.given_up.clone_from(given_up);
+    }
+
+    fn is_given_up(&self, member: MemberId) -> bool {
+        self.given_up.contains(&member)
     }
 }
 
@@ -66,7 +82,7 @@ impl Group {
             |id| Quorum::new(Time::ZERO, MemberId(id), id.into(), Recovered::read(&[], &[]).unwrap(), 100);
         let nodes = (1..=4).map(|id| (MemberId(id), start(id).unwrap())).collect();
         let mut group = Self { nodes, ..Self::default() };
-        group.node(1).found(Time::ZERO, Sum { total: 40, target: None, resting });
+        group.node(1).found(Time::ZERO, Sum { total: 40, resting, ..Sum::default() });
         group.run();
         group
     }
@@ -90,6 +106,14 @@ impl Group {
         let found = Recovered::read(&self.logs[&MemberId(id)], &[]).unwrap();
         let node = Quorum::new(self.now, MemberId(id), u64::from(id) + 30, found, 100).unwrap();
         self.nodes.insert(MemberId(id), node);
+    }
+
+    fn give_up(&mut self, id: u32) {
+        self.nodes.values_mut().for_each(|node| node.handle(self.now, Input::GivenUp([MemberId(id)].into())));
+    }
+
+    fn is_led(&self) -> bool {
+        self.nodes.values().any(|node| node.serving_term().is_some())
     }
 
     fn run(&mut self) {
@@ -225,7 +249,7 @@ fn a_log_is_confirmed_only_once_the_disk_says_so() {
 }
 
 #[test]
-fn beside_a_dead_voter_the_best_log_restarts_the_quorum_whether_or_not_its_host_rebooted() {
+fn once_a_dead_voter_is_given_up_the_best_log_resumes_with_the_same_seats() {
     for rebooted in [&[1][..], &[2], &[1, 2]] {
         let mut group = Group::new();
         group.ask_for([1, 2, 3]);
@@ -235,14 +259,18 @@ fn beside_a_dead_voter_the_best_log_restarts_the_quorum_whether_or_not_its_host_
         group.run();
         group.nodes.extend(laggard);
         rebooted.iter().for_each(|id| group.reboot(*id));
-        group.run_until(1300, |_| false);
+        group.run_until(6000, Group::is_led);
+        assert!(!group.is_led());
+        group.give_up(3);
+        group.run();
         assert!(group.leader().lineage() > 0);
+        assert_eq!(members_of(&group.leader().membership().voters), [1, 2, 3].map(MemberId).into());
         assert_eq!(group.leader().machine().total, 141);
     }
 }
 
 #[test]
-fn a_power_cut_at_any_step_of_seating_a_wiped_voter_needs_no_person() {
+fn a_power_cut_at_any_step_of_seating_a_wiped_voter_needs_no_person_once_it_has_a_log() {
     let mut restarts = 0;
     for steps in 0..40 {
         let mut group = Group::new();
@@ -252,7 +280,12 @@ fn a_power_cut_at_any_step_of_seating_a_wiped_voter_needs_no_person() {
         group.run_until(500, |group| !group.nodes[&MemberId(1)].membership().learners.is_empty());
         group.run_until(steps, |_| false);
         (1..=3).for_each(|id| group.reboot(id));
+        let is_empty = !group.node(3).has_log();
         group.run_until(1500, |_| false);
+        assert_eq!(group.is_led(), !is_empty, "after {steps} steps");
+        if is_empty {
+            continue;
+        }
         assert!(group.leader().is_settled() && group.leader().machine().total == 41);
         restarts += usize::from(group.leader().lineage() > 0);
     }
@@ -260,45 +293,69 @@ fn a_power_cut_at_any_step_of_seating_a_wiped_voter_needs_no_person() {
 }
 
 #[test]
-fn a_voter_that_boots_just_before_an_unaided_restart_stops_it() {
-    for steps in (970..1000).step_by(3) {
-        let mut group = Group::new();
-        group.ask_for([1, 2, 3]);
-        group.nodes.remove(&MemberId(3));
-        group.reboot(1);
-        group.reboot(2);
-        group.run_until(steps, |_| false);
-        group.reboot(3);
-        group.run_until(1500, |_| false);
-        assert_eq!(group.leader().node.lineage, 0, "it booted after {steps} steps");
-    }
-}
-
-/// A candidate is cut off just before it restarts the quorum, and the other two then restart it too.
-fn the_later_of_two_restarts_has_the_higher_count() -> bool {
+fn a_voter_is_waited_for_however_late_it_boots() {
     let mut group = Group::new();
     group.ask_for([1, 2, 3]);
-    group.nodes.retain(|id, _| id.0 == 1);
+    group.nodes.remove(&MemberId(2));
+    let snapshot = group.logs[&MemberId(1)].clone();
     group.leader().propose((100, None));
     group.run();
+    group.nodes.remove(&MemberId(3));
+    group.logs.insert(MemberId(1), snapshot);
     (1..=2).for_each(|id| group.reboot(id));
-    group.run_until(950, |_| false);
-    let nodes = group.nodes.remove_entry(&MemberId(1)).into_iter().collect();
-    let cut_off = Group { now: group.now, nodes, ..Group::default() };
+    group.run_until(60_000, Group::is_led);
+    assert_eq!(group.node(1).abstention(), Some(Abstention::Awaits([MemberId(3)].into())));
     group.reboot(3);
-    let [first, second] = [cut_off, group].map(|mut side| {
-        side.run_until(2000, |_| false);
-        ebb_protocol::lineage::count_of(side.leader().lineage())
-    });
-    assert!(first > 0 && second > 0);
-    second > first
+    group.run();
+    assert_eq!((group.leader().lineage(), group.leader().machine().total), (0, 141));
 }
 
 #[test]
-fn two_unaided_restarts_never_number_their_versions_alike() {
-    assert!(the_later_of_two_restarts_has_the_higher_count());
+fn a_voter_that_returns_empty_does_not_end_the_wait() {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    group.logs.insert(MemberId(3), Vec::new());
+    (1..=3).for_each(|id| group.reboot(id));
+    group.run_until(6000, Group::is_led);
+    assert!(!group.is_led());
+}
+
+/// Node 1 is cut off as it resumes without node 3, which then returns. Gives node 1's side, and the other.
+fn cut_off_as_it_resumes() -> [Group; 2] {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    let late = group.nodes.remove_entry(&MemberId(3));
+    group.reboot(1);
+    group.give_up(3);
+    group.run_until(500, |group| group.nodes[&MemberId(1)].lineage() > 0);
+    let nodes = group.nodes.remove_entry(&MemberId(1)).into_iter().collect();
+    group.nodes.extend(late);
+    [Group { now: group.now, nodes, ..Group::default() }, group].map(|mut side| {
+        side.run();
+        side
+    })
+}
+
+#[test]
+fn the_old_lineage_elects_nobody_behind_the_back_of_one_that_has_resumed() {
+    let [cut_off, mut group] = cut_off_as_it_resumes();
+    assert!(cut_off.is_led() && !group.is_led() && group.node(2).lineage() == 0);
+    group.nodes.extend(cut_off.nodes);
+    group.run();
+    assert!(group.leader().is_settled() && group.node(3).machine().total == 41);
+
     Guard::switch_off(Some(Guard::LineagesAreClaimed));
-    assert!(!the_later_of_two_restarts_has_the_higher_count());
+    assert!(cut_off_as_it_resumes().iter().all(Group::is_led));
+}
+
+#[test]
+fn two_resumed_quorums_never_number_their_versions_alike() {
+    let [mut cut_off, mut group] = cut_off_as_it_resumes();
+    group.reboot(3);
+    group.give_up(1);
+    group.run();
+    let count = |side: &mut Group| ebb_protocol::lineage::count_of(side.leader().lineage());
+    assert!(count(&mut group) > count(&mut cut_off));
 }
 
 #[test]

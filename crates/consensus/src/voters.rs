@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::MemberId;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
-use crate::membership::{Membership, NodeId, member_of};
+use crate::membership::{Membership, NodeId, member_of, node_id};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -33,12 +33,15 @@ pub(crate) struct Situation<'a> {
     pub announced: &'a BTreeMap<MemberId, NodeId>,
     /// Answering, and close to the leader's log.
     pub keeping_up: &'a BTreeSet<NodeId>,
+    /// Given up, and seated without an answer, as dead voters. Otherwise a quorum that resumed would keep one voter.
+    pub absent: &'a BTreeSet<MemberId>,
 }
 
 impl Situation<'_> {
     fn node_of(&self, member: MemberId) -> Option<NodeId> {
         let listed = || self.membership.nodes().find(|node| member_of(**node) == member);
-        self.announced.get(&member).or_else(listed).copied()
+        let unheard = self.absent.contains(&member).then(|| node_id(member, 1));
+        self.announced.get(&member).or_else(listed).copied().or(unheard)
     }
 
     fn wanted(&self) -> BTreeSet<NodeId> {
@@ -77,7 +80,9 @@ impl Situation<'_> {
     /// A voter that lost its disk is swapped for its own successor either way.
     fn next_voters(&self, wanted: BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
         let voters = &self.membership.voters;
-        let is_ready = |node: &NodeId| voters.contains(node) || self.keeping_up.contains(node);
+        let is_ready = |node: &NodeId| {
+            voters.contains(node) || self.keeping_up.contains(node) || self.absent.contains(&member_of(*node))
+        };
         let next = if wanted.len() == self.target.len() && wanted.iter().all(is_ready) {
             wanted
         } else {

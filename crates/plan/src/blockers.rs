@@ -15,6 +15,8 @@ use crate::world::{Member, World, ids};
 
 /// A member or an operator that is away for less may just be restarting.
 pub const RESTART: Duration = Duration::from_secs(3);
+/// The coordinators name the hosts that one shard awaits, and a person is given one command for them all.
+const FORGET: &str = "`ebb forget ";
 const CRASH_LOOP: u32 = 3;
 const LONG_SILENCE: Duration = Duration::from_secs(10);
 
@@ -69,6 +71,13 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             text = text.replace(&format!("`ebb forget {}`", spec.host), &give_up);
         }
     }
+    let advising = || world.blockages().filter(|it| it.text.contains(FORGET));
+    let awaited = world.members().filter(|it| advising().any(|blockage| blockage.members.contains(&it.id)));
+    if let Some((before, rest)) = text.split_once(FORGET)
+        && let Some(((_, after), command)) = rest.split_once('`').zip(forget_command(awaited))
+    {
+        text = format!("{before}{command}{after}");
+    }
     let is_awaited = |stray: &&MemberView| members.contains(&stray.spec.id) && !world.is_lost(stray);
     let help = match kind {
         Hindrance::Impasse | Hindrance::TooFewZones | Hindrance::Minority if restarting => None,
@@ -110,6 +119,13 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
         _ => None,
     };
     Wait { text, members: members.clone(), shards: shards.clone(), help, harm: harm_of(*kind) }
+}
+
+/// The one command that gives up those of these members' hosts that are away.
+pub fn forget_command<'a>(members: impl Iterator<Item = &'a Member<'a>>) -> Option<String> {
+    let away = members.filter_map(|member| member.host).filter(|host| !host.ready && !host.forgotten);
+    let hosts = Vec::from_iter(BTreeSet::from_iter(away.map(|host| host.metadata.name.as_str())));
+    (!hosts.is_empty()).then(|| format!("`ebb forget {}`", hosts.join(" ")))
 }
 
 /// The command that would bring these members back, if there is one.

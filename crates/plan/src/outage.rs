@@ -7,7 +7,7 @@ use ebb_api::{Harm, Host, Stage};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Abstention;
 
-use crate::blockers::revive;
+use crate::blockers::{forget_command, revive};
 use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 
@@ -76,21 +76,29 @@ fn dead_end(world: &World, leaderless: &Leaderless) -> Option<String> {
             leaderless.iter().filter(|(id, why)| sought.contains(id) && why.as_ref().is_some_and(test));
         BTreeSet::from_iter(said.map(|(id, _)| *id))
     };
+    let is_unprovable = |why: &Abstention| match why {
+        Abstention::Awaits(silent) => {
+            !silent.is_empty() && silent.iter().all(|id| world.snapshot.destroyed.contains(id))
+        }
+        other => *other == Abstention::Unprovable,
+    };
     // A database that never ran has no log to lose.
     let lost = saying(&|why| *why == Abstention::LostLog && !world.state.presumed);
+    let logs = voters.iter().filter(|id| !lost.contains(id) && !is_gone(world, id)).count();
+    // The coordinators have yet to hear that the rest are given up, or are about to go on.
+    let may_resume = 2 * logs > voters.len() && world.state.shards > 0 && saying(&is_unprovable).is_empty();
     let unproved = saying(&|why| match why {
-        Abstention::Awaits(silent) => !silent.is_empty() && silent.iter().all(|id| is_gone(world, id)),
-        other => *other == Abstention::Unprovable,
+        Abstention::Awaits(silent)
+            if !may_resume && !silent.is_empty() && silent.iter().all(|id| is_gone(world, id)) =>
+        {
+            true
+        }
+        other => is_unprovable(other),
     });
     let may_vote = |id: &&MemberId| !lost.contains(id) && !unproved.contains(id) && !is_gone(world, id);
     let is_hopeless = match voters.len() {
         0 => !sought.is_empty() && !sought.iter().any(|id| may_vote(&id)),
         seats => voters.iter().filter(may_vote).count() < seats.div_ceil(2) || are_most_gone(world),
-    };
-    let logs = voters.iter().filter(|id| !lost.contains(id) && !is_gone(world, id)).count();
-    let hope = match 2 * logs > voters.len() {
-        true => ", though they may go on by themselves in their first 20 s",
-        false => "",
     };
     is_hopeless.then(|| match () {
         _ if 2 * lost.len() > voters.len() => {
@@ -100,7 +108,7 @@ fn dead_end(world: &World, leaderless: &Leaderless) -> Option<String> {
             format!("too many of its coordinators ({}) are gone for good, or have lost their logs", world.list(voters))
         }
         _ => format!(
-            "after a reboot, too few of its coordinators ({}) have their logs to prove that none is out of date{hope}",
+            "after a reboot, too few of its coordinators ({}) have their logs to prove that none is out of date",
             world.list(voters)
         ),
     })
@@ -140,31 +148,30 @@ fn absentees(world: &World, leaderless: &Leaderless) -> Wait {
         Some(Abstention::Awaits(silent)) => Some(silent),
         _ => None,
     });
-    let awaited = BTreeSet::from_iter(awaited.flatten().copied());
+    let mut awaited = BTreeSet::from_iter(awaited.flatten().copied());
+    let is_resuming = awaited.extract_if(.., |id| is_gone(world, id)).count() > 0 && awaited.is_empty();
     let (majority, names) = (voters.len() / 2 + 1, world.list(voters.iter().copied()));
     let text = if voters.is_empty() {
         "none of its members answers for the coordinators".into()
+    } else if is_resuming {
+        format!("its coordinators ({names}) are about to go on without the hosts that were forgotten")
     } else if awaited.is_empty() || sought.len() - stopped.len() < majority {
         format!("it needs {majority} of its coordinators ({names}) to answer")
     } else {
-        // A host that is only cut off looks the same, so it is for a person to say that it is gone.
-        let hosts = awaited
-            .iter()
-            .filter_map(|id| world.members.get(id)?.host)
-            .filter(|it| !it.ready && !it.forgotten);
-        let hosts =
-            Vec::from_iter(BTreeSet::from_iter(hosts.map(|host| host.metadata.name.as_str()))).join(" ");
-        let otherwise = match hosts.is_empty() {
-            true => hosts,
-            false => format!(
-                "; if gone for good, run `ebb forget {hosts}`, and `ebb status` then gives the last resort"
-            ),
-        };
+        // A late host looks the same as a dead one, so it is for a person to say. The quorum then hears every other member.
+        let otherwise = forget_command(world.members()).map_or(String::new(), |command| {
+            format!(
+                ". Bring the machines back if you can; if gone for good, run {command}. Until then no shard is proved \
+                 current: going on loses the latest writes only if the other disks were put back from snapshots"
+            )
+        });
         format!(
             "its coordinators ({names}) can't prove that none of their logs is out of date without {}{otherwise}",
-            world.list(awaited)
+            world.list(awaited.iter().copied())
         )
     };
+    let others = world.members().filter(|it| awaited.contains(&it.id) && !voters.contains(&it.id));
+    let stopped = Vec::from_iter(stopped.into_iter().chain(others));
     let only_recreated =
         !stopped.is_empty() && stopped.iter().all(|it| it.host_is_ready() && it.exit().is_none());
     let log = || sought.first().map(|it| format!("ebb logs {}", world.name(it.id)));

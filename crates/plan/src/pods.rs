@@ -1,22 +1,19 @@
 //! What needs nothing from the database: keeping pods in existence, and knowing where they listen.
 
-use ebb_api::{Snapshot, Stage, Write};
+use ebb_api::{Snapshot, Write};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::launch::{Directory, LAUNCH_FORMAT};
 
 use crate::world::assigned_config;
 
-/// Recreates deleted pods on their own volumes. Leavers get theirs too: until they are verified they may hold
-/// data that is needed, or a vote.
+/// Recreates deleted pods on their own volumes. Leavers get theirs too: until their volumes are gone they may
+/// hold a vote, or data or evidence that is needed.
 pub fn missing_pods(snapshot: &Snapshot) -> Vec<Write> {
     if snapshot.cluster.requests.deleted {
         return Vec::new();
     }
     let needs_a_pod = |member| {
-        let running = snapshot
-            .stage(member)
-            .is_none_or(|stage| stage < Stage::Verified && Guard::RestartMarkedMembers.holds());
-        running
+        (snapshot.stage(member).is_none() || Guard::RestartMarkedMembers.holds())
             && !snapshot.pods.contains_key(&member)
             && snapshot.host_of(member).is_some_and(|host| !host.is_gone())
     };
@@ -32,6 +29,7 @@ pub fn directory(snapshot: &Snapshot) -> Directory {
         members: addresses.collect(),
         coordinators: snapshot.cluster.state.coordinators.clone(),
         lineage: snapshot.cluster.state.lineage,
+        given_up: Default::default(),
         users: Default::default(),
     }
 }

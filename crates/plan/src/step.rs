@@ -29,6 +29,7 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     }
     let mut draft = Draft { state: world.state.clone(), writes: Vec::new() };
     rollout::undo_failures(&world, &mut draft);
+    draft.state.given_up = ids(world.members().filter(|it| it.host.is_some_and(|host| host.is_gone())));
     if !draft.writes.is_empty() || draft.state != *world.state {
         return Step::Write(draft.finish(&world));
     }
@@ -307,18 +308,8 @@ fn add_joiners(world: &World, plan: &Membership, draft: &mut Draft) {
 
 fn advance_ledger(world: &World, removals: &BTreeMap<MemberId, Next>, draft: &mut Draft) {
     for (&id, next) in removals {
-        let member = &world.members[&id];
         if let Next::Record(stage) = next {
             draft.writes.push(record(world.snapshot, id, *stage, None));
-        }
-        // Coordinators that were recovered from old disks can need a verified member again.
-        let needed = !matches!(Seen::of(member), Seen::Drained | Seen::Retired) && member.host_is_ready();
-        match (member.stage, member.pod) {
-            (Some(Stage::Verified), Some(_)) if member.is_retired() => {
-                draft.writes.push(Write::DeletePod { member: id })
-            }
-            (Some(Stage::Verified), None) if needed => draft.restart_pod(id, member.assigned),
-            _ => {}
         }
     }
 }

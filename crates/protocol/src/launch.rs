@@ -1,6 +1,6 @@
 //! What a member is given when it starts. Both files are JSON, readable by their owner only.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -65,6 +65,9 @@ pub struct Directory {
     /// No leader of a lower one is followed.
     #[serde(default)]
     pub lineage: Lineage,
+    /// Their hosts are forgotten, so coordinators that have no leader needn't wait for them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub given_up: BTreeSet<MemberId>,
     /// Who may log in at a member's own port.
     #[serde(default)]
     pub users: crate::users::Users,

@@ -1,7 +1,8 @@
 //! The power fails everywhere, and one coordinator's machine comes back only long after it has counted as lost.
 //!
-//! With every other disk current, each shard must be served before then. Otherwise one machine's blocks are rolled back as
-//! well, and Ebb may wait, but must lose nothing. In some runs the power fails again just after the quorum has restarted.
+//! The coordinators must wait for it, and `status` must give the command that ends the wait. In half of the runs a person
+//! gives it. With every other disk current, each shard must then be served. Otherwise one machine's blocks are rolled back
+//! as well, and Ebb may go on waiting, but must lose nothing. The power may fail again just after the quorum has resumed.
 
 use ebb_protocol::{MemberId, ShardId, Time};
 use tracing::info;
@@ -15,6 +16,7 @@ use crate::world::World;
 use crate::{Broken, Summary, salvage};
 
 const ABSENCE: Time = millis(60_000);
+const UNTIL_A_PERSON_LOOKS: Time = millis(20_000);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rollback {
@@ -32,6 +34,7 @@ enum Stage {
     Beginning,
     Snapshot,
     PowerCut,
+    Wait(HostId),
     Return(HostId),
     Over,
 }
@@ -39,6 +42,7 @@ enum Stage {
 #[derive(Clone)]
 struct DeadMachine {
     rollback: Rollback,
+    forgets: bool,
     cuts_again: bool,
     second_cut: Option<Time>,
     stage: Stage,
@@ -61,6 +65,7 @@ pub fn dead_machine(seed: u64) -> Result<Summary, Broken> {
     let (due, voters, snapshot, map_versions) = Default::default();
     let mut play = DeadMachine {
         rollback,
+        forgets: (seed / 12).is_multiple_of(2),
         cuts_again: seed / 4 % 3 == 2,
         second_cut: None,
         stage: Stage::Beginning,
@@ -95,11 +100,12 @@ impl DeadMachine {
                 }
             }
             Stage::PowerCut => self.cut_power(world),
+            Stage::Wait(host) => self.attend(world, host),
             Stage::Return(host) => {
                 require!(
                     Convergence,
-                    self.rollback != Rollback::None || world.serves_every_shard(),
-                    "one dead machine keeps a shard from being served"
+                    self.rollback != Rollback::None || !self.forgets || world.serves_every_shard(),
+                    "a forgotten machine keeps a shard from being served"
                 );
                 info!("the dead machine is back");
                 world.hosts.entry(host).and_modify(|host| host.is_destroyed = false);
@@ -149,7 +155,26 @@ impl DeadMachine {
                 }
             }
         }
-        (self.stage, self.due) = (Stage::Return(host), world.env.now + ABSENCE);
+        (self.stage, self.due) = (Stage::Wait(host), world.env.now + UNTIL_A_PERSON_LOOKS);
+    }
+
+    fn attend(&mut self, world: &mut World, host: HostId) {
+        let snapshot = world.orchestrator.snapshot().expect("the orchestrator has started again");
+        let status = world.status_from(&snapshot, world.story.fresh_observation(world.env.now));
+        let advice = status.waiting_on.concat();
+        // A replacement may have taken its seat before the cut.
+        let has_a_seat = world.checks.voters.len() == 3 && world.checks.voters.contains(&self.voters[0]);
+        // A snapshot may be from before its voter had a log, and then no command would help.
+        let is_advised = self.rollback != Rollback::None || advice.contains(&format!("`ebb forget {host}`"));
+        require!(
+            Invariant,
+            !has_a_seat || !world.serves_every_shard() && is_advised,
+            "the coordinators don't wait for a machine that may know better: {advice}"
+        );
+        if self.forgets {
+            world.give_up_awaited_hosts(&snapshot, &advice);
+        }
+        (self.stage, self.due) = (Stage::Return(host), world.env.now + ABSENCE - UNTIL_A_PERSON_LOOKS);
     }
 }
 

@@ -44,15 +44,15 @@ fn a_controller_with_an_old_or_empty_disk_catches_up_unaided() {
 }
 
 #[test]
-fn a_power_cut_that_one_machine_does_not_survive_needs_no_person_and_loses_nothing() {
+fn a_power_cut_that_one_machine_does_not_survive_waits_for_a_person() {
     let tallies = hold(&[ControllerFault::FatalPowerLoss]);
-    assert!(tallies.iter().all(|tally| tally.recoveries == 0));
-    assert!(tallies.iter().any(|tally| tally.unaided_restarts > 0));
+    assert!(tallies.iter().all(|tally| tally.unaided_restarts == 0));
+    assert!(tallies.iter().any(|tally| tally.recoveries > 0));
 }
 
 #[test]
-fn an_old_disk_beside_empty_ones_goes_on_only_in_a_new_lineage() {
+fn an_old_disk_beside_empty_ones_goes_on_only_at_a_persons_word() {
     let faults = [ControllerFault::OldDiskBesideEmptyOnes];
-    assert!(hold(&faults).iter().all(|tally| tally.recoveries + tally.unaided_restarts > 0));
+    assert!(hold(&faults).iter().all(|tally| tally.recoveries > 0 && tally.unaided_restarts == 0));
     assert_needs(Guard::OldVoterIsDiscounted, &faults, "finds version");
 }

@@ -3,8 +3,8 @@
 use rayon::prelude::*;
 
 #[test]
-fn one_dead_machine_needs_no_person_and_a_snapshot_beside_it_loses_nothing() {
-    (0..24).into_par_iter().for_each(|seed| {
+fn a_dead_machine_is_awaited_until_it_is_forgotten_and_a_snapshot_beside_it_loses_nothing() {
+    (0..48).into_par_iter().for_each(|seed| {
         ebb_sim::dead_machine(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }

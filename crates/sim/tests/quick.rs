@@ -94,8 +94,7 @@ fn two_old_disks_wait_for_a_third_on_a_live_host_while_the_orchestrator_is_down(
 }
 
 #[test]
-#[ignore = "an open bug: docs/known-issues.md"]
-fn a_voter_whose_process_returns_just_before_an_unaided_restart_stops_it() {
+fn a_voter_whose_process_returns_late_is_waited_for() {
     assert_eq!(ebb_sim::run(9099561).err(), None);
 }
 

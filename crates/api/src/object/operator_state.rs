@@ -25,6 +25,9 @@ pub struct OperatorState {
     pub coordinators: Vec<MemberId>,
     /// The highest that the coordinators have had. The orchestrator never lets it fall.
     pub lineage: Lineage,
+    /// The members of forgotten hosts. The other hosts pass this on, since the coordinators may have no leader to tell.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub given_up: BTreeSet<MemberId>,
     /// The members to which every member gives weight in its lease. `ebb recover` can count only on these.
     pub weighed: BTreeSet<MemberId>,
     /// The number of shards as last observed, for requests that come while the database doesn't answer.
@@ -66,6 +69,7 @@ impl Default for OperatorState {
             presumed: false,
             coordinators: Vec::new(),
             lineage: 0,
+            given_up: BTreeSet::new(),
             weighed: BTreeSet::new(),
             shards: 0,
             configs: BTreeMap::new(),

@@ -115,7 +115,7 @@ impl ControlPlane {
         }
     }
 
-    /// The latest that this member was sent. No quorum restarts unaided from an earlier one.
+    /// The latest that this member was sent. No quorum resumes from an earlier one.
     pub fn note_map_version(&self, version: u64) {
         self.shared.map_version.store(version, Ordering::Relaxed);
     }

@@ -42,14 +42,20 @@ impl Machine for Map {
         self.0.disks().map(|(spec, disk)| (spec.id, Residence { zone: spec.zone.clone(), disk })).collect()
     }
 
-    fn may_restart_unaided(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
-        self.0.may_restart_unaided(|member| {
-            respondents.get(&member).and_then(|it| Some((it.disk?, it.version)))
-        })
+    fn witnesses(&self, listed: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+        self.0.witnesses_of_map(listed)
     }
 
-    fn restart_unaided(&mut self, lineage: Lineage) {
-        self.0.restart_unaided(lineage);
+    fn may_restart_unaided(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
+        self.0.may_resume(&respondents.iter().map(|(member, it)| (*member, (it.disk, it.version))).collect())
+    }
+
+    fn resume(&mut self, lineage: Lineage, given_up: &BTreeSet<MemberId>) {
+        self.0.resume(lineage, given_up);
+    }
+
+    fn is_given_up(&self, member: MemberId) -> bool {
+        self.0.is_given_up(member)
     }
 
     fn set_quorum(&mut self, voters: BTreeSet<MemberId>, learners: BTreeSet<MemberId>) {

@@ -71,6 +71,7 @@ pub struct Director {
     inherited_version: Option<u64>,
     /// Those that have had a session with this leader.
     met: BTreeSet<MemberId>,
+    held_registrations: BTreeSet<MemberId>,
     /// The latest epoch in which any of those knew of a commit, of any shard.
     newest_commit: EpochNumber,
     notes: notes::Notes,
@@ -103,6 +104,7 @@ impl Director {
             is_only_slow_voter: false,
             inherited_version: (!map.shards.is_empty()).then(|| map.version()),
             met: BTreeSet::new(),
+            held_registrations: BTreeSet::new(),
             newest_commit: 0,
             notes: notes::Notes::new(map),
             sessions: BTreeMap::new(),
@@ -140,6 +142,7 @@ impl Director {
     pub fn poll(&mut self, now: Time, map: &ClusterMap) -> Vec<Action> {
         self.advance(now);
         self.settle_contests(map);
+        self.release_registrations(map);
         let was_registering = self.facts.roster.registration_deadline().is_some();
         for member in self.facts.roster.end_registration(self.facts.now) {
             // One that has registered is up as soon as its boot is committed.

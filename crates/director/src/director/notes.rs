@@ -1,5 +1,5 @@
 //! Has members sync their notes of the map's version, where nothing else would keep the quorum from
-//! [restarting unaided](crate::ClusterMap::may_restart_unaided) on an older map.
+//! [resuming](crate::ClusterMap::may_resume) from an older map.
 //!
 //! That is before an epoch of too few replicas answers, since it shows writes that were in flight and is on two disks at
 //! most. And it is before the members who keep those notes change.

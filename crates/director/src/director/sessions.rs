@@ -242,7 +242,21 @@ impl Director {
         if was_up {
             self.set_liveness(member, Liveness::Expected);
         }
-        self.proposer.push(Step::Register { member, start });
+        match map.unconfirmed {
+            Some(_) => _ = self.held_registrations.insert(member),
+            None => self.proposer.push(Step::Register { member, start }),
+        }
+    }
+
+    /// Registrations confirm a resumed map, so none is committed until every disk that could refute it has been seen.
+    pub(super) fn release_registrations(&mut self, map: &ClusterMap) {
+        if !self.held_registrations.is_empty() && map.unheard_witnesses().all(|it| self.met.contains(&it)) {
+            for member in std::mem::take(&mut self.held_registrations) {
+                if let Some(session) = self.facts.roster.get(member).and_then(|it| it.session.as_ref()) {
+                    self.proposer.push(Step::Register { member, start: session.start });
+                }
+            }
+        }
     }
 
     /// Follows the map: a member is up while its session's boot is the committed one.

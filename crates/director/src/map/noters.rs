@@ -1,4 +1,4 @@
-//! The members whose notes of the map's version stop the quorum from restarting unaided on an older map.
+//! The members whose notes of the map's version stop the quorum from resuming from an older map.
 //!
 //! Such a restart asks only those that its own map knows. So the set changes in two steps, as Raft's voters do: the next
 //! one takes over once the present one has noted the version that names it. Until then a newcomer joins no epoch, since a

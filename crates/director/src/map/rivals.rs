@@ -84,21 +84,21 @@ mod tests {
     }
 
     #[test]
-    fn an_unaided_restart_takes_none_of_the_maps_own_eras_for_a_rival() {
+    fn a_resumed_quorum_takes_none_of_the_maps_own_eras_for_a_rival() {
         let mut map = restarted();
         decide(&mut map);
         let eras = [0, 1, 2].map(|era| map.epoch_floor + (era << 32));
         map.shards[0].record.proposed.as_mut().unwrap().epoch.number = eras[2];
-        map.restart_unaided(lineage::after(900 << 32, 0));
+        map.resume(lineage::after(900 << 32, 0), &BTreeSet::new());
         assert_eq!(eras.map(|it| map.is_unheard_of(it)), [false; 3]);
         assert!(map.is_unheard_of(OTHER));
     }
 
     #[test]
-    fn a_recovery_takes_no_unaided_restart_in_its_log_for_a_rival() {
+    fn a_recovery_takes_no_resumption_in_its_log_for_a_rival() {
         let mut map = ClusterMap::default();
         let epochs = [16, 32].map(|count| {
-            map.restart_unaided(count << 32);
+            map.resume(count << 32, &BTreeSet::new());
             map.epoch_floor
         });
         map.restart(32 << 32, Inventory { shards: 1, lineage: 900 << 32, ..Inventory::default() });

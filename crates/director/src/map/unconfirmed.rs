@@ -1,10 +1,10 @@
-//! The map of a quorum that has restarted unaided, until the members' disks bear it out.
+//! The map of a quorum that has resumed without a voter that was given up, until the members' disks bear it out.
 //!
-//! One coordinator's log may have been an old snapshot, so any of the last commits may be lost. But an epoch that took
-//! writes is on disks in three zones. With one of those old and one zone unheard, the third still shows it. A member
-//! that registers has ended every earlier lineage's epochs, so no more can open behind the leader's back. An epoch that
-//! only served reads is on fewer disks, but the [noters](super::noters) have noted the version of a map that has it.
-//! So they have if it is on a member that this map doesn't know.
+//! A coordinator's log may have been an old snapshot, so any of the last commits may be lost. So every member that isn't
+//! given up is heard first. A member that registers has ended every earlier lineage's epochs, so no more can open behind
+//! the leader's back. An epoch that took writes is on disks in three zones. One that only served reads is on fewer, but the
+//! [noters](super::noters) have noted the version of a map that has it. So they have if it is on a member that this map
+//! doesn't know.
 //!
 //! An epoch that the map lacks stops every shard for `ebb recover`. One that the map has only as a proposal may have been
 //! activated, so its shard's next primary must reach the furthest entry that anyone has of it.
@@ -31,25 +31,40 @@ pub(crate) struct Unconfirmed {
 }
 
 impl ClusterMap {
-    /// Whether a restart is likely to be confirmed. `answer_of` gives a member's disk and the latest version that it was sent.
-    pub fn may_restart_unaided(&self, answer_of: impl Fn(MemberId) -> Option<(DiskId, u64)>) -> bool {
-        let mut unheard = self.possible_holders();
-        unheard.retain(|member, had| {
-            answer_of(*member).is_none_or(|(disk, _)| had.is_some_and(|had| had != disk))
-        });
-        !self.shards.is_empty()
-            && self.records().all(|record| record.active.is_some())
-            && !self.may_hide_an_epoch(&unheard)
-            && self.member_ids().filter_map(answer_of).all(|(_, version)| version <= self.version)
+    pub fn is_given_up(&self, member: MemberId) -> bool {
+        self.given_up.contains(&member)
     }
 
-    pub fn restart_unaided(&mut self, lineage: Lineage) {
+    /// Whoever may hold a shard, by this map or by a later one that admitted some of `listed`.
+    pub fn witnesses_of_map(&self, listed: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+        let unknown = listed.iter().filter(|it| self.standing(**it).is_none() && !self.is_forgotten(**it));
+        let all = self.possible_holders().into_keys().chain(unknown.copied());
+        if self.has_opened_every_shard() { all.collect() } else { BTreeSet::new() }
+    }
+
+    fn has_opened_every_shard(&self) -> bool {
+        !self.shards.is_empty() && self.records().all(|record| record.active.is_some())
+    }
+
+    /// Whether nothing speaks against this map so far. An answer has a member's disk, and the latest version that it was sent.
+    pub fn may_resume(&self, answers: &BTreeMap<MemberId, (Option<DiskId>, u64)>) -> bool {
+        let mut emptied = self.possible_holders();
+        emptied
+            .retain(|member, had| had.is_some() && answers.get(member).is_some_and(|(disk, _)| disk != had));
+        self.has_opened_every_shard()
+            && !self.may_hide_an_epoch(&emptied)
+            && answers.values().all(|(_, version)| *version <= self.version)
+    }
+
+    pub fn resume(&mut self, lineage: Lineage, given_up: &BTreeSet<MemberId>) {
+        self.given_up = self.member_ids().filter(|member| given_up.contains(member)).collect();
         let (version, mut unheard, mut lost_versions) = (self.version, self.possible_holders(), Vec::new());
         if let Some(earlier) = self.unconfirmed.take() {
             // A disk that was emptied before an earlier restart still proves nothing.
             unheard.extend(earlier.unheard);
             lost_versions = earlier.lost_versions;
         }
+        unheard.retain(|member, _| !given_up.contains(member));
         self.note_ancestors(0);
         self.leap(self.records().map(shards::latest_epoch).fold(lineage, u64::max));
         lost_versions.push(version + 1..self.version);
@@ -69,6 +84,12 @@ impl ClusterMap {
                 self.continued.insert(record.id, Continued { from, until, by: self.epoch_floor });
             }
         }
+    }
+
+    /// Those who must have shown their disks before any registration is committed, since that may confirm the map.
+    pub(crate) fn unheard_witnesses(&self) -> impl Iterator<Item = MemberId> {
+        let unheard = self.unconfirmed.iter().flat_map(|it| it.unheard.keys().copied());
+        unheard.filter(|member| self.may_vote(*member) && !self.is_given_up(*member))
     }
 
     fn possible_holders(&self) -> BTreeMap<MemberId, Option<DiskId>> {
@@ -94,7 +115,7 @@ impl ClusterMap {
                 .get(usize::from(shard.0))
                 .is_none_or(|it| entry.epoch > shards::latest_epoch(&it.record))
         };
-        entries_shown_by(registration).any(is_unknown)
+        self.entries_shown_by(registration).any(is_unknown)
             || registration.sharding.count() > self.shards.len()
             || unconfirmed.lost_versions.iter().any(|lost| lost.contains(&registration.map_version))
     }
@@ -105,7 +126,7 @@ impl ClusterMap {
         let is_later = |(shard, entry): &(ShardId, Position)| {
             self.shard(*shard).record.active.as_ref().is_some_and(|it| entry.epoch > it.epoch.number)
         };
-        let entries = Vec::from_iter(entries_shown_by(registration).filter(is_later));
+        let entries = Vec::from_iter(self.entries_shown_by(registration).filter(is_later));
         (!entries.is_empty()).then_some(Step::MustReach(registration.member, entries))
     }
 
@@ -143,8 +164,14 @@ impl ClusterMap {
             self.unconfirmed = Some(unconfirmed).filter(|it| self.may_hide_an_epoch(&it.unheard));
         }
     }
-}
 
-fn entries_shown_by(registration: &Registration) -> impl Iterator<Item = (ShardId, Position)> {
-    registration.holdings.iter().map(|it| (it.shard, it.last)).chain(registration.commits.iter().copied())
+    /// A member that has missed a split shows an entry for every half.
+    fn entries_shown_by(&self, registration: &Registration) -> impl Iterator<Item = (ShardId, Position)> {
+        let held = registration.holdings.iter().map(|it| (it.shard, it.last));
+        held.chain(registration.commits.iter().copied()).flat_map(|(shard, entry)| {
+            let is_known = usize::from(shard.0) < self.shards.len();
+            let halves = is_known.then(|| self.sharding().descendants(shard, registration.sharding.count()));
+            halves.into_iter().flatten().chain([shard]).map(move |shard| (shard, entry))
+        })
+    }
 }

@@ -340,7 +340,7 @@ fn keeps_a_write_whose_epoch_is_only_proposed() -> bool {
         cluster.member(member).map_version = 0;
     }
     cluster.member(old).disk = snapshot;
-    old_map.restart_unaided(ebb_protocol::lineage::after(0, 0));
+    old_map.resume(ebb_protocol::lineage::after(0, 0), &[dead].into());
     cluster.change_leader();
     cluster.map = old_map;
     cluster.change_leader();
@@ -351,7 +351,7 @@ fn keeps_a_write_whose_epoch_is_only_proposed() -> bool {
 }
 
 #[test]
-fn after_an_unaided_restart_a_proposal_counts_as_if_it_had_served() {
+fn in_a_resumed_quorum_a_proposal_counts_as_if_it_had_served() {
     assert!(keeps_a_write_whose_epoch_is_only_proposed());
     Guard::switch_off(Some(Guard::ProposalsMayHaveServed));
     assert!(!keeps_a_write_whose_epoch_is_only_proposed());
@@ -386,10 +386,10 @@ fn answers_a_read_within(cluster: &mut Cluster, time: Duration) -> bool {
 
 /// After a power cut that leaves only the notes which were synced.
 fn may_restart(cluster: &Cluster, map: &ClusterMap, dead: &[MemberId]) -> bool {
-    map.may_restart_unaided(|id| {
-        let disk = map.disks().find(|(spec, _)| spec.id == id && !dead.contains(&id))?.1?;
-        Some((disk, cluster.members[&id].synced_map_version))
-    })
+    let alive = map.disks().filter(|(spec, _)| !dead.contains(&spec.id));
+    map.may_resume(
+        &alive.map(|(spec, disk)| (spec.id, (disk, cluster.members[&spec.id].synced_map_version))).collect(),
+    )
 }
 
 /// A zone goes down, and the other two replicas serve reads. After a power cut one is dead, and the other's zone is rolled
@@ -410,7 +410,7 @@ fn forgets_a_read_only_epoch() -> [bool; 2] {
 }
 
 #[test]
-fn no_unaided_restart_forgets_an_epoch_that_served_reads() {
+fn no_resumed_quorum_forgets_an_epoch_that_served_reads() {
     assert_eq!(forgets_a_read_only_epoch(), [false, false]);
     Guard::switch_off(Some(Guard::ShortEpochsAreNoted));
     assert_eq!(forgets_a_read_only_epoch(), [true, true]);
@@ -439,7 +439,7 @@ fn forgets_a_write_on_a_newcomer() -> bool {
 }
 
 #[test]
-fn no_unaided_restart_forgets_a_member_that_took_writes() {
+fn no_resumed_quorum_forgets_a_member_that_took_writes() {
     assert!(!forgets_a_write_on_a_newcomer());
     Guard::switch_off(Some(Guard::NewMembersAreNoted));
     assert!(forgets_a_write_on_a_newcomer());
@@ -489,7 +489,7 @@ fn forgets_a_read_only_epoch_among_fewer_members() -> bool {
 }
 
 #[test]
-fn no_unaided_restart_forgets_an_epoch_that_a_later_majority_noted() {
+fn no_resumed_quorum_forgets_an_epoch_that_a_later_majority_noted() {
     assert!(!forgets_a_read_only_epoch_among_fewer_members());
     Guard::switch_off(Some(Guard::NewMembersAreNoted));
     assert!(forgets_a_read_only_epoch_among_fewer_members());
@@ -538,37 +538,34 @@ fn a_read_only_epoch_waits_for_most_notes_and_gives_way_to_one_that_needs_none()
 }
 
 #[test]
-fn a_restarted_map_waits_for_those_who_may_have_the_only_notes() {
+fn a_resumed_map_waits_for_every_member_that_is_not_given_up() {
     let (mut cluster, [dead, ..]) = in_three_zones();
     let late = zone_mates(&cluster, dead);
-    assert!(!may_restart(&cluster, &cluster.map, &late));
     cluster.ids().into_iter().for_each(|member| cluster.stop(member));
     cluster.change_leader();
-    cluster.map.restart_unaided(ebb_protocol::lineage::after(0, 0));
+    cluster.map.resume(ebb_protocol::lineage::after(0, 0), &[dead].into());
     cluster.change_leader();
     cluster.ids().into_iter().filter(|it| !late.contains(it)).for_each(|member| cluster.start(member));
-    cluster.run_for(seconds(60));
-    assert!(!cluster.is_readable());
-    late.into_iter().filter(|it| *it != dead).for_each(|member| cluster.start(member));
+    for member in late.into_iter().filter(|it| *it != dead) {
+        cluster.run_for(seconds(60));
+        assert!(!cluster.is_readable());
+        cluster.start(member);
+    }
     cluster.run_until(Cluster::is_writable);
 }
 
 #[test]
-fn a_machine_that_misses_an_unaided_restart_sets_its_copy_aside_only_if_it_was_given_up() {
-    for is_given_up in [false, true] {
-        let (mut cluster, [.., late], _) = power_cut(0);
-        let others = Vec::from_iter(cluster.ids().into_iter().filter(|member| *member != late));
-        others.iter().for_each(|member| cluster.stop(*member));
-        cluster.change_leader();
-        cluster.map.restart_unaided(ebb_protocol::lineage::after(0, 0));
-        cluster.change_leader();
-        others.iter().for_each(|member| cluster.start(*member));
-        cluster.run_for(seconds(5));
-        cluster.change(Change::GiveUp(is_given_up.then_some(late).into_iter().collect()));
-        cluster.run_until(Cluster::is_whole);
-        cluster.start(late);
-        cluster.run_for(seconds(10));
-        cluster.settle();
-        assert_eq!(cluster.store(late).set_aside.len(), usize::from(is_given_up));
-    }
+fn a_machine_that_the_quorum_resumed_without_sets_its_copy_aside() {
+    let (mut cluster, [.., late], _) = power_cut(0);
+    let others = Vec::from_iter(cluster.ids().into_iter().filter(|member| *member != late));
+    others.iter().for_each(|member| cluster.stop(*member));
+    cluster.change_leader();
+    cluster.map.resume(ebb_protocol::lineage::after(0, 0), &[late].into());
+    cluster.change_leader();
+    others.iter().for_each(|member| cluster.start(*member));
+    cluster.run_until(Cluster::is_whole);
+    cluster.start(late);
+    cluster.run_for(seconds(10));
+    cluster.settle();
+    assert_eq!(cluster.store(late).set_aside.len(), 1);
 }

@@ -190,7 +190,7 @@ fn a_recovery_is_the_next_step_only_if_no_coordinators_return_can_help() {
     };
     assert!(!blocker(&model, &[None, None, Some(LostLog)]).1);
     let (cause, is_next) = blocker(&model, &[None, Some(Unprovable), Some(LostLog)]);
-    assert!(cause.contains("may go on by themselves") && is_next, "{cause}");
+    assert!(cause.contains("too few of its coordinators") && is_next, "{cause}");
 
     let waiting = [0, 1].map(|_| Some(Awaits([voters[2]].into())));
     let (cause, is_next) = blocker(&model, &waiting);
@@ -201,5 +201,7 @@ fn a_recovery_is_the_next_step_only_if_no_coordinators_return_can_help() {
     let (cause, is_next) = blocker(&model, &waiting);
     assert!(cause.contains(&format!("if gone for good, run `ebb forget {host}`")) && !is_next, "{cause}");
     model.ask(ebb_api::Command::Forget { hosts: vec![host] });
-    assert!(blocker(&model, &waiting).1);
+    let (cause, is_next) = blocker(&model, &waiting);
+    assert!(cause.contains("about to go on") && !is_next, "{cause}");
+    assert!(blocker(&model, &[waiting[0].clone(), Some(Unprovable)]).1);
 }

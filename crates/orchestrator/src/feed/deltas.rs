@@ -224,13 +224,19 @@ fn filtered(view: &View, filter: &Filter, change: &Change, removed: Option<&Chan
     }
 }
 
-/// Hosts need no more of the operator's state than where to look for the coordinators.
+/// Hosts need no more of the operator's state than where to look for the coordinators, and whom not to wait for.
 pub(super) fn trimmed(cluster: &Cluster) -> Box<Cluster> {
-    let OperatorState { next_member, seed, initialised, lineage, ref coordinators, .. } = cluster.state;
-    let coordinators = coordinators.clone();
     let mut cluster = Box::new(cluster.clone());
-    cluster.state =
-        OperatorState { next_member, seed, initialised, lineage, coordinators, ..Default::default() };
+    let OperatorState { next_member, seed, initialised, lineage, coordinators, given_up, .. } = cluster.state;
+    cluster.state = OperatorState {
+        next_member,
+        seed,
+        initialised,
+        lineage,
+        coordinators,
+        given_up,
+        ..Default::default()
+    };
     cluster.requests.claims.clear();
     cluster
 }

@@ -283,7 +283,7 @@ impl World {
         claims.into_iter().filter(|(_, is_made, is_true)| *is_made && !is_true).map(|claim| claim.0).collect()
     }
 
-    fn status_from(&self, snapshot: &Snapshot, seen: Option<&Observation>) -> Status {
+    pub fn status_from(&self, snapshot: &Snapshot, seen: Option<&Observation>) -> Status {
         let says_so = |id: &MemberId| {
             let member = &self.members[id];
             let knows_no_leader =

@@ -73,8 +73,6 @@ pub struct Losses {
     pub has_grown: bool,
     /// A power cut came before either, so too little may be left to prove the latest state.
     pub may_be_stuck: bool,
-    /// The loss that is unrepaired, or was the last, put back an old disk.
-    has_old_disk: bool,
 }
 
 /// The second step of a fault that has a bare majority commit.
@@ -147,6 +145,7 @@ impl Group {
                 for id in Vec::from_iter(hit) {
                     self.kill(id, length);
                     self.machine(id).mark.clear();
+                    self.losses.may_be_stuck = true;
                 }
                 let new = self.machines.keys().max().expect("there are machines") + 1;
                 self.machines.remove(&id);
@@ -181,20 +180,17 @@ impl Group {
     fn may_lose_disk(&mut self) -> bool {
         let may = self.losses.unrepaired.is_none() && self.is_whole();
         if may {
-            (self.losses.unrepaired, self.losses.has_old_disk) = (Some(self.now), false);
+            self.losses.unrepaired = Some(self.now);
             self.tally.disks_lost += 1;
         }
         may
     }
 
-    /// With an old disk the store may go back, which the keepers make good. With none, nothing may be lost.
+    /// Every voter has shown its log, so nothing may be lost.
     pub(super) fn note_unaided_restart(&mut self, id: MachineId) {
         info!("{id} restarts the quorum unaided");
         self.tally.unaided_restarts += 1;
         self.losses.has_grown = false;
-        if self.losses.has_old_disk {
-            self.callers = super::Callers::after_loss(self.now);
-        }
     }
 
     pub(super) fn note_repairs(&mut self) {
@@ -214,7 +210,6 @@ impl Group {
     fn swap_disk(&mut self, id: MachineId, disk: Disk, keeps_mark: bool) {
         let length = self.up_to(millis(500));
         self.kill(id, length);
-        self.losses.has_old_disk |= !disk.log.is_empty();
         let machine = self.machine(id);
         machine.disk = disk;
         if !keeps_mark {

@@ -132,12 +132,8 @@ impl World {
         if self.nemesis.losses.store_was_hit {
             self.correct_hosts(&snapshot);
         }
-        let status = ebb_plan::status(
-            &snapshot,
-            self.story.fresh_observation(self.env.now),
-            self.orchestrator.now(&self.env).wall,
-        );
-        self.give_up_awaited_host(&snapshot, &status.waiting_on.concat());
+        let status = self.status_from(&snapshot, self.story.fresh_observation(self.env.now));
+        self.give_up_awaited_hosts(&snapshot, &status.waiting_on.concat());
         let is_held =
             status.blockers.iter().flat_map(|it| &it.help).any(|help| help.starts_with("ebb resume"));
         let (mut cluster, now) = (snapshot.cluster, self.orchestrator.now(&self.env).wall);
@@ -157,13 +153,17 @@ impl World {
         false
     }
 
-    /// Only when `status` says to, and the host really is gone.
-    fn give_up_awaited_host(&mut self, snapshot: &Snapshot, advice: &str) {
-        let gone = self.hosts.iter().find(|(_, host)| host.is_destroyed).map(|(id, _)| id.to_string());
-        let Some(host) = gone.filter(|host| advice.contains(&format!("`ebb forget {host}`"))) else { return };
-        if snapshot.hosts.get(&host).is_some_and(|known| !known.forgotten) {
-            self.command(Command::Forget { hosts: vec![host] });
-        }
+    /// Only when `status` says to, and the hosts really are gone.
+    pub fn give_up_awaited_hosts(&mut self, snapshot: &Snapshot, advice: &str) -> bool {
+        let is_gone = |name: &String| {
+            self.hosts.iter().any(|(id, host)| host.is_destroyed && id.to_string() == *name)
+                && snapshot.hosts.get(name).is_some_and(|known| !known.forgotten)
+        };
+        let commands = advice.split("`ebb forget ").skip(1).filter_map(|rest| rest.split('`').next());
+        let mut lists = commands.map(|hosts| Vec::from_iter(hosts.split(' ').map(String::from)));
+        let Some(hosts) = lists.find(|hosts| hosts.iter().all(is_gone)) else { return false };
+        self.command(Command::Forget { hosts });
+        true
     }
 
     /// All that `status` says of what it waits for, and of what helps.

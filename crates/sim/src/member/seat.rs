@@ -197,10 +197,13 @@ impl World {
         if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.wants_directory()) {
             let member = &self.members[&id];
             let (members, voters) = (member.directory.clone(), member.named_coordinators.clone());
+            let directory = self.hosts[&member.host].directories.get(&member.label.volume.cluster_id);
+            let given_up = directory.map(|it| it.given_up.clone()).unwrap_or_default();
             let node = &self.running(id).0.node;
             let (has_grown, disk, version) =
                 (node.knows_of_shards(), Some(node.store().disk_id()), node.map_version());
             let (seat, now, _) = self.take_seat(id);
+            seat.handle(now, quorum::Input::Raft(RaftInput::GivenUp(given_up)));
             seat.handle(
                 now,
                 quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown, disk, version }),
