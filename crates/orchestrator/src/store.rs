@@ -75,7 +75,7 @@ impl Store {
         let database =
             Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(StoreFile::open(path)?)?;
         let transaction = database.begin_write()?;
-        let format = transaction.open_table(FORMATS)?.insert((), FORMAT)?.map_or(FORMAT, |old| old.value());
+        let format = transaction.open_table(FORMATS)?.get(())?.map_or(FORMAT, |stored| stored.value());
         ensure!(format <= FORMAT, "its format is {format}, and this version of ebb reads {FORMAT}");
         transaction.open_table(ENTRIES)?;
         transaction.commit()?;
@@ -96,6 +96,8 @@ impl Store {
     /// Atomic and durable.
     pub fn write(&self, edits: Edits) -> Result<()> {
         let transaction = self.database.begin_write()?;
+        // No sooner, so that the earlier program still opens a store that this one couldn't convert.
+        transaction.open_table(FORMATS)?.insert((), FORMAT)?;
         let mut table = transaction.open_table(ENTRIES)?;
         for (key, value) in edits {
             match value {

@@ -17,6 +17,9 @@ use crate::{Entry, core::RECORDS};
 /// Of a checkpoint. A log is read only together with one, so it stands for the steps too.
 const VERSION: u8 = 1;
 
+/// How the keys of the fourth release's forgotten hosts begin. They become records, and no entry stands for them.
+const FORMER_HOSTS: &str = "former-host/";
+
 /// The newest entry for each [`Entry::key`], as JSON, which lets objects gain fields.
 pub type Rows = BTreeMap<String, Bytes>;
 /// `None` removes a row.
@@ -31,7 +34,8 @@ pub fn edits_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Edits {
 pub fn entries_of(rows: &Rows) -> anyhow::Result<Vec<Entry>> {
     let decode =
         |(key, row): (_, &Bytes)| serde_json::from_slice(row).with_context(|| format!("entry {key}"));
-    let mut entries = rows.iter().map(decode).collect::<anyhow::Result<Vec<Entry>>>()?;
+    let current = rows.iter().filter(|(key, _)| !key.starts_with(FORMER_HOSTS));
+    let mut entries = current.map(decode).collect::<anyhow::Result<Vec<Entry>>>()?;
     if !rows.keys().any(|key| key.starts_with(RECORDS)) {
         let records = records_of_old_store(rows, &entries)?.into_iter();
         entries.extend(
