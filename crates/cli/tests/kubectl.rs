@@ -259,3 +259,16 @@ fn a_drain_of_the_operators_node_retires_no_other() {
         assert!(host["retiring"] == is_drained && host["safeToStop"] == is_drained, "{host}");
     }
 }
+
+#[test]
+fn a_drain_fails_while_its_node_has_data_that_it_cannot_move() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    let kubectl = Kubectl::new(&ebb);
+    ["db", "stopped"]
+        .into_iter()
+        .for_each(|name| _ = ebb.create(name, "members: 3, coordinators: 3, shards: 4"));
+    kubectl.ok("delete cluster stopped");
+    ebb.ok("up --hosts a=2,b=1,c=1");
+    kubectl.fails("drain a-1 --disable-eviction", "without --disable-eviction");
+    kubectl.fails("drain a-1 --timeout 15s", "gateway.a-1");
+}

@@ -3,7 +3,8 @@
 //! A member can't start elsewhere without its data, so an eviction retires the pod's host. It is then answered as if a
 //! disruption budget held it, which makes `kubectl drain` ask again, until that host is safe to stop.
 //!
-//! A drain that finds no pod asks for nothing more, so a node that runs no member lists its gateway as one.
+//! A drain waits only for the pods that it finds, so a node lists its gateway as one, which stays until the host is safe to
+//! stop.
 
 use axum::{
     Extension, Json,
@@ -20,15 +21,11 @@ use super::write::{WriteOptions, current, read_only, updated};
 use crate::server::app::App;
 
 /// The start of such a pod's name, which no member's can have.
-const GATEWAY: &str = "gateway.";
+pub const GATEWAY: &str = "gateway.";
 
 /// `None` if a drain has nothing to wait for there.
 pub async fn gateway_pod(app: &App, node: &str) -> Option<Rendered> {
-    app.service
-        .hosts()
-        .await
-        .iter()
-        .find(|row| row.name == node && row.ready && !(row.retiring && row.safe_to_stop))?;
+    app.service.hosts().await.iter().find(|row| row.name == node && !(row.retiring && row.safe_to_stop))?;
     Some(render::gateway(app.service.feed.read().objects.hosts.get(node)?, format!("{GATEWAY}{node}")))
 }
 
@@ -80,10 +77,9 @@ pub async fn evict(
     if options.dry_run.is_some() && host.is_some() {
         return Ok(evicted());
     }
-    // Nothing says where a pod was once it is gone, so then every emptied host of a drain is waited for.
-    let awaited = app.service.hosts().await.into_iter().find(|row| match &host {
-        Some((host, _)) => row.name == *host && !(row.safe_to_stop && pod.starts_with(GATEWAY)),
-        None => row.retiring && row.ready && row.members == 0 && !row.safe_to_stop,
+    let awaited = app.service.hosts().await.into_iter().find(|row| {
+        host.as_ref().is_some_and(|(host, _)| row.name == *host)
+            && !(row.safe_to_stop && pod.starts_with(GATEWAY))
     });
     let row = awaited.ok_or_else(|| not_found(Kind::Pod, &pod))?;
     let why = format!(

@@ -131,14 +131,19 @@ pub async fn list(
         return Ok(watch(watcher, &options).await);
     }
     let (mut items, version) = every(kind, &app, "ADDED");
-    if let Some(node) = selector.node().filter(|_| kind == Kind::Pod)
-        && !items
-            .iter()
-            .any(|(_, pod)| pod.name() != OPERATOR_POD && selector.matches(pod, |pointer| pointer == NODE))
-    {
-        items.extend(nodes::gateway_pod(&app, node).await.map(|pod| ("ADDED", pod)));
+    let mut draining = None;
+    if let Some(node) = selector.node().filter(|_| kind == Kind::Pod) {
+        let is_member =
+            |(_, pod): &Event| pod.name() != OPERATOR_POD && selector.matches(pod, |it| it == NODE);
+        // A drain cordons its node first, and must find the gateway whichever pods it selects.
+        if app.service.feed.read().objects.hosts.get(node).is_some_and(|it| it.cordoned || it.retiring) {
+            draining = nodes::gateway_pod(&app, node).await;
+        } else if !items.iter().any(is_member) {
+            items.extend(nodes::gateway_pod(&app, node).await.map(|pod| ("ADDED", pod)));
+        }
     }
-    let items = selector.select(&app, items).await.into_iter().map(|(_, item)| item).collect();
+    let items =
+        selector.select(&app, items).await.into_iter().map(|(_, item)| item).chain(draining).collect();
     let shape = if table { Kind::as_table } else { Kind::as_list };
     Ok(Json(shape(kind, items, version)).into_response())
 }

@@ -187,6 +187,10 @@ pub async fn delete(
     Query(mut options): Query<WriteOptions>,
     body: Bytes,
 ) -> Answer {
+    if kind == Kind::Pod && name.starts_with(super::nodes::GATEWAY) {
+        let advice = "a gateway goes only with its node's data; drain the node without --disable-eviction";
+        return Err(Error::refused(advice).into());
+    }
     let object = current(&app, kind, &name)?;
     // A deletion's options come in its body.
     let in_body: Value = serde_json::from_slice(&body).unwrap_or_default();
