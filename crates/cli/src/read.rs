@@ -171,11 +171,19 @@ fn top_of(text: &str, (rows, columns): (u16, u16)) -> impl Iterator<Item = &str>
 }
 
 async fn follow_events(client: &Client, cluster: Option<&str>, format: Format) -> Result<()> {
-    let (mut after, mut outage) = (0, Outage::default());
+    let (mut last, mut shown, mut outage) = (None, std::collections::HashSet::new(), Outage::default());
+    let id = |event: &ebb_api::Event| (event.sequence, event.at);
     loop {
-        for event in outage.ride_out(client.events(cluster, after).await)?.unwrap_or_default() {
-            format.print_next(&event, lists::event_line)?;
-            after = event.sequence;
+        // The last one is asked for again. If it has gone, the store was lost or put back, and uses numbers anew.
+        let after = last.map_or(0, |(sequence, _): (u64, _)| sequence - 1);
+        if let Some(events) = outage.ride_out(client.events(cluster, after).await)? {
+            if last.take().is_some_and(|last| events.first().map(id) != Some(last)) {
+                continue;
+            }
+            for event in events.iter().filter(|event| shown.insert(id(event))) {
+                format.print_next(event, lists::event_line)?;
+            }
+            last = events.last().map(id);
         }
         sleep(FOLLOW_INTERVAL).await;
     }

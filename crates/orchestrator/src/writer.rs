@@ -136,7 +136,8 @@ fn persist(save: &Save, feed: &Feed, decisions: &mpsc::Receiver<Decided>) -> any
         let (mut entries, mut replies, mut is_promised) = (Vec::new(), Vec::new(), false);
         for decision in [first].into_iter().chain(decisions.try_iter()).take(LARGEST_GROUP) {
             is_promised |= decision.reply.is_some() && !decision.entries.is_empty();
-            is_promised |= decision.entries.iter().any(Entry::is_record);
+            // The next leader would give an unsaved event's number to another.
+            is_promised |= decision.entries.iter().any(|it| it.is_record() || matches!(it, Entry::Event(_)));
             entries.extend(decision.entries);
             replies.extend(decision.reply);
         }
@@ -177,4 +178,18 @@ fn refuse_for_a_while(
     for answer in waiting.chain(later.filter_map(|decision| Some(decision.reply?.0))) {
         let _ = answer.send(Err(Error::failed(&message)));
     }
+}
+
+#[test]
+fn an_event_is_saved_before_it_is_shown() {
+    let feed = Arc::new(Feed::new(Default::default(), Vec::new(), 0, WallClock::default()));
+    let now = Clock::start(WallClock::default()).now();
+    let note = Request::NoteState { cluster: "db".into(), warning: false, message: String::new() };
+    let (_, entries) =
+        Core::restore([], Default::default(), 0, now).handle(note, &Observations::new(), now).unwrap();
+    let (decisions, unstored) = mpsc::channel();
+    decisions.send(Decided { entries, reply: None }).unwrap();
+    drop(decisions);
+    let fails: Save = Box::new(|_| anyhow::bail!("the term has ended"));
+    assert!(persist(&fails, &feed, &unstored).is_err() && feed.read().events.is_empty());
 }
