@@ -6,7 +6,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{Read, Write},
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     process::{Command, Stdio},
 };
 
@@ -218,7 +218,7 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
     let config = format!("global: {{scrape_interval: 2s}}\nscrape_configs: [{}]", jobs.join(", "));
     fs::write(folder.join("prometheus.yml"), config).unwrap();
 
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let address = format!("127.0.0.1:{}", support::reserve_port());
     let mut server = Command::new("prometheus");
     server.args([
         "--config.file=prometheus.yml",

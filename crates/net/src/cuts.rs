@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak, mpsc};
+use std::time::Duration;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::waits::RETRANSMISSION;
@@ -64,24 +64,40 @@ impl Cuts {
 #[derive(Debug)]
 pub(crate) struct CutsFile {
     path: PathBuf,
-    seen: Mutex<Option<(Instant, Cuts)>>,
+    seen: Mutex<Cuts>,
 }
 
+/// One thread reads them all, so that no event loop waits for a disk.
+static FOLLOWED: LazyLock<mpsc::Sender<Weak<CutsFile>>> = LazyLock::new(|| {
+    let (sender, new) = mpsc::channel::<Weak<CutsFile>>();
+    let follow = move || {
+        let mut files = Vec::new();
+        loop {
+            std::thread::sleep(RECHECK);
+            files.extend(new.try_iter());
+            files.retain(|file| file.upgrade().inspect(|file| file.refresh()).is_some());
+        }
+    };
+    std::thread::Builder::new().name("cuts".into()).spawn(follow).expect("a process can start a thread");
+    sender
+});
+
 impl CutsFile {
-    pub(crate) fn beside(directory: &Path) -> Self {
-        Self { path: Cuts::path_beside(directory), seen: Mutex::new(None) }
+    pub(crate) fn beside(directory: &Path) -> Arc<Self> {
+        let file = Arc::new(Self { path: Cuts::path_beside(directory), seen: Mutex::default() });
+        file.refresh();
+        FOLLOWED.send(Arc::downgrade(&file)).expect("that thread never ends");
+        file
     }
 
     fn consult<T>(&self, look: impl FnOnce(&Cuts) -> T) -> T {
-        let mut seen = self.seen.lock().unwrap_or_else(PoisonError::into_inner);
-        seen.take_if(|(at, _)| at.elapsed() >= RECHECK);
-        let (_, cuts) = seen.get_or_insert_with(|| (Instant::now(), self.read()));
-        look(cuts)
+        look(&self.seen.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
-    fn read(&self) -> Cuts {
+    fn refresh(&self) {
         let file = std::fs::read(&self.path).ok().and_then(|json| serde_json::from_slice::<Cuts>(&json).ok());
-        file.filter(|file| file.format == CUTS_FORMAT).unwrap_or_default()
+        let cuts = file.filter(|file| file.format == CUTS_FORMAT).unwrap_or_default();
+        *self.seen.lock().unwrap_or_else(PoisonError::into_inner) = cuts;
     }
 }
 

@@ -88,7 +88,7 @@ impl Endpoint {
     }
 
     pub fn with_cuts_beside(self, directory: &Path) -> Self {
-        Self { cuts: Some(Arc::new(CutsFile::beside(directory))), ..self }
+        Self { cuts: Some(CutsFile::beside(directory)), ..self }
     }
 
     pub fn member(&self) -> MemberId {

@@ -1,7 +1,7 @@
 //! Sends the same generated commands to Ebb and to a real Valkey or Redis server, and compares the replies byte for byte.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use ebb_check::Endpoint;
@@ -275,8 +275,7 @@ impl Redis {
 
     fn spawn() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [port, bus_port] = listeners.map(|listener| listener.local_addr().unwrap().port().to_string());
+        let [port, bus_port] = [(); 2].map(|()| crate::support::reserve_port().to_string());
         let has_valkey = Command::new("valkey-server").arg("--version").output().is_ok();
         let process = Command::new(if has_valkey { "valkey-server" } else { "redis-server" })
             .args(["--bind", "127.0.0.1", "--port", &port, "--cluster-port", &bus_port])

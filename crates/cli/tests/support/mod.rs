@@ -375,3 +375,12 @@ pub fn noise(seed: u64, length: usize) -> String {
     use rand::distr::{Alphanumeric, SampleString};
     Alphanumeric.sample_string(&mut rand::rngs::SmallRng::seed_from_u64(seed), length)
 }
+
+/// For a server that is yet to start. A closed connection keeps the kernel from giving the port to anyone else.
+pub fn reserve_port() -> u16 {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let _client = std::net::TcpStream::connect(address).unwrap();
+    drop(listener.accept().unwrap());
+    address.port()
+}

@@ -43,8 +43,9 @@ pub fn bind_remembered(file: &Path, is_pinned: bool) -> Result<TcpListener> {
     // A port that we chose ourselves may move, because its clients are on this machine and read the file.
     let is_own_choice = wanted.ip().is_loopback() && CHOSEN_PORTS.contains(&wanted.port());
     let may_move = wanted.port() == 0 || (is_own_choice && !is_pinned);
-    let spares =
-        std::iter::repeat_with(|| rand::random_range(CHOSEN_PORTS)).take(if may_move { 200 } else { 0 });
+    // They follow the clock, so that a new home doesn't take the port of a recent one that is restarting.
+    let turn = jiff::Timestamp::now().as_millisecond().unsigned_abs() as usize / 250 % CHOSEN_PORTS.len();
+    let spares = CHOSEN_PORTS.cycle().skip(turn).take(if may_move { 200 } else { 0 });
     let mut attempts = [wanted.port()]
         .into_iter()
         .filter(|&port| port != 0)
