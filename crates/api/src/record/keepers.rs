@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::COPIES;
+use ebb_protocol::{COPIES, ClusterId};
 use serde::{Deserialize, Serialize};
 
 /// Hosts' names, by zone.
@@ -16,6 +16,12 @@ pub struct Keepers {
     pub current: KeeperSet,
     /// Those before a change, until that change is saved.
     pub former: KeeperSet,
+    /// Hosts that were keepers when a term began without them, and have yet to show what they kept.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unread: BTreeSet<String>,
+    /// The clusters with which this term began. No destruction of an earlier term counts against them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub standing: BTreeSet<ClusterId>,
 }
 
 impl Keepers {

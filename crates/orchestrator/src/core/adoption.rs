@@ -12,7 +12,7 @@ use ebb_api::{
 };
 use ebb_protocol::{ClusterId, MemberId, guard::Guard};
 
-use super::Transaction;
+use super::{Transaction, graves::is_void_grave};
 
 impl Transaction<'_> {
     pub(super) fn adopt_records(&mut self, join: &Join) {
@@ -22,7 +22,13 @@ impl Transaction<'_> {
                 newest.insert(record.subject.key(), record);
             }
         }
+        let keepers =
+            [&newest, &self.objects().records].into_iter().filter_map(|it| it.get(&RecordKey::Keepers));
+        let keepers = keepers.max_by_key(|record| record.serial).cloned();
+        let is_void = |record: &RequestRecord| keepers.as_ref().is_some_and(|it| is_void_grave(record, it));
+        newest.retain(|_, record| !is_void(record));
         let is_news = |record: &RequestRecord| match self.objects().records.get(&record.subject.key()) {
+            Some(known) if is_void(known) => true,
             Some(known) if Guard::LaterRequestWins.holds() => record.serial > known.serial,
             known => known != Some(record),
         };

@@ -17,7 +17,6 @@ use ebb_protocol::{
     guard::Guard,
 };
 
-use super::keepers::StoreTerm;
 use super::observations::{Evidence, Observations};
 use super::{Entry, Transaction};
 use crate::lookup;
@@ -201,9 +200,10 @@ impl Transaction<'_> {
         else {
             return Ok(false);
         };
+        let request = RecordKey::Cluster(gone.cluster_id);
         if self.has_grave(gone.cluster_id) {
-            // A host that has yet to join may show that it was restored, or went on after an unsaved destruction.
-            return Ok(self.core.term != StoreTerm::Reading);
+            self.renumber_in_this_term(&request);
+            return Ok(self.check_is_saved(&request).is_ok());
         }
         if !Guard::LateDeletionNeedsProof.holds() {
             return Ok(true);
@@ -237,7 +237,8 @@ impl Transaction<'_> {
             self.notice(Some(&gone.cluster), "ProofLapsed", message);
             self.change(Change::Tombstone(volume, Some(Volume { needs_proof: true, ..gone })));
         }
-        Ok(is_allowed)
+        Ok(is_allowed
+            && [request, RecordKey::Host(host.into())].iter().all(|it| self.check_is_saved(it).is_ok()))
     }
 
     /// Returns the ticket's age.
@@ -333,7 +334,7 @@ impl Transaction<'_> {
                 "to destroy the data of {name}, repeat its name, not {repeated:?}"
             )));
         }
-        self.check_no_request_is_missed()?;
+        self.check_every_keeper_is_read()?;
         Ok(self.remove_cluster(cluster, false))
     }
 

@@ -3,7 +3,7 @@
 //! The one way back is for a person to restore the volumes together with the store. A host that has deleted a cluster's
 //! folders, and has them again, shows that.
 
-use ebb_api::{Change, Cluster, ClusterRecord, Grave, Join, RecordKey, Subject, Volume};
+use ebb_api::{Change, Cluster, ClusterRecord, Grave, Join, RecordKey, RequestRecord, Subject, Volume};
 use ebb_protocol::{ClusterId, guard::Guard, recovery::SET_ASIDE};
 
 use super::{Entry, Transaction, keepers::StoreTerm};
@@ -152,6 +152,14 @@ impl Transaction<'_> {
             self.drop_unsaved_namesake(&name, id, last_request);
         }
     }
+}
+
+/// Whether it is a destruction that a later term began without, and that was therefore never saved.
+pub(super) fn is_void_grave(record: &RequestRecord, keepers: &RequestRecord) -> bool {
+    let (Subject::Grave(grave), Subject::Keepers(later)) = (&record.subject, &keepers.subject) else {
+        return false;
+    };
+    record.serial.term < keepers.serial.term && later.standing.contains(&grave.id)
 }
 
 fn restored(mut cluster: Cluster) -> Cluster {

@@ -58,8 +58,11 @@ impl Transaction<'_> {
             if !is_saved && Guard::TermIsSavedFirst.holds() {
                 return;
             }
+            keepers.unread = &keepers.unread | &keepers.hosts().map(|(name, _)| name.into()).collect();
+            keepers.standing = self.objects().clusters.values().map(|cluster| cluster.id).collect();
             self.begin_term(term, &keepers);
         }
+        keepers.unread.retain(|name| self.is_unread(name));
         if keepers.is_write_quorum(|host| self.has_saved(host, self.objects().serial(&RecordKey::Keepers))) {
             keepers.former.clear();
         }
@@ -70,7 +73,7 @@ impl Transaction<'_> {
         if keepers.former.is_empty() && last != keepers.current && !is_founding {
             keepers.former = last;
         }
-        self.release_volumes(term);
+        self.release_volumes();
         self.set_record(Subject::Keepers(keepers));
     }
 
@@ -147,13 +150,10 @@ impl Transaction<'_> {
     }
 
     /// A new volume gets its folder once any later store is sure to know that its number is taken.
-    fn release_volumes(&mut self, term: u64) {
+    fn release_volumes(&mut self) {
         let pending = self.objects().volumes.values().filter(|volume| volume.is_pending);
         for key in BTreeSet::from_iter(pending.map(|volume| RecordKey::Roster(volume.cluster_id))) {
-            // However many have saved a roster of an earlier term, one of a term between could still turn up and win.
-            if let Some(record) = self.objects().records.get(&key).filter(|it| it.serial.term != term) {
-                self.renumber(record.subject.clone());
-            }
+            self.renumber_in_this_term(&key);
         }
         let objects = self.objects();
         let is_saved = |volume: &&Volume| {

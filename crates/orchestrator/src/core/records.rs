@@ -72,6 +72,13 @@ impl Transaction<'_> {
         self.objects().subject(key).cloned().into_iter().for_each(|subject| self.renumber(subject));
     }
 
+    /// However many have saved a record of an earlier term, one of a term between could still turn up and win.
+    pub(super) fn renumber_in_this_term(&mut self, key: &RecordKey) {
+        if self.core.term.accepted().is_some_and(|term| term != self.objects().serial(key).term) {
+            self.renumber_as_it_is(key);
+        }
+    }
+
     fn record_host(&mut self, name: &str) {
         let host = self.objects().hosts.get(name);
         let (machine, asked) = (host.map(Machine::of), host.map(HostRequests::of));

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Error, ErrorKind, Host, RecordKey, Result};
+use ebb_api::{Error, ErrorKind, Host, RecordKey, Result, Serial, words};
 use ebb_protocol::{COPIES, guard::Guard};
 
 use super::{Transaction, keepers::StoreTerm};
+use crate::lookup::advice_on_keepers;
 
 impl Transaction<'_> {
     /// It has not shown its records since the start, or has folders whose cluster's name is no longer taken by another.
@@ -22,6 +23,10 @@ impl Transaction<'_> {
     fn may_know_more(&self, host: &Host) -> bool {
         let is_in_doubt = host.unheard || !self.core.is_current || self.core.adopted_at.is_some();
         is_in_doubt && !host.forgotten && self.must_rejoin(host)
+    }
+
+    pub(super) fn is_unread(&self, name: &str) -> bool {
+        self.objects().hosts.get(name).is_some_and(|host| self.may_know_more(host))
     }
 
     /// In the store, since a leader that takes over has no other way to know what this one still waited for.
@@ -60,8 +65,7 @@ impl Transaction<'_> {
         let has_shown_its_copy = |name: &str| {
             hosts.get(name).is_some_and(|it| !it.forgotten && !it.lacks_records && !self.may_know_more(it))
         };
-        keepers.is_read_quorum(has_shown_its_copy)
-            || !keepers.hosts().any(|(name, _)| hosts.get(name).is_some_and(|host| self.may_know_more(host)))
+        keepers.is_read_quorum(has_shown_its_copy) || !keepers.hosts().any(|(name, _)| self.is_unread(name))
     }
 
     /// The store was lost, and no host has shown it a record or a label.
@@ -100,7 +104,35 @@ impl Transaction<'_> {
         if is_new { Ok(()) } else { self.check_no_request_is_missed() }
     }
 
-    /// Before a step that can't be taken back.
+    /// Before a step that can't be taken back: the keepers have saved the record that asks for it, in this term.
+    pub(super) fn check_is_saved(&self, key: &RecordKey) -> Result<()> {
+        self.check_no_request_is_missed()?;
+        let objects = self.objects();
+        let is_saved =
+            |term| objects.is_saved(objects.serial(key).max(Serial::new(term, 0)), &self.core.saved);
+        match self.core.term.accepted().is_some_and(is_saved) || !Guard::HostsRejoinFirst.holds() {
+            true => Ok(()),
+            false => Err(Error::conflict(format!(
+                "too few hosts have saved the request{}",
+                advice_on_keepers(objects)
+            ))),
+        }
+    }
+
+    /// Before a cluster is destroyed. A bare majority may meet a saved request in one keeper, whose disk may be old.
+    pub(super) fn check_every_keeper_is_read(&self) -> Result<()> {
+        self.check_no_request_is_missed()?;
+        let unread = self.objects().keepers().into_iter().flat_map(|it| &it.unread);
+        match words::list(unread.filter(|name| self.is_unread(name))) {
+            names if names.is_empty() => Ok(()),
+            names => Err(Error::conflict(format!(
+                "hosts have yet to rejoin after the restart, and may know of a later request; bring back {names}, or \
+                 `ebb forget` any that are gone for good"
+            ))),
+        }
+    }
+
+    /// Before a request is judged by what the store lacks.
     pub(super) fn check_no_request_is_missed(&self) -> Result<()> {
         if self.core.term != StoreTerm::Reading || !Guard::HostsRejoinFirst.holds() {
             return Ok(());
@@ -113,7 +145,7 @@ impl Transaction<'_> {
         }
         Err(Error::conflict(format!(
             "hosts have yet to rejoin after the restart, and may know of a later request{}",
-            crate::lookup::advice_on_keepers(self.objects())
+            advice_on_keepers(self.objects())
         )))
     }
 }

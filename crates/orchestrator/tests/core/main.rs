@@ -3,11 +3,13 @@
 mod access;
 mod admission;
 mod capacity;
+mod destruction;
 mod gateways;
 mod hosts;
 mod ledger;
 mod lost_store;
 mod namesakes;
+mod old_rows;
 mod random;
 mod recovery;
 mod upgrades;

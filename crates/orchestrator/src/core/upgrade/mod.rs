@@ -166,12 +166,8 @@ impl Transaction<'_> {
 
     /// Whether every later store is sure to find the record.
     fn is_upgrade_saved(&mut self) -> bool {
-        let serial = self.objects().serial(&RecordKey::Upgrade);
-        // However many have saved one of an earlier term, one of a term between could still turn up and win.
-        if self.core.term.accepted().is_some_and(|term| term != serial.term) {
-            self.renumber_as_it_is(&RecordKey::Upgrade);
-        }
-        self.objects().is_saved(serial, &self.core.saved) || !Guard::FinalizeIsSavedFirst.holds()
+        self.renumber_in_this_term(&RecordKey::Upgrade);
+        self.check_is_saved(&RecordKey::Upgrade).is_ok() || !Guard::FinalizeIsSavedFirst.holds()
     }
 
     /// Why the upgrade must be rolled back.

@@ -1,0 +1,98 @@
+//! No folder goes on a request that is unsaved, or that was judged by old records.
+
+use super::{
+    ledger::{LEAVER, proof},
+    *,
+};
+
+fn destroy(story: &mut Story) -> Result<Outcome> {
+    story.command(Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) })
+}
+
+fn may_delete_any(story: &mut Story) -> bool {
+    story.objects().tombstones.clone().into_iter().any(|(volume, Volume { host, .. })| {
+        matches!(
+            story.send(Request::MayDelete { host, volume, is_reversible: false }),
+            Ok(Reply::MayDelete(true))
+        )
+    })
+}
+
+fn silence(story: &mut Story, zones: &[&str]) {
+    story.silent = zones.iter().map(|zone| format!("{zone}-1")).collect();
+    story.save_records();
+}
+
+/// Restarts with this store, and gives the other zones up for silent.
+fn restart_with(story: &mut Story, store: &BTreeMap<String, Entry>, zones: &[(&str, &Objects)]) {
+    (story.disk, story.saved, story.silent) = (store.clone(), BTreeMap::new(), Vec::new());
+    story.restart();
+    for (zone, disks) in zones {
+        story.send(Request::Join(join_with(zone, disks))).unwrap();
+    }
+    // The store may ask hosts to show their labels again.
+    for (zone, disks) in zones {
+        if !story.core.has_joined(&format!("{zone}-1")) {
+            story.send(Request::Join(join_with(zone, disks))).unwrap();
+        }
+    }
+    let hosts = ["a-1", "b-1", "c-1", "d-1", "e-1"].into_iter();
+    story.pass(7, &Vec::from_iter(hosts.filter(|host| !story.saved.contains_key(*host))));
+}
+
+#[test]
+fn a_destroyed_clusters_folders_stay_until_the_request_is_saved() {
+    let mut story = Story::with_cluster();
+    silence(&mut story, &ZONES[..3]);
+    destroy(&mut story).unwrap();
+    assert!(!may_delete_any(&mut story));
+    silence(&mut story, &[]);
+    assert!(may_delete_any(&mut story));
+}
+
+#[test]
+fn a_leavers_folder_stays_until_the_request_is_saved() {
+    let mut story = Story::with_verified_leaver();
+    silence(&mut story, &ZONES[..3]);
+    story.apply("db", ClusterSpec::new(9)).unwrap();
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    assert!(!may_delete_any(&mut story));
+    silence(&mut story, &[]);
+    assert!(may_delete_any(&mut story));
+}
+
+#[test]
+fn an_unsaved_destruction_is_void_once_the_cluster_has_gone_on() {
+    let mut story = Story::with_cluster();
+    let (first_store, before) = (story.disk.clone(), story.objects().clone());
+    silence(&mut story, &ZONES[..3]);
+    destroy(&mut story).unwrap();
+    let (second_store, heard) = (story.disk.clone(), story.objects().clone());
+    restart_with(&mut story, &first_store, &["a", "b", "c"].map(|zone| (zone, &before)));
+    let (third_store, later) = (story.disk.clone(), story.objects().clone());
+
+    for store in [second_store, third_store, BTreeMap::new()] {
+        let mut zones = [("d", &heard), ("e", &heard), ("a", &later), ("b", &later), ("c", &later)];
+        for _ in 0..2 {
+            restart_with(&mut story, &store, &zones);
+            assert!(story.objects().clusters.contains_key("db") && story.objects().tombstones.is_empty());
+            zones.reverse();
+        }
+    }
+}
+
+#[test]
+fn a_destruction_waits_for_every_keeper_since_one_may_have_an_old_disk() {
+    let mut story = Story::with_cluster();
+    let (old_store, old) = (story.disk.clone(), story.objects().clone());
+    story.apply("db", ClusterSpec { deletion_protection: true, ..ClusterSpec::new(10) }).unwrap();
+    let protected = story.objects().clone();
+    restart_with(&mut story, &old_store, &["c", "d", "e"].map(|zone| (zone, &old)));
+    assert_fails(destroy(&mut story), ErrorKind::Conflict, "bring back a-1, b-1");
+    for zone in ["a", "b"] {
+        story.send(Request::Join(join_with(zone, &protected))).unwrap();
+    }
+    story.pass(4, &[]);
+    assert_fails(destroy(&mut story), ErrorKind::Refused, "deletionProtection");
+}
