@@ -82,6 +82,11 @@ pub struct SharedIdentity {
     pub trust: ebb_tls::Trust,
     pub viewer_key: String,
     pub old: Option<OldSecrets>,
+    /// So no blank store is that of a new installation.
+    #[serde(default)]
+    pub has_had_hosts: bool,
+    #[serde(default)]
+    pub is_old_token_revoked: bool,
 }
 
 /// An earlier release's token, and the certificate and key that its token files expect.

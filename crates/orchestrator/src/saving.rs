@@ -58,7 +58,7 @@ impl Service {
             }
             let _ = timeout(LOOK_AGAIN, saved.changed()).await;
         }
-        Ok(())
+        self.issuer.note_hosts().await.map_err(|error| unsaved(error.message))
     }
 
     /// For `status`, while too many keepers are away for members to be added or removed.

@@ -101,7 +101,7 @@ impl Request {
 impl Command {
     /// Every command is audited, but for its dry run.
     pub fn need(&self, objects: &Objects) -> Need {
-        let pause = |paused| Need::new(Operate, if paused { "pause" } else { "resume" });
+        let pause = Need::new(Operate, "pause");
         let scale = |size: Option<u32>| {
             Need::new(Operate, "scale").of(size.map_or(String::new(), |it| format!("to {it} members")))
         };
@@ -124,13 +124,17 @@ impl Command {
                 manifest.metadata.name,
                 shown(&restore.from)
             )),
-            Command::Pause { cluster, paused } => pause(*paused).on(cluster),
+            Command::Pause { cluster, paused: true } => pause.on(cluster),
+            Command::Pause { cluster, paused: false } => {
+                need_to_resume(&Selection::Named(vec![cluster.clone()]), objects)
+            }
             Command::Each { clusters, action } => match action {
                 Action::Scale(resize) if resize.retire.is_some() => scale(resize.size()),
                 Action::Scale(resize) => scale(resize.size()).on_all(clusters),
                 Action::Rebalance => Need::new(Operate, "rebalance").on_all(clusters),
                 Action::Cancel => need_to_cancel(clusters, objects),
-                Action::Pause | Action::Resume => pause(*action == Action::Pause).on_all(clusters),
+                Action::Pause => pause.on_all(clusters),
+                Action::Resume => need_to_resume(clusters, objects),
             },
             Command::SpreadClients { clusters } => Need::new(Operate, "rebalance").on_all(clusters),
             Command::Retire { hosts, undo } => {
@@ -179,20 +183,42 @@ fn shown(url: &str) -> &str {
     ebb_protocol::backup::Location::parse(url).map_or("a malformed URL", |_| url)
 }
 
+/// Lifting a halt lets all of its rollout go on.
+fn need_to_resume(clusters: &Selection, objects: &Objects) -> Need {
+    let mut names =
+        Vec::from_iter(objects.clusters.keys().filter(|it| includes(clusters, it, objects)).cloned());
+    let mut need = Need::new(Operate, "resume").on_all(clusters);
+    for (name, rollout) in &objects.rollouts {
+        let is_named = matches!(clusters, Selection::Named(names) if names.contains(name));
+        if is_named || rollout.halt.as_ref().is_some_and(|it| includes(clusters, &it.cluster, objects)) {
+            if need_to_cancel(&Selection::Named(vec![name.clone()]), objects).extent == Extent::Installation {
+                return Need::new(Operate, "resume").of(name);
+            }
+            names.push(name.clone());
+            need = need.on_all(&Selection::Named(names.clone()));
+        }
+    }
+    need
+}
+
+fn includes(clusters: &Selection, cluster: &String, objects: &Objects) -> bool {
+    match clusters {
+        Selection::All => true,
+        Selection::Named(names) => names.contains(cluster),
+        Selection::Labelled(selector) => {
+            objects.clusters.get(cluster).is_some_and(|it| selects(selector, &it.metadata.labels) == Ok(true))
+        }
+    }
+}
+
 /// Cancelling a rollout takes what it took to begin it.
 fn need_to_cancel(clusters: &Selection, objects: &Objects) -> Need {
     let mut need = Need::new(Operate, "cancel").on_all(clusters);
     for (rollout, step) in
         objects.rollouts.iter().flat_map(|(name, it)| it.open_steps().map(move |it| (name, it)))
     {
-        let is_selected = match clusters {
-            Selection::All => true,
-            Selection::Named(names) => names.contains(rollout) || names.contains(&step.cluster),
-            Selection::Labelled(selector) => objects
-                .clusters
-                .get(&step.cluster)
-                .is_some_and(|it| selects(selector, &it.metadata.labels) == Ok(true)),
-        };
+        let is_selected = includes(clusters, &step.cluster, objects)
+            || matches!(clusters, Selection::Named(names) if names.contains(rollout));
         match &step.change {
             _ if !is_selected => {}
             StepChange::Upgrade => return Need::new(Entrust, "cancel").of(rollout),

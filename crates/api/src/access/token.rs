@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Grant, RootKey};
-use crate::{Objects, RecordKey, Subject};
+use crate::{Error, Objects, RecordKey, Subject};
 
 /// The one in a new home's `token` file.
 pub const FIRST_TOKEN: &str = "admin";
@@ -34,6 +34,9 @@ pub struct TokenRecord {
     pub page_verifier: Verifier,
     pub expires: Option<Timestamp>,
     pub revoked: bool,
+    /// It was revoked because its lifetime was over.
+    #[serde(default)]
+    pub expired: bool,
     /// Hosts bring the record to a new store, and must not be able to make up a token.
     pub signature: String,
 }
@@ -42,8 +45,15 @@ impl TokenRecord {
     pub fn new(grant: Grant, secret: &str, expires: Option<Timestamp>, key: &RootKey) -> TokenRecord {
         let verifier = Verifier::of(secret);
         let page_verifier = Verifier::of(key.page_key(&verifier));
-        let token =
-            TokenRecord { grant, verifier, page_verifier, expires, revoked: false, signature: String::new() };
+        let token = TokenRecord {
+            grant,
+            verifier,
+            page_verifier,
+            expires,
+            revoked: false,
+            expired: false,
+            signature: String::new(),
+        };
         TokenRecord { signature: token.signature_by(key), ..token }
     }
 
@@ -60,7 +70,9 @@ impl TokenRecord {
     }
 
     pub fn state(&self, key: &RootKey, now: Timestamp) -> TokenState {
-        if self.revoked || self.signature != self.signature_by(key) {
+        if self.expired {
+            TokenState::Expired
+        } else if self.revoked || self.signature != self.signature_by(key) {
             TokenState::Revoked
         } else if self.expires.is_some_and(|end| end <= now) {
             TokenState::Expired
@@ -76,6 +88,16 @@ pub enum TokenState {
     Valid,
     Expired,
     Revoked,
+}
+
+impl TokenState {
+    pub fn check(self, name: &str) -> crate::Result<()> {
+        match self {
+            TokenState::Valid => Ok(()),
+            TokenState::Expired => Err(Error::refused(format!("the token {name} has expired"))),
+            TokenState::Revoked => Err(Error::refused(format!("the token {name} was revoked"))),
+        }
+    }
 }
 
 /// A valid token.

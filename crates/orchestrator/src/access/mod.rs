@@ -7,10 +7,10 @@ mod users;
 use std::time::Duration;
 
 use ebb_api::{
-    AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result,
+    AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result, Right,
     Selection, TokenCommand,
 };
-pub use policy::{check_right, covers};
+pub use policy::{check, check_right, covers};
 pub use tokens::{Currency, HomeTokens};
 
 use crate::service::Service;
@@ -46,6 +46,10 @@ impl Access<'_> {
     pub async fn perform<T>(&self, need: Need, work: impl Future<Output = Result<T>>) -> Result<T> {
         let grant = self.permit(&need).await?;
         let result = work.await;
+        // The right may have ended meanwhile, and the answer is of a later state than it was judged by.
+        if need.right == Right::OperatorHost || need.is_audited && matches!(self.caller, Caller::Bearer(_)) {
+            self.permit(&need).await?;
+        }
         if need.is_audited {
             let error = result.as_ref().err().cloned();
             let outcome = error.as_ref().map_or(AuditOutcome::Ok, AuditOutcome::of);
@@ -67,7 +71,11 @@ impl Access<'_> {
             Command::User { cluster, .. } if !dry_run => Some(cluster.clone()),
             _ => None,
         };
-        let mut outcome = self.service.command(command, grant.name.clone(), dry_run).await;
+        let mut outcome = self.service.command(command.clone(), grant.name.clone(), dry_run).await;
+        // Its transaction judged the right again, and may have been what refused it.
+        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Refused) {
+            self.permit(&need_of(&command)).await?;
+        }
         if let (Ok(outcome), Some(cluster)) = (&mut outcome, has_new_users) {
             outcome.warnings.extend(self.service.await_users(&cluster).await);
         }

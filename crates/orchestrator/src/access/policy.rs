@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use ebb_api::{
-    CallerRole, Error, ErrorKind, Extent, Grant, Need, OPERATOR_POD, Objects, Result, Right, StepChange,
+    CallerRole, Error, ErrorKind, Extent, Grant, Need, OPERATOR_POD, Objects, Result, Right, Selection,
+    StepChange,
 };
 
 use crate::core::clusters_in;
@@ -38,8 +39,12 @@ pub fn check(grant: &Grant, need: &Need, objects: &Objects) -> Result<()> {
     let excess = match &need.extent {
         Extent::Filtered => None,
         Extent::Installation => Some("the whole installation".into()),
-        Extent::Clusters(_) => {
-            clusters_in(objects, &need.extent).into_iter().find(|name| !covers(grant, name, objects))
+        Extent::Clusters(selection) => {
+            let other =
+                clusters_in(objects, &need.extent).into_iter().find(|name| !covers(grant, name, objects));
+            let was_named =
+                |name: &String| matches!(selection, Selection::Named(names) if names.contains(name));
+            other.map(|name| if was_named(&name) { name } else { "others".into() })
         }
         Extent::Specs(specs) => specs.iter().find_map(|(name, labels)| {
             let is_covered = labels_of(name, objects).chain([labels]).all(|it| selects(selector, it));

@@ -84,13 +84,27 @@ impl Currency {
 }
 
 impl Service {
-    pub async fn establish_currency(&self) -> ! {
+    /// The belief lapses while a controller is away and most keepers are silent, since a person may have recovered that
+    /// controller and revoked a token there.
+    pub async fn establish_currency(&self, is_a_controller_away: impl Fn() -> bool) -> ! {
         while self.request(Request::CheckRecords).await.is_err() {
             sleep(RECORDS_POLL).await;
         }
-        self.currency.has_read_the_keepers.send_replace(true);
-        std::future::pending().await
+        loop {
+            let is_sure = !is_a_controller_away() || are_most_keepers_up(&self.feed.read().objects);
+            self.currency.has_read_the_keepers.send_replace(is_sure);
+            if is_sure {
+                self.currency.new_tokens.lock().expect("a panic ends the process").clear();
+            }
+            sleep(RECORDS_POLL).await;
+        }
     }
+}
+
+fn are_most_keepers_up(objects: &Objects) -> bool {
+    objects
+        .keepers()
+        .is_none_or(|it| it.is_read_quorum(|name| objects.hosts.get(name).is_some_and(|host| host.ready)))
 }
 
 impl Access<'_> {
@@ -106,8 +120,8 @@ impl Access<'_> {
         let is_sure = is_first_host || self.service.currency.vouches_for(shown).await;
         let doubt = || {
             format!(
-                "the orchestrator has restarted, and only hosts that have yet to rejoin can tell it which tokens are \
-                 valid; use a control machine, or a token made there now{}",
+                "the orchestrator has restarted or is cut off, and only hosts that have yet to rejoin can tell it which \
+                 tokens are valid; use a control machine, or a token made there now{}",
                 advice_on_keepers(&self.service.feed.read().objects)
             )
         };
@@ -120,15 +134,11 @@ impl Access<'_> {
             };
             return Err(Error::new(ErrorKind::Unauthorized, format!("{advice}{caveat}")));
         };
-        let validity = match state {
-            TokenState::Revoked => Err(format!("the token {} was revoked", grant.name)),
-            TokenState::Expired => Err(format!("the token {} has expired", grant.name)),
-            TokenState::Valid if is_sure || matches!(right, Right::Connect | Right::Page | Right::View) => {
-                Ok(())
-            }
-            TokenState::Valid => Err(doubt()),
-        };
-        Ok((grant, validity.map_err(Error::refused)))
+        let is_believed = is_sure || matches!(right, Right::Connect | Right::Page | Right::View);
+        let validity = state
+            .check(&grant.name)
+            .and_then(|()| if is_believed { Ok(()) } else { Err(Error::refused(doubt())) });
+        Ok((grant, validity))
     }
 
     fn find(&self, shown: &Verifier) -> Option<(Grant, TokenState)> {

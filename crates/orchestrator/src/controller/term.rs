@@ -40,7 +40,9 @@ impl Term {
             matches!(entry, Entry::Event(_) | Entry::Audit(_) | Entry::Page(_) | Entry::Grave(_))
         });
         let (history, operator_timeout) = (history.cloned().collect(), settings.operator_timeout);
-        let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
+        let core = Core::restore(saved, settings, rand::random(), clock.now())
+            .after_failover(is_failover)
+            .having_had_hosts(controller.issuer.shared().has_had_hosts);
         let feed = Arc::new(Feed::new(core.objects().clone(), history, boot, controller.clock.clone()));
         let (writer, failure) = Writer::spawn(core, save, feed.clone(), clock);
         let service = Arc::new(Service::new(feed, writer, controller.issuer.clone()));
@@ -51,7 +53,7 @@ impl Term {
             tokio::select! {
                 never = service.move_stalled_operators(operator_timeout) => never,
                 never = service.record_state_changes() => never,
-                never = service.establish_currency() => never,
+                never = service.establish_currency(|| controllers.borrow().rows.iter().any(|it| !it.ready)) => never,
                 never = service.drive_rollouts() => never,
                 never = service.drive_upgrades(|| controllers.borrow().rows.clone()) => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,

@@ -82,9 +82,16 @@ impl Transaction<'_> {
         {
             self.check_ready_for_requests()?;
         }
-        self.audit(by, &command.need(self.objects()), ebb_api::AuditOutcome::Ok);
+        let need = command.need(self.objects());
+        self.check_token(by, &need)?;
+        self.audit(by, &need, ebb_api::AuditOutcome::Ok);
         let outcome =
             self.obey(command, dry_run, Asker { by, observed, is_forced: false, is_rollout: false })?;
+        if !dry_run {
+            // The clock may jump before the next tick.
+            self.end_overlaps();
+            self.end_tokens();
+        }
         Ok(Outcome { dry_run, ..outcome })
     }
 

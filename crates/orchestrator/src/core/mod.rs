@@ -12,6 +12,7 @@ mod archive;
 mod audit;
 mod backups;
 mod commands;
+mod countdowns;
 mod destroy;
 mod disks;
 mod fleet;
@@ -145,6 +146,8 @@ pub struct Core {
     /// Of the clusters that rollouts are at.
     streaks: BTreeMap<String, rollouts::Streak>,
     upgrade: upgrade::Progress,
+    token_ends: countdowns::Countdowns<String>,
+    overlap_ends: countdowns::Countdowns<ebb_protocol::users::Verifier>,
 }
 
 impl Core {
@@ -177,6 +180,8 @@ impl Core {
             tickets: BTreeMap::new(),
             streaks: BTreeMap::new(),
             upgrade: Default::default(),
+            token_ends: Default::default(),
+            overlap_ends: Default::default(),
         };
         for entry in saved {
             match entry {
@@ -201,6 +206,11 @@ impl Core {
     /// Takes [`crate::replica::Output::Lead`]'s word for whether another leader has just been serving from this store.
     pub fn after_failover(self, is_failover: bool) -> Core {
         Core { is_current: is_failover, ..self }
+    }
+
+    /// Takes the word of a file outside the store that the installation isn't new. A blank store is then an old one.
+    pub fn having_had_hosts(self, has_had_hosts: bool) -> Core {
+        Core { replaces_lost_store: self.replaces_lost_store || has_had_hosts, ..self }
     }
 
     pub fn objects(&self) -> &Objects {
@@ -243,6 +253,7 @@ impl Core {
         transaction.notice_silent_hosts();
         transaction.end_contests();
         transaction.end_overlaps();
+        transaction.end_tokens();
         transaction.archive_ledgers();
         transaction.finish(true)
     }
@@ -290,6 +301,8 @@ impl Transaction<'_> {
                 None
             }
             Request::Audit { who, need, outcome } => {
+                // A caller is told of its token's end only once that is stored.
+                self.end_tokens();
                 self.audit(&who, &need, outcome);
                 None
             }

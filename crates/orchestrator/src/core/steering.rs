@@ -73,14 +73,17 @@ impl Transaction<'_> {
         true
     }
 
-    /// A person's own pause of a cluster, or its end. That also lifts the halt of its rollout, and of its change of config.
+    /// A person's own pause of a cluster, or its end. That also lifts a halt that it has caused, of its rollout or its change of config.
     pub(super) fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
         let Some(mut rollout) = self.objects().step_of(name).map(|(rollout, _)| rollout.clone()) else {
             lookup::running_cluster(self.objects(), name)?;
             return Ok(Outcome { messages: vec![self.set_paused(name, paused, by)?], ..Default::default() });
         };
         let (mut outcome, rollout_name) = (Outcome::default(), rollout.name().to_owned());
-        if !paused && self.lift_halt(&mut rollout) {
+        if !paused
+            && rollout.halt.as_ref().is_some_and(|it| it.cluster == name)
+            && self.lift_halt(&mut rollout)
+        {
             self.notice(None, "RolloutResumed", format!("{rollout_name} is no longer halted, by {by}"));
             outcome.messages.push(format!("{rollout_name} is no longer halted"));
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ebb_api::{
-    CONTROL_MACHINE, CallerRole, Error, FIRST_TOKEN, Grant, Outcome, Result, SHARED_TOKEN, Subject,
+    CONTROL_MACHINE, CallerRole, Error, FIRST_TOKEN, Grant, Need, Outcome, Result, SHARED_TOKEN, Subject,
     TokenCommand, TokenRecord, TokenState, VIEWER_KEY, validate_name,
 };
 use rand::distr::{Alphanumeric, SampleString};
@@ -15,6 +15,10 @@ const MOST_NAMES: usize = 2000;
 const LONGEST_SELECTOR: usize = 256;
 const IN_HOMES: [(&str, CallerRole); 3] =
     [(FIRST_TOKEN, CallerRole::Admin), (SHARED_TOKEN, CallerRole::Shared), (VIEWER_KEY, CallerRole::Page)];
+
+fn grant_in_homes(name: &str) -> Option<Grant> {
+    IN_HOMES.iter().find(|(reserved, _)| name == *reserved).map(|(_, role)| Grant::new(name, *role))
+}
 
 impl Transaction<'_> {
     pub(super) fn obey_token(&mut self, command: TokenCommand, dry_run: bool, by: &str) -> Result<Outcome> {
@@ -31,6 +35,31 @@ impl Transaction<'_> {
                 self.notice(None, "TokenRevoked", format!("the token {name}, by {by}"));
                 Ok(said(format!("{} the token {name}", if dry_run { "would revoke" } else { "revoked" })))
             }
+        }
+    }
+
+    /// The caller was let in by the state of an earlier moment, and what counts is this transaction's.
+    pub(super) fn check_token(&self, name: &str, need: &Need) -> Result<()> {
+        let grant = match self.objects().token(name) {
+            Some(token) => {
+                token.state(&self.core.settings.root_key, self.now.wall).check(name)?;
+                Some(token.grant.clone())
+            }
+            None => grant_in_homes(name),
+        };
+        grant.map_or(Ok(()), |grant| crate::access::check(&grant, need, self.objects()))
+    }
+
+    /// An expiry is stored, so that no clock can undo it.
+    pub(super) fn end_tokens(&mut self) {
+        let live = self.core.objects.tokens().filter(|token| !token.revoked);
+        let ends = live.filter_map(|token| Some((token.grant.name.clone(), token.expires?)));
+        let mut due = self.core.token_ends.due(ends, self.now);
+        let is_past =
+            |token: &&TokenRecord| !token.revoked && token.expires.is_some_and(|end| end <= self.now.wall);
+        due.extend(self.objects().tokens().filter(is_past).map(|token| token.grant.name.clone()));
+        for token in Vec::from_iter(due.iter().filter_map(|name| self.objects().token(name).cloned())) {
+            self.renumber(Subject::Token(TokenRecord { expired: true, ..token.revoke() }.into()));
         }
     }
 
@@ -79,9 +108,16 @@ impl Transaction<'_> {
 
     fn revoke_token(&mut self, name: &str) -> Result<()> {
         let in_home = || {
-            let (_, role) = IN_HOMES.iter().find(|(reserved, _)| name == *reserved)?;
-            let (grant, (verifier, page_verifier, signature)) = (Grant::new(name, *role), Default::default());
-            Some(TokenRecord { grant, verifier, page_verifier, expires: None, revoked: true, signature })
+            let (grant, (verifier, page_verifier, signature)) = (grant_in_homes(name)?, Default::default());
+            Some(TokenRecord {
+                grant,
+                verifier,
+                page_verifier,
+                expires: None,
+                revoked: true,
+                expired: false,
+                signature,
+            })
         };
         validate_name("token", name)?;
         let token = self.objects().token(name).cloned().or_else(in_home).ok_or_else(|| {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ebb_api::{Change, Cluster, Error, Outcome, Result, Secret, UserChange, validate_name};
 use ebb_protocol::users::{DEFAULT_USER, GATEWAY_USER, PROXY_USER, User, Verifier};
+use jiff::Timestamp;
 
 use super::{Transaction, commands::said};
 use crate::lookup;
@@ -72,15 +73,23 @@ impl Transaction<'_> {
 
     /// Not in a store that may be old, whose other users would then pass for the latest.
     pub(super) fn end_overlaps(&mut self) {
-        let now = self.now.wall.as_second();
+        let users = self.core.objects.secrets.values().flat_map(|secret| secret.users.by_name.values());
+        let ends = users.flat_map(|user| &user.overlapping);
+        let ends = ends.filter_map(|(old, end)| Some((old.clone(), Timestamp::from_second(*end).ok()?)));
+        let ended = self.core.overlap_ends.due(ends, self.now);
         let has_one_due = |secret: &Secret| {
-            secret.users.by_name.values().flat_map(|user| user.overlapping.values()).any(|end| *end <= now)
+            secret
+                .users
+                .by_name
+                .values()
+                .flat_map(|user| user.overlapping.keys())
+                .any(|old| ended.contains(old))
         };
         let secrets = self.objects().secrets.iter().filter(|_| self.core.term.number().is_some());
         let due = secrets.filter(|(_, it)| has_one_due(it)).map(|(name, it)| (name.clone(), it.clone()));
         for (cluster, mut secret) in Vec::from_iter(due) {
             for (name, user) in Arc::make_mut(&mut secret.users.by_name) {
-                if user.overlapping.extract_if(.., |_, end| *end <= now).count() > 0 {
+                if user.overlapping.extract_if(.., |old, _| ended.contains(old)).count() > 0 {
                     self.notice(
                         Some(&cluster),
                         "UsersChanged",

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_api::{Error, Link, Objects, Outcome, Request, Result, SharedIdentity, words};
+use ebb_api::{Error, Link, Objects, Outcome, Request, Result, SHARED_TOKEN, SharedIdentity, words};
 use ebb_tls::{Seconds, Trust};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
@@ -14,6 +14,7 @@ use super::{Issuer, lock};
 use crate::service::Service;
 
 const ROUND: Duration = Duration::from_secs(1);
+const SAVED_WITHIN: Duration = Duration::from_secs(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 impl Issuer {
@@ -53,8 +54,10 @@ impl Issuer {
                 others.iter().zip(&answers).any(|(other, answer)| other.0 == *it && answer.is_none())
             });
         }
-        self.update(|authority, trust| {
+        self.update(|SharedIdentity { authority, trust, has_had_hosts, is_old_token_revoked, .. }| {
             for other in answers.iter().flatten() {
+                *has_had_hosts |= other.has_had_hosts;
+                *is_old_token_revoked |= other.is_old_token_revoked;
                 trust.merge(&other.trust);
                 if (other.authority.steps, other.authority.id) > (authority.steps, authority.id) {
                     *authority = other.authority.clone();
@@ -63,7 +66,12 @@ impl Issuer {
             Ok(())
         })
         .await?;
-        Ok(answers.iter().all(|it| it.as_ref().is_some_and(|it| it.authority == self.shared().authority)))
+        let own = &self.shared().authority;
+        let current = answers.iter().flatten().filter(|it| it.authority == *own).count();
+        if 2 * (current + 1) > answers.len() + 1 {
+            self.held_by_most.send_replace(own.id);
+        }
+        Ok(current == answers.len())
     }
 
     async fn lead(&self, service: &Service, steps_time: bool, are_controllers_current: bool) -> Result<()> {
@@ -71,7 +79,9 @@ impl Issuer {
             let objects = &service.feed.read().objects;
             (objects.trust(), objects.authority().id)
         };
-        self.update(|authority, trust| {
+        self.update(|SharedIdentity { authority, trust, has_had_hosts, is_old_token_revoked, .. }| {
+            *has_had_hosts |= service.feed.read().objects.keepers().is_some();
+            *is_old_token_revoked |= service.feed.read().objects.token(SHARED_TOKEN).is_some();
             trust.merge(&published);
             if steps_time {
                 trust.time = trust.time.max(authority.created);
@@ -111,7 +121,7 @@ impl Issuer {
 
     pub async fn rotate(&self, dry_run: bool) -> Result<Outcome> {
         let mut was_rotating = false;
-        self.update(|authority, _| {
+        self.update(|SharedIdentity { authority, .. }| {
             was_rotating = authority.is_rotating();
             if !was_rotating && !dry_run {
                 *authority = authority.with_new_key()?;
@@ -131,7 +141,12 @@ impl Issuer {
                  control machine's `recovery` file now, and again once `ebb status` no longer names the old key. Give clients what `ebb ca` now prints"
             }
         };
-        Ok(Outcome { messages: vec![message.into()], ..Outcome::default() })
+        let mut held = self.held_by_most.subscribe();
+        let is_held = |id: &u64| dry_run || *id == self.shared().authority.id;
+        let unsaved = timeout(SAVED_WITHIN, held.wait_for(is_held)).await.is_err().then(|| {
+            "the request has taken effect, but is not saved: most controllers have yet to copy the new key".into()
+        });
+        Ok(Outcome { messages: vec![message.into()], unsaved, ..Outcome::default() })
     }
 
     /// For `status`.

@@ -17,7 +17,7 @@ use ring::hmac;
 use tokio::time::sleep;
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 
-use super::{Issuer, latecomers_file, save};
+use super::{Issuer, has_had_hosts, latecomers_file, save};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
@@ -60,6 +60,8 @@ impl Issuer {
         let has_identity = trust.is_some();
         let old = [home.old_token_file(), home.tls_file()].map(|file| std::fs::read_to_string(file).ok());
         let shared = SharedIdentity {
+            has_had_hosts: has_had_hosts(home, &authority),
+            is_old_token_revoked: false,
             authority,
             trust: trust.unwrap_or_default(),
             viewer_key: viewer_key(home)?,
@@ -79,6 +81,8 @@ impl Issuer {
             shared: Mutex::new(shared.into()),
             saving: Default::default(),
             renewed: Default::default(),
+            held_by_most: Default::default(),
+            denied_at: Default::default(),
             latecomers: Mutex::new(latecomers_file(home).read()),
             began_from_old_token,
         })

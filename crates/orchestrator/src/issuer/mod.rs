@@ -6,13 +6,19 @@
 mod duties;
 mod founding;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use ebb_api::{ControllerList, Credentials, Error, Home, Issued, Objects, Result, SharedIdentity};
 use ebb_tls::{Application, Authority, Holder, Identity, Keyring, Seconds, Trust};
+
+/// A file in the home, which names the installation. It is outside the store, which may go back to before any host.
+const HAD_HOSTS: &str = "had-hosts";
+/// A refused machine tries again and again.
+const AUDIT_A_HOST_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Issuer {
     home: Home,
@@ -24,6 +30,10 @@ pub struct Issuer {
     saving: tokio::sync::Mutex<()>,
     /// The hosts that have shown a certificate of the newest key, each with the authority's id at the time.
     renewed: Mutex<BTreeSet<(u64, String)>>,
+    /// The id of the last authority that most controllers were seen to have saved.
+    held_by_most: tokio::sync::watch::Sender<u64>,
+    /// When the refusal of each host's certificate was last audited.
+    denied_at: Mutex<BTreeMap<String, Instant>>,
     /// Controllers of an earlier release that have yet to fetch the authority, with nothing to show but its token.
     latecomers: Mutex<Vec<SocketAddr>>,
     /// This run began with nothing but an earlier release's token, so it can't know which hosts there were.
@@ -64,6 +74,24 @@ impl Issuer {
         lock(&self.renewed).insert((authority, host.into()));
     }
 
+    /// From now on, a blank store waits for the keepers.
+    pub async fn note_hosts(&self) -> Result<()> {
+        if self.shared().has_had_hosts {
+            return Ok(());
+        }
+        self.update(|shared| {
+            shared.has_had_hosts = true;
+            Ok(())
+        })
+        .await
+    }
+
+    pub fn is_denial_news(&self, host: &str) -> bool {
+        let mut denied_at = lock(&self.denied_at);
+        denied_at.retain(|_, at| at.elapsed() < AUDIT_A_HOST_EVERY);
+        !denied_at.contains_key(host) && denied_at.insert(host.into(), Instant::now()).is_none()
+    }
+
     pub fn is_latecomer(&self, source: IpAddr) -> bool {
         lock(&self.latecomers)
             .iter()
@@ -71,14 +99,11 @@ impl Issuer {
     }
 
     /// Whatever else is due is done too, such as renewing this controller's certificates.
-    async fn update(
-        &self,
-        change: impl FnOnce(&mut Authority, &mut Trust) -> std::io::Result<()>,
-    ) -> Result<()> {
+    async fn update(&self, change: impl FnOnce(&mut SharedIdentity) -> std::io::Result<()>) -> Result<()> {
         let _turn = self.saving.lock().await;
         let update = async {
             let (known, mut shared) = (self.shared(), SharedIdentity::clone(&self.shared()));
-            change(&mut shared.authority, &mut shared.trust)?;
+            change(&mut shared)?;
             let is_due = self.keyring.last().identity.is_due(shared.authority.id, self.ip, ebb_tls::now());
             if shared != *known || is_due {
                 let (home, ip) = (self.home.clone(), self.ip);
@@ -86,6 +111,10 @@ impl Issuer {
                     tokio::task::spawn_blocking(move || save(&home, ip, &shared).map(|()| shared)).await??;
                 self.keyring.current();
                 *lock(&self.shared) = saved.into();
+            }
+            // The old token gets no key that was made to replace what it has had.
+            if self.shared().is_old_token_revoked || self.shared().authority.steps > 0 {
+                self.keep_latecomers(|_| false);
             }
             std::io::Result::Ok(())
         };
@@ -103,6 +132,11 @@ impl Issuer {
     }
 }
 
+fn has_had_hosts(home: &Home, authority: &Authority) -> bool {
+    std::fs::read_to_string(home.root().join(HAD_HOSTS))
+        .is_ok_and(|it| it == authority.installation.to_string())
+}
+
 fn latecomers_file(home: &Home) -> ControllerList {
     ControllerList::in_folder(&home.orchestrator_dir())
 }
@@ -111,7 +145,7 @@ fn latecomers_file(home: &Home) -> ControllerList {
 fn save(
     home: &Home,
     ip: IpAddr,
-    SharedIdentity { authority, trust, .. }: &SharedIdentity,
+    shared @ SharedIdentity { authority, trust, .. }: &SharedIdentity,
 ) -> std::io::Result<()> {
     // A person may have copied it here.
     let is_exposed = home.recovery_file().metadata().is_ok_and(|it| it.mode() & 0o077 != 0);
@@ -133,6 +167,9 @@ fn save(
     let first = Credentials::first_of(authority);
     if Credentials::read(&home.token_file()).as_ref() != Ok(&first) {
         first.write(&home.token_file())?;
+    }
+    if shared.has_had_hosts && !has_had_hosts(home, authority) {
+        ebb_files::replace(&home.root().join(HAD_HOSTS), authority.installation.to_string().as_bytes())?;
     }
     Ok(())
 }

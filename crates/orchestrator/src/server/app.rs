@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use ebb_api::{Caller, ErrorKind, Grant};
+use jiff::Timestamp;
 use tokio::sync::Semaphore;
 
 use crate::access;
@@ -35,6 +36,21 @@ impl App {
             rows.retain(|row| clusters_of(row).iter().all(|name| access::covers(&self.grant, name, objects)));
         }
         rows
+    }
+
+    /// The same for dated rows, which may be those of an earlier cluster with the same name.
+    pub(super) fn history<T>(
+        &self,
+        mut rows: Vec<T>,
+        of: impl Fn(&T) -> (&Option<String>, Timestamp),
+    ) -> Vec<T> {
+        if self.grant.selector.is_some() {
+            let clusters = &self.service.feed.read().objects.clusters;
+            let created =
+                |name: &Option<String>| Some(clusters.get(name.as_ref()?)?.metadata.creation_timestamp);
+            rows.retain(|row| created(of(row).0).is_some_and(|created| created <= of(row).1));
+        }
+        self.covered(rows, |row| Vec::from_iter(of(row).0.as_deref()))
     }
 
     pub(super) async fn fleet(&self) -> Vec<ebb_api::Status> {

@@ -10,7 +10,9 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use ebb_api::{CONTROLLER_PATH, Caller, Error, ErrorKind, IDENTITY_PATH};
+use ebb_api::{
+    AuditOutcome, CONTROLLER_PATH, Caller, Error, ErrorKind, IDENTITY_PATH, Need, Right, SHARED_TOKEN,
+};
 use ebb_protocol::users::Verifier;
 use ebb_tls::rustls::pki_types::CertificateDer;
 use ebb_tls::{Configs, Holder, Refusal};
@@ -64,7 +66,8 @@ pub async fn identify(
     let (holder, is_expired) = match (!shown.chain.is_empty()).then(|| shown.holder(issuer)) {
         None if path == CONTROLLER_PATH
             && issuer.is_latecomer(shown.source)
-            && has_old_token(&request, issuer) =>
+            && has_old_token(&request, issuer)
+            && controller.service().is_none_or(|it| it.feed.read().objects.token(SHARED_TOKEN).is_none()) =>
         {
             (Holder::Controller, false)
         }
@@ -74,14 +77,14 @@ pub async fn identify(
         Some(Err(Refusal::Expired(holder))) if [IDENTITY_PATH, CONTROLLER_PATH].contains(&path) => {
             (holder, true)
         }
-        Some(Err(refusal)) => return refuse(refusal),
+        Some(Err(refusal)) => return refuse(&controller, refusal).await,
     };
     let caller = match holder {
         Holder::Controller => Caller::Controller,
         // The controller's own file follows the store only after a moment.
         Holder::Host { name, generation } => match controller.service() {
             Some(service) if generation < service.feed.read().objects.generation_of(&name) => {
-                return refuse(Refusal::Forgotten(name));
+                return refuse(&controller, Refusal::Forgotten(name)).await;
             }
             _ => {
                 request.extensions_mut().insert(Generation(generation));
@@ -104,7 +107,16 @@ fn has_old_token(request: &Request, issuer: &Issuer) -> bool {
         .is_some_and(|(given, old)| Verifier::of(given) == Verifier::of(&old.token))
 }
 
-fn refuse(refusal: Refusal) -> Response {
+async fn refuse(controller: &Controller, refusal: Refusal) -> Response {
+    if let Refusal::Forgotten(name) | Refusal::Expired(Holder::Host { name, .. }) = &refusal
+        && let Some(service) = controller.service()
+        && controller.issuer.is_denial_news(name)
+    {
+        let need = Need::new(Right::AnyHost, "connect").of(&refusal);
+        let _ = service
+            .request(ebb_api::Request::Audit { who: name.clone(), need, outcome: AuditOutcome::Denied })
+            .await;
+    }
     let advice = match refusal {
         Refusal::Expired(_) => "",
         Refusal::Unknown | Refusal::Forgotten(_) => "; to join again, give `ebb agent` a new token",

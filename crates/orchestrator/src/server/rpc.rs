@@ -8,7 +8,8 @@ use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json};
 use ebb_api::{
-    Change, ClusterRow, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right, Status, VolumeRow,
+    CallerRole, Change, ClusterRow, Filter, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right,
+    Status, VolumeRow,
 };
 
 use super::app::App;
@@ -55,7 +56,12 @@ async fn request(
 async fn query(Extension(app): Extension<App>, body: Result<Json<Query>, JsonRejection>) -> Response {
     let response = async {
         let query = body.map_err(unreadable)?.0;
-        app.access().perform(query.need(), answer(&app, query)).await
+        let mut need = query.need();
+        // It has every cluster's key, which a token's copy leaves out.
+        if app.grant.role == CallerRole::Host && matches!(query, Query::Changes { filter: Filter::All, .. }) {
+            need.right = Right::OperatorHost;
+        }
+        app.access().perform(need, answer(&app, query)).await
     };
     response.await.unwrap_or_else(failure)
 }
@@ -88,9 +94,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Rollouts => json(app.rollouts()),
         Query::Users { cluster } => json(service.users(&cluster).await?),
         Query::Tokens => json(app.access().tokens()),
-        Query::Audit { since } => {
-            json(app.covered(service.audit_rows(since), |it| vec![it.cluster.as_deref().unwrap_or_default()]))
-        }
+        Query::Audit { since } => json(app.history(service.audit_rows(since), |it| (&it.cluster, it.at))),
         Query::Upgrade => json(service.advance_upgrade(app.controller.rows()).await?),
         Query::CheckVersion(version) => json(crate::core::check_host_version(
             &view().objects,
@@ -126,7 +130,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
         Query::Events { cluster, after } => {
             let events = service.events(cluster.as_deref(), after)?;
-            json(app.covered(events, |it| vec![it.cluster.as_deref().unwrap_or_default()]))
+            json(app.history(events, |it| (&it.cluster, it.at)))
         }
         Query::Endpoint { cluster } => {
             json(service.endpoint(&cluster, &app.controller.settings.root_key).await?)

@@ -61,3 +61,51 @@ fn cancelling_a_rollout_of_hosts_is_beyond_any_selector_and_an_upgrade_beyond_an
         assert_eq!(Command::Each { clusters, action: Action::Cancel }.need(&upgrading).right, Right::Entrust);
     }
 }
+
+fn create_token(story: &mut Story, name: &str, role: CallerRole, ttl: Option<Duration>) {
+    story.command(Command::Token(TokenCommand::Create { grant: Grant::new(name, role), ttl })).unwrap();
+}
+
+#[test]
+fn a_right_is_judged_by_the_state_that_its_transaction_finds() {
+    let mut story = Story::with_cluster();
+    create_token(&mut story, "deploy", CallerRole::Operator, None);
+    let command =
+        Command::Apply { manifests: vec![Manifest::new("db", ClusterSpec::new(10))], if_generation: None };
+    let apply = Request::User { by: "deploy".into(), dry_run: false, command };
+    story.send(apply.clone()).unwrap();
+    story.apply("db", ClusterSpec { deletion_protection: true, ..ClusterSpec::new(10) }).unwrap();
+    assert_fails(story.send(apply.clone()), ErrorKind::Refused, "needs an admin's token");
+    story.command(Command::Token(TokenCommand::Revoke { name: "deploy".into() })).unwrap();
+    assert_fails(story.send(apply), ErrorKind::Refused, "was revoked");
+}
+
+#[test]
+fn no_jump_of_the_clock_ends_an_overlap_or_lengthens_a_tokens_life() {
+    let (mut story, day) = (Story::with_cluster(), Duration::from_secs(86_400));
+    let address = ([127, 0, 0, 1], 1).into();
+    story.send(Request::SetEndpoint { cluster: "db".into(), address, replaces: None }).unwrap();
+    let change = UserChange::Rotate { overlap: Duration::from_secs(10) };
+    story.command(Command::User { cluster: "db".into(), user: "default".into(), change }).unwrap();
+    let old_passwords =
+        |story: &Story| story.objects().secrets["db"].users.by_name["default"].overlapping.len();
+    story.pass(1, &[]);
+    story.now.wall += day;
+    story.pass(1, &[]);
+    assert_eq!(old_passwords(&story), 1);
+
+    create_token(&mut story, "lee", CallerRole::Admin, Some(Duration::from_secs(5)));
+    story.pass(1, &[]);
+    story.now.wall -= 2 * day;
+    story.pass(10, &[]);
+    let state = story.objects().token("lee").unwrap().state(&Settings::default().root_key, story.now.wall);
+    assert_eq!((state, old_passwords(&story)), (TokenState::Expired, 0));
+}
+
+#[test]
+fn a_store_from_before_the_first_host_believes_no_token() {
+    let mut story = Story::empty();
+    story.send(Request::CheckRecords).unwrap();
+    story.core = Story::empty().core.having_had_hosts(true);
+    assert_fails(story.send(Request::CheckRecords), ErrorKind::Conflict, "the store was lost");
+}
