@@ -264,9 +264,7 @@ fn a_drain_of_the_operators_node_retires_no_other() {
 fn a_drain_fails_while_its_node_has_data_that_it_cannot_move() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     let kubectl = Kubectl::new(&ebb);
-    ["db", "stopped"]
-        .into_iter()
-        .for_each(|name| _ = ebb.create(name, "members: 3, coordinators: 3, shards: 4"));
+    ["db", "stopped"].into_iter().for_each(|name| ebb.create(name, "members: 3, coordinators: 3, shards: 4"));
     kubectl.ok("delete cluster stopped");
     ebb.ok("up --hosts a=2,b=1,c=1");
     kubectl.fails("drain a-1 --disable-eviction", "without --disable-eviction");
