@@ -96,16 +96,16 @@ impl Run<'_> {
             reply => return answered(name, reply).and_then(|_| Err(unexpected_reply())),
         };
         self.unsettled_since.take_if(|_| impasses.as_ref().is_none_or(|it| !it.may_grow));
+        let snapshot = self.service.feed.read().objects.snapshot(name);
+        let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
         if impasses.as_ref().is_some_and(|impasses| impasses.shards.is_empty()) {
             // Without the weight of those that are off, shards may go on, or turn out to be stuck.
-            if self.state_switched_off(&mut client).await? {
+            if self.state_switched_off(&mut client, &snapshot).await? {
                 return Ok(false);
             }
             self.recovery.messages.push(format!("no shard of {name} needs recovery"));
             return Ok(true);
         }
-        let snapshot = self.service.feed.read().objects.snapshot(name);
-        let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
         let endpoint = observer.endpoint(name)?;
         let answers = match &impasses {
             Some(_) => survey(&endpoint, &snapshot, Some(client.lineage()), ANSWER_WITHIN).await,
@@ -171,7 +171,7 @@ impl Run<'_> {
         if !has_leader {
             return self.restart_quorum(&client, &plan).await.map(|()| false);
         }
-        self.state_switched_off(&mut client).await?;
+        self.state_switched_off(&mut client, &snapshot).await?;
         match client.request(&plan.request()).await {
             Ok(AdminReply::Refused(Refusal::Waiting(_) | Refusal::Conflict)) if has_time => return Ok(false),
             Ok(AdminReply::Refused(Refusal::Conflict)) => {
@@ -187,13 +187,15 @@ impl Run<'_> {
     }
 
     /// Returns whether there was anything left to tell the leader.
-    async fn state_switched_off(&mut self, client: &mut AdminClient) -> Result<bool> {
+    async fn state_switched_off(&mut self, client: &mut AdminClient, snapshot: &Snapshot) -> Result<bool> {
         let is_due = self.given_up.are_switched_off && !self.recovery.dry_run;
         if !is_due || std::mem::replace(&mut self.has_stated_switched_off, true) {
             return Ok(false);
         }
-        let request = AdminRequest::SwitchedOff(self.given_up.members.clone());
-        answered(self.name, client.request(&request).await).map(|_| true)
+        let request = AdminRequest::SwitchedOff(self.given_up.switched_off(snapshot));
+        answered(self.name, client.request(&request).await)?;
+        self.recovery.messages.extend(self.given_up.remarks_on_switched_off(snapshot));
+        Ok(true)
     }
 
     async fn restart_quorum(&mut self, client: &AdminClient, plan: &Plan<'_>) -> Result<()> {

@@ -142,6 +142,19 @@ fn members_that_may_still_serve_are_left_out_only_once_they_are_said_to_be_off()
 }
 
 #[test]
+fn a_member_that_its_agent_reports_running_is_not_declared_switched_off() {
+    let (mut snapshot, _) = after_a_move();
+    snapshot.pods.iter_mut().for_each(|(member, pod)| pod.status.pid = (member.0 != 2).then_some(1));
+    let given_up = giving_up(&[1, 2], true);
+    assert_eq!(given_up.switched_off(&snapshot), [MemberId(2)].into());
+    let remarks = given_up.remarks_on_switched_off(&snapshot);
+    assert!(
+        remarks[0] == "declared switched off: db-2" && remarks[1].ends_with("running: db-1"),
+        "{remarks:?}"
+    );
+}
+
+#[test]
 fn a_lease_is_waited_out_from_when_most_of_those_whom_all_weigh_had_the_revocation() {
     let (mut snapshot, mut answers) = after_a_move();
     answers.retain(|member, _| member.0 > 3);

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::{Error, Result};
+use ebb_api::words::list;
+use ebb_api::{Error, Result, Snapshot};
 use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::lease::{LEASE_ENDS_WITHIN, Revoked, Weights};
@@ -14,17 +15,38 @@ use ebb_protocol::map::Replica;
 
 use super::{GivenUp, Plan, ShardPlan};
 
+fn is_seen_running(snapshot: &Snapshot, member: MemberId) -> bool {
+    let started = snapshot.pods.get(&member).filter(|pod| pod.status.pid.is_some());
+    started.and_then(|pod| snapshot.hosts.get(&pod.host)).is_some_and(|host| host.ready)
+}
+
+impl GivenUp {
+    /// Those for whom `--switched-off` counts.
+    pub fn switched_off(&self, snapshot: &Snapshot) -> BTreeSet<MemberId> {
+        let counts = |member: &MemberId| self.are_switched_off && !is_seen_running(snapshot, *member);
+        self.members.iter().copied().filter(counts).collect()
+    }
+
+    pub fn remarks_on_switched_off(&self, snapshot: &Snapshot) -> Vec<String> {
+        let off = self.switched_off(snapshot);
+        let running = &self.members - &off;
+        let groups = [
+            ("declared switched off", off),
+            ("not declared switched off, since their agents report them running", running),
+        ];
+        let remark = |(what, members): (_, BTreeSet<_>)| {
+            format!("{what}: {}", list(members.into_iter().map(|member| snapshot.member_name(member))))
+        };
+        groups.into_iter().filter(|(_, members)| !members.is_empty()).map(remark).collect()
+    }
+}
+
 impl Plan<'_> {
     /// Those that gave no answer, and that nobody has said are off.
     fn maybe_running(&self, given_up: &GivenUp) -> BTreeSet<MemberId> {
-        let is_said_off = |id| given_up.are_switched_off && given_up.members.contains(&id);
-        let is_off = |id| self.is_forgotten(id) || is_said_off(id) && !self.is_seen_running(id);
+        let off = given_up.switched_off(self.snapshot);
+        let is_off = |id| self.is_forgotten(id) || off.contains(&id);
         self.roster.keys().copied().filter(|id| !self.answers.contains_key(id) && !is_off(*id)).collect()
-    }
-
-    fn is_seen_running(&self, member: MemberId) -> bool {
-        self.snapshot.pods.get(&member).is_some_and(|pod| pod.status.pid.is_some())
-            && self.snapshot.hosts.get(&self.roster[&member].host).is_some_and(|host| host.ready)
     }
 
     /// An epoch serves only while every process that it names runs. With no record, any member may be in one.
@@ -89,7 +111,7 @@ impl Plan<'_> {
 
     pub fn cannot_fence(&self, given_up: &GivenUp) -> Error {
         let running = self.maybe_running(given_up);
-        let seen = Vec::from_iter(running.iter().filter(|id| self.is_seen_running(**id)));
+        let seen = Vec::from_iter(running.iter().filter(|id| is_seen_running(self.snapshot, **id)));
         if given_up.are_switched_off && !seen.is_empty() {
             return Error::refused(format!(
                 "the agents still report {} as running, and too little of the cluster answers to stop them. Switch \
