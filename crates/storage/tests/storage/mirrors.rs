@@ -424,3 +424,36 @@ fn halves_that_have_trimmed_their_tables_keep_them_whether_the_damage_is_before_
         (0..3).for_each(|_| assert_halves_hold(&home, kept));
     }
 }
+
+/// See journal/bugs/lost-split-frame-costs-keys.md.
+#[test]
+#[ignore = "expected to fail"]
+fn trimmed_halves_keep_their_tables_though_no_file_has_the_split_and_another_shard_left_with_it() {
+    let (home, whole, other) = (Home::new(), ShardId(0), ShardId(1));
+    let halves = Sharding::even(2).with_count(4);
+    let mut running = home.open(TINY);
+    running.store.hold_log(whole, false);
+    running.write(whole, 1..=500);
+    running.flush(whole, 500);
+    drop(running);
+    let mut running = home.open(Limits::default());
+    running.store.append(other, &[put(at(1, 1), "leaves", None)]);
+    running.sync();
+    let shared = home.files("table");
+    running.store.append(whole, &[numbered(501)]);
+    running.store.discard(other);
+    running.store.split(halves);
+    running.sync();
+    [whole, ShardId(2)].into_iter().for_each(|half| running.flush(half, 0));
+    running.eventually(|| shared.iter().any(|table| !table.exists()));
+    drop(running);
+    spoil_everywhere(&home, &numbered(501));
+    home.lose_manifest_files();
+
+    let mut running = home.open(Limits::default());
+    for (half, index) in itertools::iproduct!([whole, ShardId(2)], 1..=500) {
+        if halves.ranks(half).contains(&rank_of(format!("key {index}").as_bytes())) {
+            running.assert_holds(half, index..=index);
+        }
+    }
+}
