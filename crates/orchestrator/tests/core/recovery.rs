@@ -256,3 +256,13 @@ fn no_key_is_given_up_that_an_old_copy_can_read_once_another_log_has_carried_it_
         Held { log: LogShape { base: FORMER, ends: vec![LATEST] }, ..Held::default() };
     assert!(!gives_up(&answers));
 }
+
+/// The store and these disks are all from before a move to hosts that are away. See
+/// journal/bugs/old-store-beside-old-coordinators.md.
+#[test]
+#[ignore = "expected to fail"]
+fn an_old_store_beside_old_coordinators_needs_unknown_members_given_up() {
+    let (snapshot, answers) = after_a_move();
+    let plan = Plan::new(&snapshot, &answers, None).having_heard(None);
+    assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "`--give-up unknown`");
+}
