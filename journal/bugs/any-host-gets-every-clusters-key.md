@@ -6,7 +6,11 @@
 
 **Cause.** Secrets were left out only for callers that are no hosts.
 
-**Fix.** A host gets that watch only while it has the operator's pod, which is judged again after the long poll.
+**Fix.** That watch has secrets only for the host with the operator's pod, which is judged after the long poll.
+
+**What failed.** Refusing the watch to other hosts. `ebb up` needs it in an agent's home.
+
+**Left.** A host's own watch has the key of any cluster that its gateway claims to serve.
 
 **Cost.** None.
 

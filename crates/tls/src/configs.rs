@@ -72,9 +72,13 @@ impl Configs {
         })
     }
 
+    /// A host that has the newest key obeys no controller without it, which could undo the rotation.
     pub fn to_api(&self) -> ClientConfig {
-        let mut config = self.to_peers.clone();
-        config.dangerous().set_certificate_verifier(timeless::verifier(self.roots.clone(), PROVIDER.clone()));
+        let (mut config, mut roots) = (self.to_peers.clone(), self.roots.clone());
+        if self.identity.certificates.holder != Holder::Controller {
+            Arc::make_mut(&mut roots).roots.truncate(1);
+        }
+        config.dangerous().set_certificate_verifier(timeless::verifier(roots, PROVIDER.clone()));
         config
     }
 

@@ -7,7 +7,7 @@ mod users;
 use std::time::Duration;
 
 use ebb_api::{
-    AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result, Right,
+    AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result,
     Selection, TokenCommand,
 };
 pub use policy::{check, check_right, covers};
@@ -47,7 +47,7 @@ impl Access<'_> {
         let grant = self.permit(&need).await?;
         let result = work.await;
         // The right may have ended meanwhile, and the answer is of a later state than it was judged by.
-        if need.right == Right::OperatorHost || need.is_audited && matches!(self.caller, Caller::Bearer(_)) {
+        if need.is_audited && matches!(self.caller, Caller::Bearer(_)) {
             self.permit(&need).await?;
         }
         if need.is_audited {

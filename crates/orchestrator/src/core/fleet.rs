@@ -46,7 +46,10 @@ impl Transaction<'_> {
                 Action::Resume if is_all => {
                     Outcome { warnings: Vec::new(), ..self.resume_rollout(rollout, asker.by)? }
                 }
-                _ if is_all => continue,
+                // Dropping an upgrade's steps one by one would let the rest of it go on.
+                _ if is_all && rollout.steps.iter().all(|it| it.change != ebb_api::StepChange::Upgrade) => {
+                    continue;
+                }
                 Action::Pause => self.pause_rollout(rollout, asker.by)?,
                 Action::Resume => self.resume_rollout(rollout, asker.by)?,
                 _ => self.cancel_rollout(rollout, asker)?,

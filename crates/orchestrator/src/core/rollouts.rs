@@ -245,7 +245,10 @@ impl Transaction<'_> {
     }
 
     fn halt(&mut self, rollout: &mut Rollout, cluster: &str, reason: String) {
-        if rollout.halt.is_none() {
+        // A halt at a cluster that is still untouched must not hide harm that the rollout has done.
+        let has_begun =
+            |name: &str| rollout.steps.iter().any(|it| it.cluster == name && it.stage != StepStage::Waiting);
+        if rollout.halt.as_ref().is_none_or(|halt| has_begun(cluster) && !has_begun(&halt.cluster)) {
             self.warn(Some(cluster), "RolloutHalted", format!("{} has halted: {reason}", rollout.name()));
             rollout.halt = Some(Halt { cluster: cluster.into(), reason });
         }

@@ -101,13 +101,11 @@ impl Issuer {
         })
         .await?;
         let shared = self.shared();
-        if (&shared.trust, shared.authority.id) != (&published, id) {
-            service
-                .request(Request::PublishTrust {
-                    authority: shared.authority.id,
-                    trust: shared.trust.clone(),
-                })
-                .await?;
+        // Hosts that renew never go back, so they hear of a key only once it outlives this controller.
+        let is_held = *self.held_by_most.borrow() == shared.authority.id;
+        let authority = if is_held { shared.authority.id } else { id };
+        if (&shared.trust, authority) != (&published, id) {
+            service.request(Request::PublishTrust { authority, trust: shared.trust.clone() }).await?;
         }
         Ok(())
     }

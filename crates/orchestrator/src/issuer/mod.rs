@@ -93,9 +93,7 @@ impl Issuer {
     }
 
     pub fn is_latecomer(&self, source: IpAddr) -> bool {
-        lock(&self.latecomers)
-            .iter()
-            .any(|it| it.ip() == source || it.ip().is_loopback() && source.is_loopback())
+        lock(&self.latecomers).iter().any(|it| is_from(source, it.ip()))
     }
 
     /// Whatever else is due is done too, such as renewing this controller's certificates.
@@ -130,6 +128,11 @@ impl Issuer {
             let _ = latecomers_file(&self.home).write(&latecomers);
         }
     }
+}
+
+/// Whether a connection's source is the machine that is known by this address.
+pub fn is_from(source: IpAddr, known: IpAddr) -> bool {
+    source.to_canonical() == known || source.to_canonical().is_loopback() && known.is_loopback()
 }
 
 fn has_had_hosts(home: &Home, authority: &Authority) -> bool {

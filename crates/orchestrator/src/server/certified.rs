@@ -21,7 +21,7 @@ use crate::{controller::Controller, issuer::Issuer};
 
 /// What a connection showed in its handshake.
 pub struct Shown {
-    source: IpAddr,
+    pub source: IpAddr,
     chain: Vec<CertificateDer<'static>>,
     /// The last verdict on the chain, and the configs by which it was reached.
     verdict: Mutex<(Weak<Configs>, Result<Holder, Refusal>)>,

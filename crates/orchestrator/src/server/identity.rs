@@ -1,12 +1,15 @@
 //! The path at which hosts get their certificates.
 
+use std::{net::IpAddr, sync::Arc};
+
 use axum::{Extension, Json, extract::rejection::JsonRejection, response::Response, routing::post};
 use ebb_api::{Caller, CallerRole, Error, IDENTITY_PATH, IdentityCall, Need, Result, validate_name};
 
 use super::app::App;
-use super::certified::Expired;
+use super::certified::{Expired, Shown};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
+use crate::issuer::is_from;
 
 pub fn routes() -> Routes {
     Routes::default().route(IDENTITY_PATH, by_body, post(call))
@@ -14,6 +17,7 @@ pub fn routes() -> Routes {
 
 async fn call(
     Extension(app): Extension<App>,
+    Extension(shown): Extension<Arc<Shown>>,
     expired: Option<Extension<Expired>>,
     body: Result<Json<IdentityCall>, JsonRejection>,
 ) -> Response {
@@ -22,12 +26,12 @@ async fn call(
         // Nobody asked for the hosts that `ebb up` starts one by one.
         let is_local = app.caller == Caller::Controller && matches!(call, IdentityCall::Enrol { .. });
         let need = Need { is_audited: call.need().is_audited && !is_local, ..call.need() };
-        app.access().perform(need, answer(&app, call, expired.is_some())).await
+        app.access().perform(need, answer(&app, call, shown.source, expired.is_some())).await
     };
     response.await.unwrap_or_else(failure)
 }
 
-async fn answer(app: &App, call: IdentityCall, is_expired: bool) -> Result<Response> {
+async fn answer(app: &App, call: IdentityCall, source: IpAddr, is_expired: bool) -> Result<Response> {
     let (service, issuer) = (&app.service, &app.service.issuer);
     let (host, application, must_be_silent) = match call {
         IdentityCall::Authority => return Ok(json(&issuer.shared().authority.certificate)),
@@ -47,7 +51,9 @@ async fn answer(app: &App, call: IdentityCall, is_expired: bool) -> Result<Respo
         )));
     }
     // An agent gives its version when it first joins with an identity.
-    let is_old = known.map_or(issuer.began_from_old_token, |it| it.version.is_none() && !it.forgotten);
+    let is_old = known.map_or(issuer.began_from_old_token, |it| {
+        it.version.is_none() && !it.forgotten && is_from(source, it.ip)
+    });
     if app.grant.role == CallerRole::Shared && !(is_old && trust.generation_of(&host) == 0) {
         return Err(Error::refused(
             "the token from before the upgrade adds no host; make one with `ebb token create NAME --role join`",

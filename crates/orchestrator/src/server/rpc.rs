@@ -8,8 +8,8 @@ use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json};
 use ebb_api::{
-    CallerRole, Change, ClusterRow, Filter, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right,
-    Status, VolumeRow,
+    Change, ClusterRow, Filter, Need, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right, Status,
+    VolumeRow,
 };
 
 use super::app::App;
@@ -56,12 +56,7 @@ async fn request(
 async fn query(Extension(app): Extension<App>, body: Result<Json<Query>, JsonRejection>) -> Response {
     let response = async {
         let query = body.map_err(unreadable)?.0;
-        let mut need = query.need();
-        // It has every cluster's key, which a token's copy leaves out.
-        if app.grant.role == CallerRole::Host && matches!(query, Query::Changes { filter: Filter::All, .. }) {
-            need.right = Right::OperatorHost;
-        }
-        app.access().perform(need, answer(&app, query)).await
+        app.access().perform(query.need(), answer(&app, query)).await
     };
     response.await.unwrap_or_else(failure)
 }
@@ -116,7 +111,9 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         }
         Query::Changes { filter, after, wait } => {
             let mut delta = service.changes(&filter, after, wait).await?;
-            if !app.grant.has(&Right::AnyHost) {
+            // Judged after the wait. The watch of everything has every cluster's key.
+            let right = if filter == Filter::All { Right::OperatorHost } else { Right::AnyHost };
+            if crate::access::check(&app.grant, &Need::new(right, "watch"), &view().objects).is_err() {
                 delta.changes.retain(|change| !matches!(change, Change::Secret(..) | Change::Request(..)));
             }
             json(delta)
