@@ -12,7 +12,7 @@ use ebb_api::{
 };
 use ebb_protocol::{ClusterId, MemberId, guard::Guard};
 
-use super::{Transaction, graves::is_void_grave};
+use super::{Transaction, graves};
 
 impl Transaction<'_> {
     pub(super) fn adopt_records(&mut self, join: &Join) {
@@ -25,7 +25,7 @@ impl Transaction<'_> {
         let keepers =
             [&newest, &self.objects().records].into_iter().filter_map(|it| it.get(&RecordKey::Keepers));
         let keepers = keepers.max_by_key(|record| record.serial).cloned();
-        let is_void = |record: &RequestRecord| keepers.as_ref().is_some_and(|it| is_void_grave(record, it));
+        let is_void = |record: &RequestRecord| keepers.as_ref().is_some_and(|it| graves::is_void(record, it));
         newest.retain(|_, record| !is_void(record));
         let is_news = |record: &RequestRecord| match self.objects().records.get(&record.subject.key()) {
             Some(known) if is_void(known) => true,
@@ -34,6 +34,15 @@ impl Transaction<'_> {
         };
         let (mut news, stale): (Vec<_>, Vec<_>) = newest.into_values().partition(is_news);
         news.iter().for_each(|record| self.note_foreign_serial(record.serial));
+        let namesakes = self
+            .objects()
+            .clusters
+            .values()
+            .filter(|it| !it.predecessors.is_empty())
+            .filter(|it| self.objects().records.get(&RecordKey::Cluster(it.id)).is_some_and(is_void));
+        for namesake in Vec::from_iter(namesakes.cloned()) {
+            self.remove_cluster(&namesake, true);
+        }
         self.follow_destructions(join);
         self.drop_joins_revoked_by(&news);
         // A grave may free a name.

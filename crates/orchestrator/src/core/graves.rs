@@ -154,12 +154,17 @@ impl Transaction<'_> {
     }
 }
 
-/// Whether it is a destruction that a later term began without, and that was therefore never saved.
-pub(super) fn is_void_grave(record: &RequestRecord, keepers: &RequestRecord) -> bool {
-    let (Subject::Grave(grave), Subject::Keepers(later)) = (&record.subject, &keepers.subject) else {
-        return false;
-    };
-    record.serial.term < keepers.serial.term && later.standing.contains(&grave.id)
+/// Whether it tells of a destruction that a later term began without, and that was therefore never saved: it is the
+/// grave, or a namesake that never ran.
+pub(super) fn is_void(record: &RequestRecord, keepers: &RequestRecord) -> bool {
+    let Subject::Keepers(later) = &keepers.subject else { return false };
+    let stands = |id| later.standing.contains(id);
+    record.serial.term < keepers.serial.term
+        && match &record.subject {
+            Subject::Grave(grave) => stands(&grave.id),
+            Subject::Cluster(it) => !it.initialised && it.predecessors.iter().any(stands),
+            _ => false,
+        }
 }
 
 fn restored(mut cluster: Cluster) -> Cluster {

@@ -245,10 +245,12 @@ impl Transaction<'_> {
     }
 
     fn halt(&mut self, rollout: &mut Rollout, cluster: &str, reason: String) {
-        // A halt at a cluster that is still untouched must not hide harm that the rollout has done.
-        let has_begun =
-            |name: &str| rollout.steps.iter().any(|it| it.cluster == name && it.stage != StepStage::Waiting);
-        if rollout.halt.as_ref().is_none_or(|halt| has_begun(cluster) && !has_begun(&halt.cluster)) {
+        // A halt at a cluster that is untouched or deleted must not hide harm that the rollout has done.
+        let is_harmed = |name: &str| {
+            rollout.steps.iter().any(|it| it.cluster == name && it.stage != StepStage::Waiting)
+                && lookup::running_cluster(self.objects(), name).is_ok()
+        };
+        if rollout.halt.as_ref().is_none_or(|halt| is_harmed(cluster) && !is_harmed(&halt.cluster)) {
             self.warn(Some(cluster), "RolloutHalted", format!("{} has halted: {reason}", rollout.name()));
             rollout.halt = Some(Halt { cluster: cluster.into(), reason });
         }

@@ -64,10 +64,17 @@ fn a_leavers_folder_stays_until_the_request_is_saved() {
 
 #[test]
 fn an_unsaved_destruction_is_void_once_the_cluster_has_gone_on() {
+    [false, true].into_iter().for_each(outlives_an_unsaved_destruction);
+}
+
+fn outlives_an_unsaved_destruction(is_applied_again: bool) {
     let mut story = Story::with_cluster();
     let (first_store, before) = (story.disk.clone(), story.objects().clone());
     silence(&mut story, &ZONES[..3]);
     destroy(&mut story).unwrap();
+    if is_applied_again {
+        story.apply("db", ClusterSpec::new(10)).unwrap();
+    }
     let (second_store, heard) = (story.disk.clone(), story.objects().clone());
     restart_with(&mut story, &first_store, &["a", "b", "c"].map(|zone| (zone, &before)));
     let (third_store, later) = (story.disk.clone(), story.objects().clone());
@@ -76,7 +83,7 @@ fn an_unsaved_destruction_is_void_once_the_cluster_has_gone_on() {
         let mut zones = [("d", &heard), ("e", &heard), ("a", &later), ("b", &later), ("c", &later)];
         for _ in 0..2 {
             restart_with(&mut story, &store, &zones);
-            assert!(story.objects().clusters.contains_key("db") && story.objects().tombstones.is_empty());
+            assert!(story.cluster().id == before.clusters["db"].id && story.objects().tombstones.is_empty());
             zones.reverse();
         }
     }

@@ -18,7 +18,11 @@ pub(crate) fn check_host_version(objects: &Objects, own: &Release, version: &str
         objects.upgrade().map_or(own, |upgrade| upgrade.release(upgrade.stage != UpgradeStage::RolledBack));
     let was_rolled_out =
         objects.upgrade().is_some_and(|it| it.to.to_string() == version || it.from.to_string() == version);
-    match version_numbers(version) <= version_numbers(&newest.version) || was_rolled_out {
+    // Without a record it would fetch no program, and no other host would understand it.
+    let is_left_behind = objects.upgrade().is_none()
+        && format::committed() > *own.formats.start()
+        && version_numbers(version)[..2] < version_numbers(&own.version)[..2];
+    match version_numbers(version) <= version_numbers(&newest.version) && !is_left_behind || was_rolled_out {
         true => Ok(()),
         false => Err(Error::refused(format!(
             "this is ebb {version}, and the installation runs {newest}; start this host with that program, and move \
