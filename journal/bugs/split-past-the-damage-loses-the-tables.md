@@ -16,3 +16,5 @@ It loses keys only if the same is true on every replica. Splitting some parents 
 
 **Tests.** `halves_that_have_trimmed_their_tables_keep_them_...` in `crates/storage/tests/storage/mirrors.rs`, and the script of this name.
 Two tests there expected the new half's entries as a fragment. They now find them in its log, and as a fragment where the split is made again.
+
+The limit has since been [removed](lost-split-frame-costs-keys.md).

@@ -41,8 +41,6 @@ pub struct Replay {
     /// What the last segment's manifest file should have.
     pub abridged: Vec<Abridged>,
     doubt: Option<Doubt>,
-    /// A later sharding that was seen past such a gap, and its manifests so far.
-    later: (Sharding, BTreeMap<ShardId, Manifest>),
 }
 
 /// What has been seen since the last gap that may hide anything.
@@ -50,8 +48,6 @@ pub struct Replay {
 struct Doubt {
     /// No split was in it. Otherwise a half's later epochs and tables would pass for the whole shard's.
     knows_sharding: bool,
-    /// The later sharding has been seen since.
-    shows_later: bool,
     /// Their logs end where they did when the present frame was written.
     current: BTreeSet<ShardId>,
     /// Where the others' ended.
@@ -100,7 +96,7 @@ impl Replay {
     /// A split that was in a gap, and that the manifests don't have. If no member made it again, a restarted quorum would
     /// leave out the new halves.
     pub fn hidden_split(&self) -> Option<Sharding> {
-        Some(self.later.0).filter(|later| later.has_split() && later.count() > self.sharding.count())
+        None
     }
 
     fn knows_sharding(&self) -> bool {
@@ -120,15 +116,10 @@ impl Replay {
             }
             Record::Split(sharding) => {
                 validate::check_sharding(sharding)?;
-                match &mut self.doubt {
-                    Some(doubt) if !doubt.knows_sharding => {
-                        doubt.shows_later = true;
-                        if self.later.0 != sharding {
-                            self.later = (sharding, BTreeMap::new());
-                        }
-                        self.take_up_later();
-                    }
-                    _ => self.sharding = sharding,
+                if self.knows_sharding() {
+                    self.sharding = sharding;
+                } else if sharding.count() >= self.sharding.count() {
+                    self.take_up(sharding);
                 }
             }
             Record::Manifest(shard, manifest) => {
@@ -136,9 +127,6 @@ impl Replay {
                 self.note_end(shard, manifest.state.log.last(), self.knows_sharding());
                 if self.knows_sharding() {
                     self.manifests.insert(shard, manifest);
-                } else if self.doubt.as_ref().is_some_and(|doubt| doubt.shows_later) {
-                    self.later.1.insert(shard, manifest);
-                    self.take_up_later();
                 }
             }
             Record::Follows { shard, previous, position } => {
@@ -163,24 +151,23 @@ impl Replay {
         Ok(())
     }
 
-    /// Once every half of each shard that has split has its own manifest.
-    fn take_up_later(&mut self) {
-        let ((later, halves), count) = (&mut self.later, self.sharding.count());
-        let mut held = self.manifests.iter().filter(|(_, manifest)| manifest.state != rules::UNKNOWN);
-        let is_whole = held.all(|(parent, _)| {
-            later
-                .descendants(*parent, count)
-                .all(|half| halves.contains_key(&half) && halves.contains_key(parent))
-        });
-        if is_whole && later.count() >= count {
-            for (&parent, manifest) in &self.manifests {
-                let fork = (parent, manifest.state.log.last().epoch);
-                self.forks.extend(later.descendants(parent, count).map(|half| (half, fork)));
-            }
-            self.sharding = *later;
-            self.manifests.append(halves);
-            self.doubt.iter_mut().for_each(|doubt| doubt.knows_sharding = true);
+    /// The first sharding that is shown past a gap. If the gap hid a split, the manifests are split as it split them.
+    fn take_up(&mut self, later: Sharding) {
+        let before = later.with_count(self.sharding.count());
+        let has_split = |shard: &ShardId, manifest: &mut Manifest| {
+            manifest.state != rules::UNKNOWN
+                && usize::from(shard.0) < before.count()
+                && before.ranks(*shard) != later.ranks(*shard)
+        };
+        for (parent, whole) in Vec::from_iter(self.manifests.extract_if(.., has_split)) {
+            let side = |shard| (shard, whole.within(&later.ranks(shard), before.ranks(parent).end));
+            let (halves, fork) =
+                (|| later.descendants(parent, before.count()), (parent, whole.state.log.last().epoch));
+            self.manifests.extend(halves().chain([parent]).map(side));
+            self.forks.extend(halves().map(|half| (half, fork)));
         }
+        self.sharding = later;
+        self.doubt.iter_mut().for_each(|doubt| doubt.knows_sharding = true);
     }
 
     fn append(&mut self, shard: ShardId, entry: &[u8]) -> io::Result<()> {

@@ -20,10 +20,10 @@ use ebb_protocol::sharding::Sharding;
 use serde::{Deserialize, Serialize};
 
 use super::backlog::Backlog;
-use super::log::record::Record;
+use super::log::record::{Manifest, Record};
 use super::replica::Replica;
 use super::shadow::Shadow;
-use super::table::Table;
+use super::table::{Table, TableMeta};
 use super::tree::{Run, Tree};
 use super::{DiskStore, push_local};
 
@@ -42,7 +42,7 @@ pub struct Clip {
 impl Clip {
     /// About how much of each table is the shard's own. Only a table that is wholly its own has 1.
     pub fn shares(&self, tables: &[Arc<Table>]) -> impl Iterator<Item = f64> {
-        spans(tables, self.end).map(|span| {
+        spans(tables.iter().map(|table| table.meta.first_rank), self.end).map(|span| {
             if self.own.start <= span.start && span.end <= self.own.end {
                 return 1.0;
             }
@@ -53,9 +53,43 @@ impl Clip {
 }
 
 /// The ranks within which each table's rows lie.
-fn spans(tables: &[Arc<Table>], end: u64) -> impl Iterator<Item = Range<u64>> {
-    let starts = tables.iter().map(|table| table.meta.first_rank);
+fn spans(starts: impl Iterator<Item = u64> + Clone, end: u64) -> impl Iterator<Item = Range<u64>> {
     starts.clone().zip(starts.skip(1).chain([end])).map(|(start, end)| start..end)
+}
+
+/// Those of a run's tables, which end before `end`, that reach into `own`.
+fn tables_within<T: Clone>(
+    tables: &[T],
+    first_rank: fn(&T) -> u64,
+    end: u64,
+    own: &Range<u64>,
+) -> Option<(Vec<T>, Option<Clip>)> {
+    let spans = spans(tables.iter().map(first_rank), end);
+    let reaches_in = |span: &Range<u64>| span.start < own.end && span.end > own.start;
+    let (tables, spans): (Vec<_>, Vec<_>) =
+        tables.iter().cloned().zip(spans).filter(|(_, span)| reaches_in(span)).unzip();
+    let (start, end) = (spans.first()?.start, spans.last()?.end);
+    Some((tables, (start < own.start || end > own.end).then(|| Clip { own: own.clone(), end })))
+}
+
+impl Manifest {
+    /// What a split logs for the side with the ranks `own`, of a shard whose ranks ended at `old_end`.
+    pub fn within(&self, own: &Range<u64>, old_end: u64) -> Self {
+        let bytes =
+            |tables: &[TableMeta]| tables.iter().map(|table| table.bytes).fold(0, u64::saturating_add);
+        let mut side = self.clone();
+        side.runs.retain_mut(|run| {
+            let end = run.clip.as_ref().map_or(old_end, |clip| clip.end);
+            let Some((tables, clip)) = tables_within(&run.tables, |it| it.first_rank, end, own) else {
+                return false;
+            };
+            let part = |whole| part_of(whole, bytes(&tables), bytes(&run.tables));
+            run.shadow = Shadow { rows: part(run.shadow.rows), bytes: part(run.shadow.bytes) };
+            (run.tables, run.clip) = (tables, clip);
+            true
+        });
+        side
+    }
 }
 
 impl Run {
@@ -67,12 +101,8 @@ impl Run {
 
     /// The part that a shard with the ranks `own` takes, from one whose ranks ended at `old_end`.
     fn within(&self, own: &Range<u64>, old_end: u64) -> Option<Self> {
-        let spans = spans(&self.tables, self.clip.as_ref().map_or(old_end, |clip| clip.end));
-        let reaches_in = |span: &Range<u64>| span.start < own.end && span.end > own.start;
-        let (tables, spans): (Vec<_>, Vec<_>) =
-            self.tables.iter().cloned().zip(spans).filter(|(_, span)| reaches_in(span)).unzip();
-        let (start, end) = (spans.first()?.start, spans.last()?.end);
-        let clip = (start < own.start || end > own.end).then(|| Clip { own: own.clone(), end });
+        let end = self.clip.as_ref().map_or(old_end, |clip| clip.end);
+        let (tables, clip) = tables_within(&self.tables, |it| it.meta.first_rank, end, own)?;
         let mut run = Self::clipped(tables, Shadow::default(), clip, self.last_entry)?;
         let part = |whole| part_of(whole, run.bytes, self.bytes);
         run.shadow = Shadow { rows: part(self.shadow.rows), bytes: part(self.shadow.bytes) };

@@ -210,9 +210,7 @@ fn an_idle_shard_is_recovered_past_gaps_though_no_log_has_its_last_commit() {
     assert_eq!(idle_shard_is_recovered_to(2), 5);
 }
 
-/// See journal/bugs/lost-split-frame-costs-keys.md.
 #[test]
-#[ignore = "expected to fail"]
 fn a_split_that_no_file_has_costs_no_entry() {
     let home = member_with_a_hidden_split(&[]);
     home.lose_manifest_files();

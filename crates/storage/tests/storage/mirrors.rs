@@ -274,11 +274,11 @@ fn a_removal_after_a_split_whose_frame_is_lost_costs_the_other_half_nothing() {
 }
 
 #[test]
-fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
+fn that_removal_costs_the_other_half_nothing_though_no_file_has_the_split() {
     let home = Home::new();
     hide_a_split_before_a_removal(&home);
     home.lose_manifest_files();
-    assert_halves_hold(&home, [20, 20]);
+    (0..3).for_each(|_| assert_halves_hold(&home, [0, 20]));
 }
 
 #[test]
@@ -425,9 +425,7 @@ fn halves_that_have_trimmed_their_tables_keep_them_whether_the_damage_is_before_
     }
 }
 
-/// See journal/bugs/lost-split-frame-costs-keys.md.
 #[test]
-#[ignore = "expected to fail"]
 fn trimmed_halves_keep_their_tables_though_no_file_has_the_split_and_another_shard_left_with_it() {
     let (home, whole, other) = (Home::new(), ShardId(0), ShardId(1));
     let halves = Sharding::even(2).with_count(4);

@@ -1,0 +1,17 @@
+# A split whose frame no file had could cost keys
+
+**Found by** a review of the journal, by a model.
+
+**How it showed.** The split's frame was bad in the log and its mirror, and the manifest file lacked it. In one test the new half lost all 40 of its entries. In another, a second shard had left in that frame,
+and the start went back to the parent's tables, which the halves had long replaced.
+
+**Cause.** A start believed a later sharding only once every half of every shard had logged a manifest. One idle or removed shard made it ignore all that the others had logged.
+
+**Fix.** At the first later sharding past the gap, the replay splits the manifests that it has, as the lost split did, and goes on as usual. That replaces both the wait and the second split after the start.
+
+**Cost.** None in formats or time.
+
+**What is left.** Both cases are reasoned, and have no test. The first releases announced no epoch, so in their logs an epoch that opens just after such a gap joins only a committed entry.
+And if the parent's segments have gone, the new half's unflushed entries were only in the lost frame.
+
+**Tests.** `a_split_that_no_file_has_costs_no_entry` and `trimmed_halves_keep_their_tables_though_...`. A test in `mirrors.rs` expected a half that was removed after the split to come back. It now stays removed, as it does with a manifest file.
