@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A copy of a home leaves the backup alone while its original writes there. It takes the place over once the original is
-gone, and a restore never mixes the two.
+gone and an admin says so, and a restore never mixes the two.
 
 The two can't run on one machine at once, so the script acts an idle original, which only rewrites the head. --control doesn't.
 """
@@ -48,8 +48,12 @@ with Lab() as lab:
     write("key:copy")
     if "--control" not in sys.argv:
         lab.expect(lab.until(lambda: "is a copy" in lab.complaints(), 30), "the copy is refused")
+        early = lab.ebb("backup", "create", "db", "--take-over", check=False)
+        lab.expect("still writes" in early.stderr, "even on an admin's word")
         lab.expect(restored_keys("first") == ["both", "original"], "the backup is the original's")
     is_gone.set()
+    lab.expect(lab.ebb("backup", "create", "db", check=False).returncode == 1, "silence gives it no right")
+    lab.ebb("backup", "create", "db", "--take-over")
     next_head()
     lab.expect(restored_keys("second") == ["both", "copy"], "with the original gone, it is the copy's")
     lab.expect(restored_keys("third", "--at", rfc3339(stopped)) == ["both", "original"], "and still has the original")

@@ -1,9 +1,10 @@
 //! Backups and restores, as people ask for them and as `status` shows them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_protocol::ClusterId;
 use ebb_protocol::backup::Location;
+use ebb_protocol::{ClusterId, Lineage};
 use jiff::Timestamp;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,46 @@ pub struct BackupRequest {
     pub number: u64,
     pub to: String,
     pub outcome: Option<BackupOutcome>,
+    #[serde(default, rename = "takesOver", skip_serializing_if = "std::ops::Not::not")]
+    pub takes_over: bool,
+}
+
+/// Where a cluster has begun backups.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct BackupPlaces {
+    /// The latest last, each with the lineages in which the cluster wrote there. A copy has none for its original's.
+    begun: Vec<(String, BTreeSet<Lineage>)>,
+    pub is_copy: bool,
+}
+
+impl BackupPlaces {
+    /// Besides the spec's, since a script may name a new place each day.
+    const MOST: usize = 16;
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn lineages(&self, to: &str) -> Option<&BTreeSet<Lineage>> {
+        self.begun.iter().find(|(own, _)| own == to).map(|(_, lineages)| lineages)
+    }
+
+    pub fn note(&mut self, to: &str, lineages: BTreeSet<Lineage>, spec: Option<&BackupSpec>) {
+        let to = to.trim_end_matches('/');
+        self.begun.retain(|(own, _)| own != to);
+        self.begun.push((to.into(), lineages));
+        let old = ..self.begun.len().saturating_sub(Self::MOST);
+        let is_spare = |to: &str| spec.is_none_or(|it| it.to.trim_end_matches('/') != to);
+        self.begun.extract_if(old, |(to, _)| is_spare(to)).for_each(drop);
+    }
+
+    /// The cluster is a copy, so they are all its original's.
+    pub fn disown(&mut self, spec: Option<&BackupSpec>) {
+        self.is_copy = true;
+        self.begun.iter_mut().for_each(|(_, lineages)| lineages.clear());
+        spec.iter().for_each(|it| self.note(&it.to, BTreeSet::new(), spec));
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +113,9 @@ pub struct Restore {
     pub cluster: ClusterId,
     pub step: u64,
     pub at: Timestamp,
+    /// Names its hold on the cut, if the store took one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +133,9 @@ pub struct BackupStatus {
     /// While tables are being uploaded.
     pub uploaded_percent: Option<u8>,
     pub trouble: Option<String>,
+    /// What has been failing for a while, though cuts may go on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub neglect: Option<String>,
 }
 
 impl BackupStatus {
@@ -106,7 +153,7 @@ impl BackupStatus {
                 Some(format!("the backup to {to} is {lag_seconds:.0} s behind{cause}"))
             }
             None if self.trouble.is_some() => Some(format!("nothing is being backed up to {to}{cause}")),
-            _ => None,
+            _ => self.neglect.as_ref().map(|what| format!("the backup to {to} {what}")),
         }
     }
 }

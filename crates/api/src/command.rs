@@ -92,6 +92,12 @@ pub enum Command {
     BackUp {
         cluster: String,
         to: Option<String>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        take_over: bool,
+    },
+    /// From `ebb up --from-copy`: the cluster's places for backups are its original's.
+    DisownBackups {
+        cluster: String,
     },
     /// Creates a cluster, and fills it from a backup.
     Restore {

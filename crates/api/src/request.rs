@@ -188,6 +188,13 @@ pub enum Write {
         number: u64,
         outcome: crate::BackupOutcome,
     },
+    /// See [`crate::BackupPlaces`].
+    BeginBackup {
+        to: String,
+        lineages: std::collections::BTreeSet<ebb_protocol::Lineage>,
+    },
+    /// Changes nothing, and is refused unless the spec's `keep` can be relied on.
+    PruneBackup,
     FinishRestore,
     /// See [`crate::Volume::is_kept`].
     KeepVolume {

@@ -49,6 +49,11 @@ impl Archive {
         Self::connect(url, true).await
     }
 
+    #[cfg(test)]
+    pub(crate) fn over(store: Arc<dyn ObjectStore>) -> Self {
+        Self { url: "memory:".into(), store }
+    }
+
     async fn connect(url: &str, creates: bool) -> Result<Self> {
         let own = url.to_owned();
         let opened = timeout(PATIENCE, spawn_blocking(move || open_store(&own, creates))).await;
@@ -116,7 +121,7 @@ impl Archive {
         self.put(object, bytes, mode).await
     }
 
-    async fn get_sealed<T: DeserializeOwned>(&self, object: &str) -> Result<T> {
+    pub(crate) async fn get_sealed<T: DeserializeOwned>(&self, object: &str) -> Result<T> {
         let bytes = self.call(object, async { self.store.get(&object.into()).await?.bytes().await }).await?;
         match bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash) {
             Some(([VERSION, body @ ..], _)) => postcard::from_bytes(body).map_err(|_| self.damaged(object)),
@@ -132,6 +137,7 @@ impl Archive {
     pub async fn is_unused(&self) -> Result<bool> {
         match self.head().await {
             Err(Error::Missing(_)) => Ok(self.list(STEPS).await?.is_empty()),
+            Err(Error::Damaged(_)) => Ok(false),
             head => head.map(|_| false),
         }
     }
@@ -144,27 +150,6 @@ impl Archive {
         } else {
             Err(self.damaged(object))
         }
-    }
-
-    /// Before the first, it is an empty one numbered 0.
-    pub(crate) async fn last_step(&self, head: &Head) -> Result<Step> {
-        let mut last = match head.step {
-            0 => Step { cluster: head.cluster, first_step: 1, ..Step::default() },
-            number => self.step(head.cluster, number).await?,
-        };
-        loop {
-            match self.step(head.cluster, last.moment.step + 1).await {
-                Err(Error::Missing(_)) => return Ok(last),
-                next => last = next?,
-            }
-        }
-    }
-
-    /// Without the head.
-    pub(crate) async fn find_last_step(&self) -> Result<Option<Step>> {
-        let Some(folder) = self.list(STEPS).await?.into_iter().max() else { return Ok(None) };
-        let Some(object) = self.list(folder.as_ref()).await?.into_iter().max() else { return Ok(None) };
-        self.get_sealed(object.as_ref()).await.map(Some)
     }
 
     async fn chunk(&self, chunk: &Chunk) -> Result<Bytes> {
@@ -226,7 +211,10 @@ fn open_store(url: &str, creates: bool) -> Result<Arc<dyn ObjectStore>> {
                 let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
                 made.map_err(|error| failure(url, &error))?;
             }
-            std::fs::read_dir(folder).map_err(|error| failure(url, &error))?;
+            std::fs::read_dir(folder).map_err(|error| match error.kind() {
+                std::io::ErrorKind::NotFound => Error::Missing(url.into()),
+                _ => failure(url, &error),
+            })?;
             let store = LocalFileSystem::new_with_prefix(folder).map_err(|error| failure(url, &error))?;
             Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
         }

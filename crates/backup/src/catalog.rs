@@ -1,28 +1,49 @@
-//! Reads an archive: what can be restored, what a restore must load, and whether all of that is sound.
+//! Reads an archive: what can be restored, and whether all of that is sound.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Duration;
 
-use ebb_protocol::backup::{LoggedTime, Restored, Row, Slots, cover_all, overlap};
-use ebb_protocol::slots::slot_of;
-use ebb_protocol::token::Token;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use serde::Serialize;
 
-use crate::Archive;
 use crate::archive::CALLS_AT_ONCE;
-use crate::error::{Error, Result};
-use crate::format::{self, Chunk, Head, Moment, Piece, STEPS, Series, Snapshot, Step, Table};
-use crate::wire::Source;
+use crate::error::{Error, Result, unless_bad};
+use crate::format::{Chunk, Head, Moment, Piece, Series, Snapshot, Step, Table};
+use crate::newest::Newest;
+use crate::{Archive, dating};
+
+/// A cut this much older than the wanted time is no news.
+const USUAL_LAG: Duration = Duration::from_secs(5);
 
 pub struct Catalog {
     archive: Archive,
     pub head: Head,
-    last: Step,
+    pub last: Step,
     /// Oldest first.
     pub(crate) series: Vec<Series>,
-    /// Why there may be earlier ones.
+    /// By their series' first steps.
+    bad_snapshots: BTreeMap<u64, Error>,
+    /// One that is later than `last`.
+    bad_step: Option<Error>,
+    /// Some bad object that it has met.
     pub damage: Option<Error>,
+}
+
+pub struct Found {
+    pub cut: Moment,
+    /// The cluster's, as it was then.
+    pub spec: String,
+    /// Why this may not be the data of the wanted time.
+    pub doubt: Option<String>,
+}
+
+/// What has been read of the steps, by their numbers.
+#[derive(Default)]
+struct Cuts {
+    moments: BTreeMap<u64, Moment>,
+    unchanged_until: BTreeMap<u64, Timestamp>,
+    bad: BTreeMap<u64, Error>,
 }
 
 /// An unbroken stretch of time that can be restored.
@@ -36,21 +57,28 @@ pub struct Span {
 
 impl Catalog {
     pub async fn read(archive: &Archive) -> Result<Self> {
-        let head = archive.head().await?;
-        let last = archive.last_step(&head).await?;
-        let (mut series, mut damage) = (Vec::new(), None);
+        let Newest { head, last, bad_head, bad_step, .. } = Newest::read(archive).await?;
+        let (mut series, mut bad_snapshots) = (Vec::new(), BTreeMap::new());
         let mut next = last.newest.clone().map(|it| Series { last: head.extend(it.last), ..it });
         while let Some(one) = next.take().filter(|it| it.first.step >= last.first_series) {
-            match archive.value::<Snapshot>(&one.snapshot).await {
-                Err(error @ (Error::Missing(_) | Error::Damaged(_))) => damage = Some(error),
-                snapshot => {
-                    next = snapshot?.previous;
-                    series.push(one);
+            match unless_bad(archive.value::<Snapshot>(&one.snapshot).await)? {
+                Ok(snapshot) => next = snapshot.previous,
+                Err(error) => {
+                    bad_snapshots.insert(one.first.step, error);
+                    // Each step before it names the series before, too.
+                    for number in (last.first_step..one.first.step).rev() {
+                        if let Ok(step) = unless_bad(archive.step(head.cluster, number).await)? {
+                            next = step.newest;
+                            break;
+                        }
+                    }
                 }
             }
+            series.push(one);
         }
         series.reverse();
-        Ok(Self { archive: archive.clone(), head, last, series, damage })
+        let damage = bad_head.or(bad_step.clone()).or(bad_snapshots.values().next_back().cloned());
+        Ok(Self { archive: archive.clone(), head, last, series, bad_snapshots, bad_step, damage })
     }
 
     pub fn spans(&self) -> Vec<Span> {
@@ -60,28 +88,98 @@ impl Catalog {
             latest: series[series.len() - 1].last.at,
             bytes: series[0].shared_bytes + series.iter().map(|it| it.own_bytes).sum::<u64>(),
         };
-        self.series.chunk_by(|_, next| next.follows_on).map(span).collect()
+        let is_sound = |series: &Series| !self.bad_snapshots.contains_key(&series.first.step);
+        let unbroken = self.series.chunk_by(|one, next| next.follows_on && is_sound(one) && is_sound(next));
+        unbroken.filter(|it| is_sound(&it[0])).map(span).collect()
     }
 
-    /// The last cut at or before a time, and the cluster's spec as it was then.
-    pub async fn find(&self, time: Timestamp) -> Result<Option<(Moment, String)>> {
-        let Some(series) = self.series.iter().rfind(|it| it.first.at <= time) else {
-            return self.damage.clone().map_or(Ok(None), Err);
+    /// The last cut at or before a time, or the last of all.
+    pub async fn find(&self, time: Option<Timestamp>) -> Result<Option<Found>> {
+        let chosen = match time {
+            Some(time) => self.choose(time).await?,
+            None => self.series.last().map(|it| (it.last.step, None)),
         };
-        let (mut found, mut later) = (series.first, series.first.step + 1..series.last.step + 1);
-        while !later.is_empty() {
-            let middle = if series.last.at <= time { later.end - 1 } else { later.start.midpoint(later.end) };
-            let mut step = self.archive.step(self.head.cluster, middle).await?;
-            if let Some(cut) = step.newest.as_ref().map(|it| it.last.step).filter(|cut| *cut != middle) {
-                step = self.archive.step(self.head.cluster, cut).await?;
+        let Some((number, doubt)) = chosen else { return self.damage.clone().map_or(Ok(None), Err) };
+        if let Some(error) = self.bad_snapshots.get(&self.series[self.series_of(number)].first.step) {
+            return Err(error.clone());
+        }
+        let Step { moment: cut, spec, .. } = self.archive.step(self.head.cluster, number).await?;
+        match self.bad_step.as_ref().filter(|_| time.is_none()) {
+            Some(error) => {
+                Err(Error::Refused(format!("{error}; the last cut before it is `--at {}`", cut.at)))
             }
-            if step.moment.at <= time {
-                (found, later.start) = (step.moment, middle + 1);
-            } else {
-                later.end = middle;
+            None => Ok(Some(Found { cut, spec, doubt })),
+        }
+    }
+
+    /// For how long the backup must go on until `keep` lets a cut go.
+    pub fn life_left(&self, cut: Moment, keep: Duration) -> Duration {
+        let next = self.series.get(self.series_of(cut.step) + 1).map_or(self.last.moment, |it| it.first);
+        (next.age + keep).saturating_sub(self.last.moment.age)
+    }
+
+    fn series_of(&self, step: u64) -> usize {
+        self.series.partition_point(|it| it.first.step <= step) - 1
+    }
+
+    /// Dates needn't rise, so it reads every step of each series that may have the time, as a restore of it would.
+    async fn choose(&self, time: Timestamp) -> Result<Option<(u64, Option<String>)>> {
+        let may_have_it = |place: &usize| {
+            let Series { first, last, .. } = self.series[*place];
+            let length = last.age.saturating_sub(first.age);
+            [first.at..=last.at, first.at..=first.at + length, last.at - length..=last.at]
+                .iter()
+                .any(|dates| dates.contains(&time))
+        };
+        let (mut due, mut read) =
+            (Vec::from_iter((0..self.series.len()).filter(may_have_it)), BTreeSet::new());
+        let mut cuts = Cuts::default();
+        cuts.moments.extend(self.series.iter().map(|it| (it.first.step, it.first)));
+        cuts.moments
+            .extend((!self.last.clocks.is_empty()).then_some((self.last.moment.step, self.last.moment)));
+        let (moments, choice) = loop {
+            for place in due.drain(..) {
+                self.read_cuts(&self.series[place], &mut cuts).await?;
+                read.insert(place);
+            }
+            let moments = Vec::from_iter(cuts.moments.values().copied());
+            let Some(choice) = dating::choose(&moments, time) else { return Ok(None) };
+            match self.series_of(moments[choice.cut].step) {
+                place if read.contains(&place) => break (moments, choice),
+                place => due.push(place),
+            }
+        };
+        let (Moment { step, at, .. }, next) = (moments[choice.cut], moments.get(choice.cut + 1));
+        let between = cuts.bad.range(step..next.map_or(u64::MAX, |it| it.step)).map(|(_, error)| error);
+        let bad = between.chain(self.bad_step.iter().filter(|_| next.is_none())).next();
+        let until = choice.until.max(cuts.unchanged_until.get(&step).copied().unwrap_or(at));
+        let place = self.series_of(step);
+        let goes_on =
+            step < self.series[place].last.step || self.series.get(place + 1).is_some_and(|it| it.follows_on);
+        let doubt = if let Some(error) = bad.filter(|_| at != time) {
+            Some(format!("{error}, and may have had a cut between {at} and {time}"))
+        } else if choice.is_in_doubt {
+            Some(format!(
+                "the clock that dated the backup was set back, so the cut of {at} may be of another time"
+            ))
+        } else {
+            (time > if goes_on { until + USUAL_LAG } else { until })
+                .then(|| format!("the backup doesn't cover {time}; its last cut before that was at {at}"))
+        };
+        Ok(Some((step, doubt)))
+    }
+
+    async fn read_cuts(&self, Series { first, last, .. }: &Series, cuts: &mut Cuts) -> Result<()> {
+        let read = |number| async move { (number, self.archive.step(self.head.cluster, number).await) };
+        let mut steps = stream::iter(first.step..=last.step).map(read).buffered(CALLS_AT_ONCE);
+        while let Some((number, step)) = steps.next().await {
+            match unless_bad(step)? {
+                Ok(step) => cuts.moments.extend((!step.clocks.is_empty()).then_some((number, step.moment))),
+                Err(error) => _ = cuts.bad.insert(number, error),
             }
         }
-        Ok(Some((found, self.archive.step(self.head.cluster, found.step).await?.spec)))
+        cuts.unchanged_until.insert(last.step, last.at);
+        Ok(())
     }
 
     async fn verify(&self, progress: &mut impl FnMut(&Verified)) -> Result<Verified> {
@@ -126,7 +224,7 @@ fn chunk_id(chunk: &Chunk) -> (u64, u64) {
     (chunk.object.random, chunk.offset)
 }
 
-async fn chunks_of(archive: &Archive, piece: &Piece) -> Result<Vec<Chunk>> {
+pub(crate) async fn chunks_of(archive: &Archive, piece: &Piece) -> Result<Vec<Chunk>> {
     Ok(archive.value::<Vec<Table>>(&piece.tables).await?.into_iter().flat_map(|table| table.chunks).collect())
 }
 
@@ -148,80 +246,5 @@ pub async fn verify(archive: &Archive, mut progress: impl FnMut(&Verified)) -> R
         if before.last.first_series == catalog.last.first_series {
             return verified;
         }
-    }
-}
-
-/// What to load for some of a new cluster's shards.
-pub struct Recipe {
-    archive: Archive,
-    pieces: Vec<Piece>,
-    log: Vec<(u64, usize, Chunk)>,
-    clocks: Vec<(Slots, LoggedTime)>,
-}
-
-impl Recipe {
-    pub async fn read(archive: Archive, source: Source, wanted: Vec<Slots>) -> Result<Self> {
-        let Step { newest, mut clocks, moment, .. } = archive.step(source.cluster, source.step).await?;
-        clocks.iter_mut().for_each(|(_, clock)| *clock = clock.current_at(moment.at.as_millisecond()));
-        let series = newest.filter(|_| cover_all(clocks.iter().map(|(slots, _)| slots)));
-        let series = series.ok_or_else(|| archive.damaged(format::path(STEPS, source.step)))?;
-        let pieces = archive.value::<Snapshot>(&series.snapshot).await?.pieces;
-        let is_wanted = |slots: &Slots| wanted.iter().any(|it| overlap(it, slots));
-        let own = Vec::from_iter(pieces.iter().filter(|piece| is_wanted(&piece.slots)).cloned());
-        let first = own.iter().map(|piece| piece.step + 1).min().unwrap_or(u64::MAX);
-        let read = |number| archive.step(source.cluster, number);
-        let (mut steps, mut log) =
-            (stream::iter(first..=source.step).map(read).buffered(CALLS_AT_ONCE), Vec::new());
-        while let Some(Step { moment: Moment { step, .. }, log: chunks, .. }) = steps.try_next().await? {
-            let chunks = chunks.into_iter().enumerate().filter(|(_, chunk)| is_wanted(&chunk.slots));
-            let is_new = |chunk: &Chunk| {
-                own.iter().any(|piece| piece.step < step && overlap(&piece.slots, &chunk.slots))
-            };
-            log.extend(chunks.filter(|(_, chunk)| is_new(chunk)).map(|(place, chunk)| (step, place, chunk)));
-        }
-        drop(steps);
-        let mut pieces = pieces;
-        pieces.sort_by_key(|piece| piece.slots.start);
-        Ok(Self { archive, pieces, log, clocks })
-    }
-
-    /// In order, each with how far a shard has got once it has it. That doesn't depend on the shard's slots.
-    pub async fn chunks(&self, slots: &Slots) -> Result<Vec<(Restored, Chunk)>> {
-        let mut all = Vec::new();
-        for (piece, own) in self.pieces.iter().enumerate() {
-            if overlap(&own.slots, slots) {
-                let chunks = chunks_of(&self.archive, own).await?.into_iter().enumerate();
-                all.extend(chunks.map(|(chunk, it)| (Restored::Tables { piece, chunk }, it)));
-            }
-        }
-        all.retain(|(_, chunk)| overlap(&chunk.slots, slots));
-        let log = self.log.iter().filter(|(_, _, chunk)| overlap(&chunk.slots, slots)).cloned();
-        all.extend(log.map(|(step, chunk, it)| (Restored::Log { step, chunk }, it)));
-        Ok(all)
-    }
-
-    /// Those of a chunk's rows that are to be loaded, with deadlines in Unix time.
-    pub async fn rows(&self, (place, chunk): &(Restored, Chunk), slots: &Slots) -> Result<Vec<Row>> {
-        let mut rows = self.archive.rows(chunk).await?;
-        rows.retain_mut(|row| {
-            let slot = if row.is_token {
-                Token::from_key(&row.key).map(|it| it.slot)
-            } else {
-                Some(slot_of(&row.key))
-            };
-            let Some(slot) = slot.filter(|slot| slots.contains(slot)) else { return false };
-            if let Some(value) = row.value.take_if(|value| value.header.deadline.is_some()) {
-                row.value =
-                    self.clocks[self.clocks.partition_point(|(it, _)| it.end <= slot)].1.in_unix_time(value);
-            }
-            let owner = self.pieces.partition_point(|it| it.slots.end <= slot);
-            match *place {
-                // A gap may lie between a piece and the log before it.
-                Restored::Log { step, .. } => step > self.pieces[owner].step,
-                // The halves of a split share their parent's chunks, which have the other half's old rows.
-                place => matches!(place, Restored::Tables { piece, .. } if piece == owner),
-            }
-        });
-        Ok(rows)
     }
 }

@@ -20,3 +20,11 @@ pub enum Error {
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Tells an object that is missing or damaged, which is the inner error, from a store that fails.
+pub(crate) fn unless_bad<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Ok(_) | Err(Error::Missing(_) | Error::Damaged(_)) => Ok(result),
+        Err(error) => Err(error),
+    }
+}

@@ -6,6 +6,7 @@
 //! | `steps/N/STEP` | A [`Step`] |
 //! | `log/N/STEP-RANDOM` | [`Chunk`]s of one member's logs |
 //! | `tables/N/STEP-RANDOM` | Chunks of tables, a piece's list of [`Table`]s, or a [`Snapshot`] |
+//! | `holds/STEP-RANDOM` | Nothing. That step's cut is being restored |
 
 use std::fmt;
 use std::time::Duration;
@@ -20,11 +21,17 @@ use serde::{Deserialize, Serialize};
 pub(crate) const VERSION: u8 = 1;
 pub(crate) const HEAD: &str = "head";
 pub(crate) const STEPS: &str = "steps";
+pub(crate) const HOLDS: &str = "holds";
 /// So that old objects can be found without listing the others.
 pub(crate) const STEPS_IN_A_FOLDER: u64 = 1000;
 
 pub(crate) fn path(folder: &str, step: u64) -> String {
     format!("{folder}/{:07}/{step:010}", step / STEPS_IN_A_FOLDER)
+}
+
+/// The number with which an object's or a folder's name begins.
+pub(crate) fn step_in(path: &object_store::path::Path) -> Option<u64> {
+    path.filename()?.split('-').next()?.parse().ok()
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,7 +78,7 @@ pub struct Step {
 pub struct Moment {
     pub step: u64,
     pub at: Timestamp,
-    /// For how long writers had run by then. Unlike the time of day, it can't jump.
+    /// For how long cuts had been stored by then. Unlike the time of day, it can't jump.
     pub age: Duration,
 }
 

@@ -10,22 +10,34 @@
 
 mod archive;
 mod catalog;
+mod claim;
+mod dating;
+mod draft;
 mod error;
 pub mod format;
+mod holds;
 mod members;
+mod newest;
 mod packer;
+mod recipe;
 mod retention;
 pub mod rows;
+mod scrub;
 mod shipping;
 mod snapshots;
+#[cfg(test)]
+mod tests;
 pub mod wire;
 mod writer;
 
 pub use archive::Archive;
-pub use catalog::{Catalog, Recipe, Span, Verified, verify};
+pub use catalog::{Catalog, Found, Span, Verified, verify};
+pub use claim::Claim;
+pub use draft::Draft;
 pub use error::{Error, Result};
-pub use members::{Connection, Cut, Members};
+pub use members::{Connection, Cut, Members, Replicas};
 pub use packer::Packer;
+pub use recipe::Recipe;
 pub use writer::{Schedule, Stepped, Wish, Writer};
 
 #[cfg(test)]

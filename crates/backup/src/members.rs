@@ -28,6 +28,22 @@ const CUT_ATTEMPTS: u32 = 3;
 /// A void cut is most often due to a change of primary, which is over by then.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// What a backup asks of a cluster.
+pub trait Replicas: Clone + Send + Sync + 'static {
+    fn cut_for_backup(
+        &self,
+        keep: impl Fn(MemberId) -> Keep + Send + Sync,
+    ) -> impl Future<Output = (Logs, Option<Cut>)> + Send;
+
+    /// For long work. It is given up as soon as the member stops answering on another connection.
+    fn call_while_alive(
+        &self,
+        member: MemberId,
+        ask: Ask,
+        patience: Duration,
+    ) -> impl Future<Output = Result<Answer>> + Send;
+}
+
 #[derive(Clone)]
 pub struct Members {
     endpoint: Endpoint,
@@ -49,9 +65,9 @@ pub struct Connection {
 #[derive(Default)]
 pub struct Logs {
     pub by_member: BTreeMap<MemberId, Vec<KeptLog>>,
-    pub have_all_answered: bool,
+    pub silent: Vec<MemberId>,
     /// How long it took to hear of a primary for every slot.
-    led_after: Option<Duration>,
+    pub led_after: Option<Duration>,
 }
 
 pub struct Cut {
@@ -62,6 +78,18 @@ pub struct Cut {
 }
 
 impl Logs {
+    pub fn why_no_cut(&self) -> Error {
+        match (self.led_after, self.silent.first()) {
+            (None, Some(member)) => {
+                at(*member, "it doesn't answer the operator, and some shard has no primary that does")
+            }
+            (None, None) => Error::Cluster("some shard takes no writes".into()),
+            (Some(_), _) => {
+                Error::Cluster("the primaries are changing, or are slow to answer the operator".into())
+            }
+        }
+    }
+
     pub fn all(&self) -> impl Iterator<Item = (MemberId, &KeptLog)> {
         self.by_member.iter().flat_map(|(member, logs)| logs.iter().map(|log| (*member, log)))
     }
@@ -133,25 +161,6 @@ impl Members {
         Ok(answer)
     }
 
-    /// For long work. It is given up as soon as the member stops answering on another connection.
-    pub(crate) async fn call_while_alive(
-        &self,
-        member: MemberId,
-        ask: Ask,
-        patience: Duration,
-    ) -> Result<Answer> {
-        let silence = async {
-            loop {
-                sleep(ANSWER_WITHIN).await;
-                self.call(member, Ask::Ping, 2 * ANSWER_WITHIN).await?;
-            }
-        };
-        tokio::select! {
-            answer = self.call(member, ask, patience) => answer,
-            error = silence => error,
-        }
-    }
-
     /// The calls go on if the stream is dropped, so that their connections can be used again.
     fn call_all(
         &self,
@@ -173,7 +182,8 @@ impl Members {
 
     async fn logs(&self, keep: impl Fn(MemberId) -> Option<Keep>) -> Logs {
         let (began, mut answers) = (Instant::now(), self.call_all(|member| Ask::Logs(keep(member))));
-        let (asked, mut deadline) = (answers.len(), began + ANSWER_WITHIN);
+        let (mut silent, mut deadline) =
+            (Vec::from_iter(self.known().keys().copied()), began + ANSWER_WITHIN);
         let (mut logs, mut led) = (Logs::default(), Vec::new());
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             let Ok((member, Ok(Answer::Logs(own)))) = answer else { continue };
@@ -184,7 +194,8 @@ impl Members {
                 deadline = deadline.min(Instant::now() + began.elapsed() + GRACE);
             }
         }
-        Logs { have_all_answered: logs.by_member.len() == asked, ..logs }
+        silent.retain(|member| !logs.by_member.contains_key(member));
+        Logs { silent, ..logs }
     }
 
     /// Nobody is held unless every primary has just answered, so a member that hangs doesn't stall the others.
@@ -253,5 +264,24 @@ impl Members {
         };
         let shards = timeout(ANSWER_WITHIN, confirm).await.ok()??;
         Some(Cut { at, shards, connections })
+    }
+}
+
+impl Replicas for Members {
+    async fn cut_for_backup(&self, keep: impl Fn(MemberId) -> Keep + Send + Sync) -> (Logs, Option<Cut>) {
+        self.look_and_cut(|member| Some(keep(member)), false).await
+    }
+
+    async fn call_while_alive(&self, member: MemberId, ask: Ask, patience: Duration) -> Result<Answer> {
+        let silence = async {
+            loop {
+                sleep(ANSWER_WITHIN).await;
+                self.call(member, Ask::Ping, 2 * ANSWER_WITHIN).await?;
+            }
+        };
+        tokio::select! {
+            answer = self.call(member, ask, patience) => answer,
+            error = silence => error,
+        }
     }
 }

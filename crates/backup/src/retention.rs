@@ -3,13 +3,12 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::path::Path;
+use futures::{StreamExt, stream};
 
 use crate::Archive;
 use crate::archive::CALLS_AT_ONCE;
 use crate::error::Result;
-use crate::format::{Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Snapshot, Table};
+use crate::format::{Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Snapshot, Table, step_in};
 
 /// How many of these, oldest first, may go. One is needed until the next has reached the age, by both clocks.
 pub fn outlived(series: &[Series], now: Moment, keep: Duration) -> usize {
@@ -22,28 +21,29 @@ pub fn outlived(series: &[Series], now: Moment, keep: Duration) -> usize {
 
 /// A snapshot shares tables only with the one before, so no later one has an old table that the oldest lacks.
 pub async fn sweep(archive: Archive, oldest: Series, first_step: u64) -> Result<()> {
+    archive.check_none_held_before(oldest.first.step).await?;
     let mut needed = HashSet::from([oldest.snapshot.object.to_string()]);
     for piece in archive.value::<Snapshot>(&oldest.snapshot).await?.pieces {
         let tables: Vec<Table> = archive.value(&piece.tables).await?;
         let chunks = tables.iter().flat_map(|table| &table.chunks).chain([&piece.tables]);
         needed.extend(chunks.map(|chunk| chunk.object.to_string()));
     }
-    let number = |path: &Path| path.filename()?.split('-').next()?.parse::<u64>().ok();
+    // An object that can't be deleted keeps no other.
+    let mut outcome = Ok(());
     for (kind, end) in
         [(Kind::Tables.folder(), oldest.first.step), (Kind::Log.folder(), first_step), (STEPS, first_step)]
     {
         let mut folders = archive.list(kind).await?;
-        folders.retain(|folder| number(folder).is_some_and(|it| it <= end / STEPS_IN_A_FOLDER));
+        folders.retain(|folder| step_in(folder).is_some_and(|it| it <= end / STEPS_IN_A_FOLDER));
         for folder in folders {
             let mut objects = archive.list(folder.as_ref()).await?;
-            objects.retain(|it| number(it).is_some_and(|step| step < end) && !needed.contains(it.as_ref()));
-            stream::iter(objects)
-                .map(Ok)
-                .try_for_each_concurrent(CALLS_AT_ONCE, |it| archive.delete(it))
-                .await?;
+            objects.retain(|it| step_in(it).is_some_and(|step| step < end) && !needed.contains(it.as_ref()));
+            let deletions =
+                stream::iter(objects).map(|it| archive.delete(it)).buffer_unordered(CALLS_AT_ONCE);
+            outcome = deletions.collect::<Vec<_>>().await.into_iter().fold(outcome, Result::and);
         }
     }
-    Ok(())
+    outcome
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use crate::error::{Error, Result};
 use crate::format::Step;
 use crate::members::{Cut, Logs};
 use crate::wire::{Answer, Ask, Shipment, Shipped};
-use crate::{Archive, Members};
+use crate::{Archive, Replicas};
 
 /// One for each replica that a shard may have moved through, and one for its primary. Those that rule a member out are extra.
 const ROUNDS: usize = 4;
@@ -34,7 +34,7 @@ pub struct Shortfall {
 /// Brings a step up to the cut, or without one to what the primaries have committed.
 pub async fn ship(
     archive: &Archive,
-    members: &Members,
+    members: &impl Replicas,
     step: &mut Step,
     logs: &Logs,
     cut: Option<&Cut>,
@@ -113,7 +113,7 @@ fn goals(logs: &Logs, cut: Option<&Cut>) -> Vec<Goal> {
 
 async fn order(
     archive: &Archive,
-    members: &Members,
+    members: &impl Replicas,
     member: MemberId,
     step: u64,
     logs: Vec<Shipment>,

@@ -15,7 +15,7 @@ use crate::format::{Piece, Step, Unfinished};
 use crate::members::Logs;
 use crate::shipping::unshared;
 use crate::wire::{Answer, Ask, Upload};
-use crate::{Archive, Members};
+use crate::{Archive, Replicas};
 
 const PATIENCE: Duration = Duration::from_hours(2);
 
@@ -25,7 +25,7 @@ pub struct Uploads {
     tasks: JoinSet<Result<Piece>>,
     running: HashMap<Id, (ShardId, Slots)>,
     /// Shards whose last upload failed. Their next piece comes from the primary.
-    failed: Vec<ShardId>,
+    pub failed: BTreeMap<ShardId, Error>,
     turns: BTreeMap<MemberId, Arc<Mutex<()>>>,
 }
 
@@ -39,7 +39,7 @@ impl Uploads {
     pub fn order(
         &mut self,
         archive: &Archive,
-        members: &Members,
+        members: &impl Replicas,
         logs: &Logs,
         earlier: &[Piece],
         last: &watch::Sender<Step>,
@@ -53,7 +53,7 @@ impl Uploads {
                 earlier.iter().find(|it| it.slots.start <= slots.start && slots.end <= it.slots.end);
             let has_it = |member: &MemberId| {
                 let mut own = logs.by_member.get(member).into_iter().flatten();
-                own.any(|log| log.slots == *slots && log.has_sound_files) && !self.failed.contains(shard)
+                own.any(|log| log.slots == *slots && log.has_sound_files) && !self.failed.contains_key(shard)
             };
             let member = earlier.map(|piece| piece.member).filter(has_it).unwrap_or(primary);
             let mut upload = Upload {
@@ -106,9 +106,12 @@ impl Uploads {
         let (task, piece) = ended.expect("tasks are only aborted with their set");
         let shard = self.running.remove(&task).map(|(shard, _)| shard);
         match piece {
-            Ok(piece) => self.unfinished.pieces.push(piece),
+            Ok(piece) => {
+                self.failed.retain(|failed, _| Some(*failed) != shard);
+                self.unfinished.pieces.push(piece);
+            }
             Err(error) => {
-                self.failed.extend(shard.filter(|shard| !self.failed.contains(shard)));
+                self.failed.extend(shard.map(|shard| (shard, error.clone())));
                 self.failure = Some(error);
             }
         }

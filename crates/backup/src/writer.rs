@@ -1,17 +1,18 @@
 //! Writes one cluster's backup to one archive, a step at a time.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ebb_protocol::backup::ShardCut;
 use ebb_protocol::log::EntryId;
 use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::{ClusterId, Lineage, MemberId, ShardId};
+use ebb_protocol::{Lineage, MemberId, ShardId};
 use jiff::Timestamp;
 use object_store::PutMode;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::error::{Error, Result};
 use crate::format::{self, HEAD, Head, Kind, Moment, Piece, STEPS, Series, Snapshot, Step, Unfinished};
@@ -19,13 +20,14 @@ use crate::members::{Cut, Logs};
 use crate::shipping::{self, Shortfall};
 use crate::snapshots::Uploads;
 use crate::wire::Keep;
-use crate::{Archive, Catalog, Members, Packer, retention};
+use crate::{Archive, Catalog, Claim, Members, Packer, Replicas, retention, scrub};
 
 /// How long to wait for a silent member, which may have entries that the others lack.
 const STRANDED_FOR: Duration = Duration::from_secs(30);
 
-/// A later lineage of the cluster takes its place over if the earlier one is silent for this long.
-const TAKE_OVER_AFTER: Duration = Duration::from_secs(15);
+/// A longer time between two stored cuts was an outage, and doesn't count towards `keep`.
+const LONGEST_STEP: Duration = Duration::from_secs(5);
+const PRUNE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// What people have asked for.
 pub struct Wish {
@@ -49,14 +51,14 @@ pub struct Stepped {
     pub failure: Option<Error>,
 }
 
-pub struct Writer {
+pub struct Writer<M = Members> {
     archive: Archive,
-    members: Members,
+    members: M,
     head: Head,
     pub lineage: Lineage,
     last: watch::Sender<Step>,
-    /// The archive's age when this writer began.
-    began: (Duration, Instant),
+    /// The archive's age at the last cut that was stored, or when this writer began.
+    aged: (Duration, Instant),
     /// Of the newest snapshot.
     pieces: Vec<Piece>,
     /// Oldest first. Empty until they have been read.
@@ -64,64 +66,18 @@ pub struct Writer {
     uploads: Option<Uploads>,
     sweeps: JoinSet<Result<()>>,
     is_swept: bool,
+    /// Why old backups were last left, until they are gone.
+    unpruned: Option<(Error, Instant)>,
+    /// Of the newest series.
+    scrub: JoinSet<Error>,
     logs: Logs,
     stranded: BTreeMap<ShardId, (EntryId, Instant)>,
 }
 
-impl Writer {
+impl<M: Replicas> Writer<M> {
     /// Claims the place, or goes on from what it holds.
-    pub async fn open(
-        url: &str,
-        members: Members,
-        (cluster, lineage): (ClusterId, Lineage),
-        name: &str,
-        wish: &Wish,
-    ) -> Result<Self> {
-        let archive = Archive::create(url).await?;
-        let head = match archive.head().await {
-            Err(Error::Missing(_)) if archive.is_unused().await? => {
-                let head = Head { cluster, name: name.into(), step: 0, unchanged_at: None };
-                archive.put_sealed(HEAD, &head, PutMode::Create).await?;
-                head
-            }
-            // Only when a person asks, since the place may be in the midst of being emptied.
-            Err(error @ (Error::Missing(_) | Error::Damaged(_))) if wish.request.is_some() => {
-                let last = archive.find_last_step().await?.filter(|it| it.cluster == cluster).ok_or(error)?;
-                let head = Head { cluster, name: name.into(), step: last.moment.step, unchanged_at: None };
-                archive.put_sealed(HEAD, &head, PutMode::Overwrite).await?;
-                head
-            }
-            head => head?,
-        };
-        if head.cluster != cluster {
-            let why = format!(
-                "{url} holds the backups of another cluster, {:?} ({}); give each its own place",
-                head.name, head.cluster
-            );
-            return Err(Error::Refused(why));
-        }
-        match archive.put_sealed(HEAD, &head, PutMode::Create).await {
-            Err(Error::Taken(_)) => {}
-            Err(error) => return Err(error),
-            Ok(()) => {
-                return Err(Error::Refused(format!(
-                    "{url} ignores If-None-Match, so it can't keep out a second writer"
-                )));
-            }
-        }
-        let mut last = archive.last_step(&head).await?;
-        if last.lineage > lineage {
-            return Err(Error::Refused(format!(
-                "a recovered or copied twin of this cluster has taken {url} over"
-            )));
-        } else if last.lineage < lineage && last.moment.step > 0 {
-            tokio::time::sleep(TAKE_OVER_AFTER).await;
-            if archive.head().await? != head {
-                return Err(Error::Refused(format!(
-                    "this cluster is a copy, and its original still writes to {url}"
-                )));
-            }
-        }
+    pub async fn open(archive: Archive, members: M, claim: &Claim, wish: &Wish) -> Result<Self> {
+        let (head, mut last) = claim.assert(&archive, wish.request.is_some()).await?;
         archive.sync().await?;
         let mut pieces = Vec::new();
         if let Some(newest) = &last.newest {
@@ -134,14 +90,16 @@ impl Writer {
             archive,
             members,
             head,
-            lineage,
-            began: (last.moment.age, Instant::now()),
+            lineage: claim.lineage,
+            aged: (last.moment.age, Instant::now()),
             pieces,
             series: Vec::new(),
             uploads: last.unfinished.clone().map(Uploads::new),
             last: watch::Sender::new(last),
             sweeps: JoinSet::new(),
             is_swept: false,
+            unpruned: None,
+            scrub: JoinSet::new(),
             logs: Logs::default(),
             stranded: BTreeMap::new(),
         })
@@ -173,6 +131,19 @@ impl Writer {
         last.newest.is_some() && !last.is_unbroken
     }
 
+    /// What fails, though cuts may go on.
+    pub fn neglect(&self) -> Option<String> {
+        let upload = self.uploads.iter().flat_map(|it| it.failed.values()).next();
+        let upload = upload.map(|error| format!("can't upload new tables: {error}"));
+        upload.or_else(|| Some(format!("can't remove old backups: {}", self.unpruned.as_ref()?.0)))
+    }
+
+    /// That of the last step.
+    pub fn found_lineage(&self) -> Option<Lineage> {
+        let last = self.last.borrow();
+        (last.moment.step > 0).then_some(last.lineage)
+    }
+
     /// Returns when a step would finish a snapshot.
     pub async fn uploaded(&mut self) {
         match &mut self.uploads {
@@ -182,12 +153,19 @@ impl Writer {
     }
 
     /// After any error but [`Error::Store`], the archive is not as this writer left it, and must be opened again.
-    pub async fn step(&mut self, wish: &Wish) -> Result<Stepped> {
-        let last = self.last.borrow().clone();
+    /// Nothing is given up unless `may_prune`, which is awaited only then, confirms the wish.
+    pub async fn step(&mut self, wish: &Wish, may_prune: impl Future<Output = bool>) -> Result<Stepped> {
         self.check_head().await?;
-        let (logs, cut) = self.members.look_and_cut(|member| Some(self.keep(&last, member)), false).await;
+        let hole = self.scrub.try_join_next().and_then(Result::ok);
+        if hole.is_some() {
+            self.last.send_modify(|last| last.is_unbroken = false);
+            self.uploads = None;
+        }
+        let last = self.last.borrow().clone();
+        let (logs, cut) = self.members.cut_for_backup(|member| self.keep(&last, member)).await;
         let at = cut.as_ref().map_or_else(Timestamp::now, |cut| cut.at);
-        let moment = Moment { step: last.moment.step + 1, at, age: self.began.0 + self.began.1.elapsed() };
+        let (now, no_cut) = (Instant::now(), cut.is_none().then(|| logs.why_no_cut()));
+        let moment = Moment { step: last.moment.step + 1, at, age: self.aged.0.max(last.moment.age) };
         let mut step = Step {
             lineage: self.lineage,
             moment,
@@ -207,13 +185,18 @@ impl Writer {
         if let Some(newest) = &mut step.newest {
             newest.own_bytes += step.log.iter().map(|chunk| chunk.bytes).sum::<u64>();
         }
+        if cut.is_some() && step.is_unbroken {
+            step.moment.age = self.aged.0 + (now - self.aged.1).min(LONGEST_STEP);
+        }
         let finished = match &cut {
             Some(cut) => self.note_cut(&mut step, cut, wish).await?,
             None => None,
         };
         let uploads = self.uploads.as_ref().filter(|_| finished.is_none());
         step.unfinished = uploads.map(|it| it.unfinished.clone()).or_else(|| due_snapshot(&step, wish));
-        let expired = self.expire(&mut step, wish).await;
+        let (age, is_restorable) = (step.moment.age, !step.clocks.is_empty());
+        let prunes = is_restorable && self.unpruned.iter().all(|(_, at)| at.elapsed() >= PRUNE_AGAIN_AFTER);
+        let expired = if prunes { Some(self.expire(&mut step, wish, may_prune).await) } else { None };
 
         let is_level = cut.is_some() || self.has_all_commits(&step);
         let is_same = (&step.ends, step.first_series, step.lineage, &step.spec)
@@ -221,17 +204,30 @@ impl Writer {
             && step.unfinished.is_none()
             && finished.is_none();
         self.check_head().await?;
-        if !is_same || (cut.is_some() && last.clocks.is_empty()) {
+        // A writer that gets nothing from the members may be deposed, or a copy, so it leaves no trace.
+        let has_news = cut.is_some() || (step.ends != last.ends && step.ends != Default::default());
+        if has_news && (!is_same || last.clocks.is_empty()) {
             self.commit(step, finished).await?;
         } else if cut.is_some() {
             self.write_head(Some(at)).await?;
         }
-        let mut failure = shortfall.failure;
+        if is_restorable {
+            self.aged = (age, now);
+            self.keep_scrubbing();
+        }
+        expired.into_iter().for_each(|expired| self.sweep(expired));
+        let mut failure = hole.or(shortfall.failure);
         if let Some(uploads) = &mut self.uploads {
             failure = failure.or(uploads.failure.take());
             uploads.order(&self.archive, &self.members, &self.logs, &self.pieces, &self.last);
         }
-        Ok(Stepped { is_level, failure: failure.or(expired.and(self.sweep()).err()) })
+        Ok(Stepped { is_level, failure: failure.or(no_cut) })
+    }
+
+    fn keep_scrubbing(&mut self) {
+        if let Some(series) = self.last.borrow().newest.clone().filter(|_| self.scrub.is_empty()) {
+            self.scrub.spawn(scrub::first_hole(self.archive.clone(), series, self.last.subscribe()));
+        }
     }
 
     /// Another writer changes it, and so does a store that goes back to an older state.
@@ -248,7 +244,7 @@ impl Writer {
 
     fn has_all_commits(&self, step: &Step) -> bool {
         let mut logs = self.logs.all();
-        self.logs.have_all_answered
+        self.logs.silent.is_empty()
             && self.logs.by_member.values().all(|logs| !logs.is_empty())
             && logs.all(|(_, log)| {
                 step.ends.of(&log.slots).is_some_and(|end| end.position.index >= log.committed)
@@ -266,7 +262,7 @@ impl Writer {
                         earlier.get(&shard.shard).filter(|(then, _)| *then == end).map(|(_, since)| *since);
                     self.stranded.insert(shard.shard, (end, since.unwrap_or_else(Instant::now)));
                     // A recovery has heard every member, or given it up.
-                    let awaits_nobody = self.logs.have_all_answered
+                    let awaits_nobody = self.logs.silent.is_empty()
                         || predates_recovery(end.position, shard.entry.position.epoch);
                     since.is_some_and(|since| awaits_nobody || since.elapsed() > STRANDED_FOR)
                 }
@@ -315,7 +311,7 @@ impl Writer {
         step.newest.iter_mut().for_each(|newest| newest.last = self.head.extend(newest.last));
         self.archive.put_sealed(&format::path(STEPS, step.moment.step), &step, PutMode::Create).await?;
         if let Some(pieces) = finished {
-            (self.pieces, self.uploads) = (pieces, None);
+            (self.pieces, self.uploads, self.scrub) = (pieces, None, JoinSet::new());
             self.series.extend(step.newest.clone().filter(|_| !self.series.is_empty()));
         }
         self.uploads = self.uploads.take().or_else(|| step.unfinished.clone().map(Uploads::new));
@@ -334,7 +330,12 @@ impl Writer {
         Ok(())
     }
 
-    async fn expire(&mut self, step: &mut Step, wish: &Wish) -> Result<()> {
+    async fn expire(
+        &mut self,
+        step: &mut Step,
+        wish: &Wish,
+        may_prune: impl Future<Output = bool>,
+    ) -> Result<()> {
         let Some(Schedule { keep, .. }) = wish.schedule.filter(|it| step.moment.age >= it.keep) else {
             return Ok(());
         };
@@ -344,16 +345,19 @@ impl Writer {
         if let going @ 1.. = retention::outlived(&self.series, step.moment, keep) {
             let oldest = &self.series[going];
             let pieces = self.archive.value::<Snapshot>(&oldest.snapshot).await?.pieces;
+            self.archive.check_none_held_before(oldest.first.step).await?;
+            if !may_prune.await {
+                return Err(Error::Cluster("the orchestrator hasn't confirmed `keep`".into()));
+            }
             step.first_step = pieces.iter().map(|piece| piece.step + 1).min().unwrap_or(step.first_step);
             step.first_series = oldest.first.step;
         }
         Ok(())
     }
 
-    /// Returns how the last sweep ended.
-    fn sweep(&mut self) -> Result<()> {
-        let ended = self.sweeps.try_join_next().and_then(Result::ok).unwrap_or(Ok(()));
-        self.is_swept &= ended.is_ok();
+    fn sweep(&mut self, expired: Result<()>) {
+        let swept = self.sweeps.try_join_next().and_then(Result::ok).unwrap_or(Ok(()));
+        self.is_swept &= swept.is_ok();
         let last = self.last.borrow();
         if let Some(oldest) = self.series.first().filter(|it| it.first.step == last.first_series)
             && self.sweeps.is_empty()
@@ -361,7 +365,10 @@ impl Writer {
         {
             self.sweeps.spawn(retention::sweep(self.archive.clone(), oldest.clone(), last.first_step));
         }
-        ended
+        match expired.and(swept) {
+            Err(error) => self.unpruned = Some((error, Instant::now())),
+            Ok(()) => _ = self.unpruned.take_if(|_| self.sweeps.is_empty()),
+        }
     }
 }
 

@@ -1,15 +1,17 @@
 //! `ebb backup` and `ebb restore`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use ebb_api::words::{bytes, count};
 use ebb_api::{
-    BackupOutcome, BackupRequest, Client, ClusterSpec, Command, Error, Home, Manifest, Restore, validate_name,
+    BackupOutcome, BackupRequest, Client, ClusterSpec, Command, Error, ErrorKind, Home, Manifest, Restore,
+    validate_name,
 };
-use ebb_backup::{Archive, Catalog, Span};
+use ebb_backup::format::Moment;
+use ebb_backup::{Archive, Catalog, Found, Span};
 use ebb_protocol::backup::Location;
 use jiff::Timestamp;
 use serde_json::json;
@@ -20,6 +22,11 @@ use crate::{outcome, view};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
+/// A restore that can't hold its cut needs this much of `keep` to be left.
+const UNHELD_RESTORE_TAKES: Duration = Duration::from_hours(12);
+/// A writer that runs rewrites the head within this time.
+const WRITER_SHOWS_WITHIN: Duration = Duration::from_secs(6);
+
 #[derive(Subcommand)]
 pub enum Backup {
     /// Make one backup now, and return when it can be restored
@@ -28,6 +35,9 @@ pub enum Backup {
         /// s3://BUCKET/PREFIX or file:///FOLDER [default: the spec's backup.to]
         #[arg(long, value_name = "URL")]
         to: Option<String>,
+        /// Write there though another copy of this cluster did last, or its earlier backups are gone
+        #[arg(long)]
+        take_over: bool,
         #[command(flatten)]
         mode: DryRun,
     },
@@ -56,8 +66,8 @@ pub struct RestoreOptions {
 
 pub async fn run(home: impl FnOnce() -> Result<Home>, action: Backup, format: Format) -> Result<()> {
     match action {
-        Backup::Create { name, to, mode } => {
-            create(&Client::for_home(&home()?)?, name, to, mode, format).await
+        Backup::Create { name, to, take_over, mode } => {
+            create(&Client::for_home(&home()?)?, name, to, take_over, mode, format).await
         }
         Backup::List { url } => {
             let catalog = catalog(&open(&url).await?).await?;
@@ -104,11 +114,13 @@ async fn create(
     client: &Client,
     name: String,
     to: Option<String>,
+    take_over: bool,
     mode: DryRun,
     format: Format,
 ) -> Result<()> {
-    let outcome =
-        client.command(Command::BackUp { cluster: name.clone(), to: to.clone() }, mode.dry_run).await?;
+    let outcome = client
+        .command(Command::BackUp { cluster: name.clone(), to: to.clone(), take_over }, mode.dry_run)
+        .await?;
     if mode.dry_run || outcome.unsaved.is_some() {
         return outcome::show(outcome, format);
     }
@@ -153,21 +165,57 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     };
     let archive = open(&from).await?;
     let catalog = catalog(&archive).await?.ok_or_else(nothing)?;
-    let (cut, spec) = catalog.find(at.unwrap_or(Timestamp::MAX)).await?.ok_or_else(nothing)?;
-    if let Some(at) = at.filter(|at| !catalog.spans().iter().any(|it| (it.earliest..=it.latest).contains(at)))
-    {
-        output::note(&format!(
-            "warning: the backup doesn't cover {at}; its last cut before that was at {}",
-            cut.at
-        ));
-    }
+    let Found { cut, spec, doubt } = catalog.find(at).await?.ok_or_else(nothing)?;
+    doubt.iter().for_each(|doubt| output::note(&format!("warning: {doubt}")));
     let hosts = client.hosts().await?;
     let zones =
         BTreeSet::from_iter(hosts.iter().filter(|it| it.ready && !it.retiring).map(|it| &it.zone)).len();
-    let manifest = Manifest::new(name, fitted(serde_json::from_str(&spec)?, members, zones as u32)).into();
+    let (spec, labels) = parse_spec(&spec)?;
+    let mut manifest = Box::new(Manifest::new(name, fitted(spec, members, zones as u32)));
+    manifest.metadata.labels = labels;
     archive.sync().await?;
-    let restore = Restore { from, cluster: catalog.head.cluster, step: cut.step, at: cut.at };
-    outcome::show(client.command(Command::Restore { manifest, restore }, mode.dry_run).await?, format)
+    let hold = if mode.dry_run { None } else { hold(&archive, &catalog, cut).await? };
+    let restore =
+        Restore { from: from.clone(), cluster: catalog.head.cluster, step: cut.step, at: cut.at, hold };
+    let outcome = match archive.still_keeps(cut.step).await {
+        Ok(true) => client.command(Command::Restore { manifest, restore }, mode.dry_run).await,
+        Ok(false) => Err(nothing()),
+        Err(error) => Err(Error::failed(error.to_string())),
+    };
+    // With no answer, it may have been accepted.
+    if let Some(hold) = hold.filter(|_| outcome.as_ref().is_err_and(|it| it.kind != ErrorKind::Unreachable)) {
+        archive
+            .release(cut.step, hold)
+            .await
+            .unwrap_or_else(|error| output::note(&format!("warning: {error}")));
+    }
+    outcome::show(outcome?, format)
+}
+
+/// Keeps the cut from being pruned. A store that may only be read will do, unless the cut is about to go.
+async fn hold(archive: &Archive, catalog: &Catalog, cut: Moment) -> Result<Option<u64>> {
+    let id = rand::random_range(1..1 << 53);
+    let Err(error) = archive.hold(cut.step, id).await else { return Ok(Some(id)) };
+    let keep = parse_spec(&catalog.last.spec)?.0.backup.map(|it| it.keep.0);
+    if keep.is_some_and(|keep| catalog.life_left(cut, keep) < UNHELD_RESTORE_TAKES) {
+        tokio::time::sleep(WRITER_SHOWS_WITHIN).await;
+        if archive.head().await.is_ok_and(|head| head != catalog.head) {
+            return Err(Error::refused(format!(
+                "that time may be pruned before the restore ends, and can't be held: {error}; raise `keep` by 12h, \
+                 or let this command write to the store"
+            ))
+            .into());
+        }
+    }
+    output::note(&format!("warning: `keep` won't wait for this restore: {error}"));
+    Ok(None)
+}
+
+/// A step has the cluster's labels among the keys of its spec.
+fn parse_spec(json: &str) -> Result<(ClusterSpec, BTreeMap<String, String>)> {
+    let mut spec: serde_json::Map<_, _> = serde_json::from_str(json)?;
+    let labels = spec.remove("labels").map(serde_json::from_value).transpose()?;
+    Ok((serde_json::from_value(spec.into())?, labels.unwrap_or_default()))
 }
 
 /// The old cluster's spec, without what tied it to its hosts, its size and its backups.

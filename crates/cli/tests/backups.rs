@@ -174,7 +174,7 @@ fn only_new_tables_are_uploaded_and_a_restore_outlasts_crashes_and_splits() {
 }
 
 #[test]
-fn old_backups_go_and_an_emptied_place_is_filled_again() {
+fn old_backups_go_and_an_emptied_place_is_filled_again_on_an_admins_word() {
     let (ebb, (folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
     ebb.create("db", &format!("{SMALL}, shards: 2, backup: {{to: '{url}', every: 1s, keep: 3s}}"));
     let mut db = client(&ebb, "db");
@@ -191,10 +191,33 @@ fn old_backups_go_and_an_emptied_place_is_filled_again() {
     let elsewhere = tempfile::tempdir().unwrap();
     std::fs::rename(folder.path(), elsewhere.path().join("taken")).unwrap();
     set(&mut db, 50..60, |key| key.to_string());
+    eventually("a warning", || {
+        ebb.status("db")["warnings"].to_string().contains("--take-over").then_some(())
+    });
+    assert!(ebb.fails(1, "backup create db").contains("--take-over") && !folder.path().exists());
+    ebb.ok("backup create db --take-over");
     backed_up(&ebb);
     ebb.create("db", &format!("{SMALL}, shards: 2"));
     restore(&ebb, "copy", &url);
     assert_eq!((export(&ebb, "copy").len(), &ebb.status("db")["backup"]), (60, &serde_json::Value::Null));
+}
+
+#[test]
+fn a_restore_holds_its_cut_until_it_ends_or_is_destroyed() {
+    let (ebb, (folder, url)) = (Ebb::with_three_members(2), place());
+    set(&mut client(&ebb, "db"), 0..100, |key| noise(key, 1000));
+    ebb.ok(&format!("backup create db --to {url}"));
+    let holds = || files(&folder.path().join("holds")).len();
+    let largest = files(folder.path()).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    std::fs::rename(&largest, folder.path().join("aside")).unwrap();
+    ["ended", "destroyed"].iter().for_each(|name| _ = ebb.ok(&format!("restore {name} --from {url}")));
+    ebb.fails(3, &format!("restore ended --from {url}"));
+    ebb.fails(1, "wait destroyed --timeout 2m");
+    assert_eq!(holds(), 2);
+    ebb.ok("delete cluster destroyed --destroy-data destroyed");
+    eventually("one release", || (holds() == 1).then_some(()));
+    std::fs::rename(folder.path().join("aside"), &largest).unwrap();
+    eventually("the other", || (holds() == 0).then_some(()));
 }
 
 #[test]

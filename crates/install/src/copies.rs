@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ebb_api::{Client, Cluster, Error, Filter, Login, Objects, RecoveryRequest};
+use ebb_api::{Client, Cluster, Command, Error, Filter, Login, Objects, RecoveryRequest};
 use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_host::Setup;
 use ebb_host::host_dir::{HostDir, children};
@@ -129,9 +129,20 @@ impl Installation {
         let mut watch = client.watch(Filter::All);
         watch.refresh().await?;
         let objects = watch.objects();
+        let mut notes = vec![format!("this home is a copy, and {MAY_BE_MISSING}")];
+        // Before any of them can take a cut.
+        for (name, cluster) in objects.clusters.iter().filter(|_| stamps.show_a_copy()) {
+            client.command(Command::DisownBackups { cluster: name.clone() }, false).await?;
+            notes.extend(cluster.spec.backup.iter().map(|it| {
+                format!(
+                    "{name} is not backed up, since {} is its original's; if that is gone for good, run \
+                     `ebb backup create {name} --take-over`",
+                    it.to
+                )
+            }));
+        }
         let each = objects.clusters.values().map(|cluster| self.go_on(&client, objects, cluster, stamps));
-        let first = format!("this home is a copy, and {MAY_BE_MISSING}");
-        [Ok(first)].into_iter().chain(futures::future::join_all(each).await).collect()
+        notes.into_iter().map(Ok).chain(futures::future::join_all(each).await).collect()
     }
 
     async fn go_on(

@@ -114,8 +114,12 @@ impl Command {
                 Need::new(Operate, "replace").on(cluster).of(members.join(", "))
             }
             Command::Cancel { cluster } => need_to_cancel(&Selection::Named(vec![cluster.clone()]), objects),
-            Command::BackUp { cluster, to: None } => Need::new(Operate, "backup create").on(cluster),
-            Command::BackUp { cluster, to: Some(to) } => {
+            Command::BackUp { cluster, to, take_over: true } => Need::new(Entrust, "backup create")
+                .on(cluster)
+                .of(format!("--take-over {}", shown(to.as_deref().unwrap_or_default()))),
+            Command::DisownBackups { cluster } => Need::new(Administer, "up").on(cluster).of("--from-copy"),
+            Command::BackUp { cluster, to: None, .. } => Need::new(Operate, "backup create").on(cluster),
+            Command::BackUp { cluster, to: Some(to), .. } => {
                 Need::new(Entrust, "backup create").on(cluster).of(shown(to))
             }
             // It reads any cluster's backup, with the hosts' credentials.

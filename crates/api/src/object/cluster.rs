@@ -122,6 +122,8 @@ pub struct Requests {
     /// The latest `ebb backup create`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backup: Option<crate::BackupRequest>,
+    #[serde(skip_serializing_if = "crate::BackupPlaces::is_empty")]
+    pub backup_places: crate::BackupPlaces,
     /// Until this is loaded, the cluster takes no clients.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore: Option<crate::Restore>,

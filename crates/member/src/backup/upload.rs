@@ -1,14 +1,14 @@
 //! Reads a member's logs and tables for a backup, and its keys for an export.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 
 use bytes::Bytes;
-use ebb_backup::format::{Kind, Piece, Table};
+use ebb_backup::format::{Kind, Piece};
 use ebb_backup::rows::{Batch, next_batch};
 use ebb_backup::wire::{Shipment, Shipped, Upload};
-use ebb_backup::{Archive, Error, Packer, Result};
-use ebb_protocol::backup::{Row, ShardCut, Slots, overlap, slots_of};
+use ebb_backup::{Draft, Packer, Result};
+use ebb_protocol::backup::{Row, ShardCut, Slots, slots_of};
 use ebb_protocol::log::{Effect, Entry};
 use ebb_protocol::store::{ReadError, Store};
 use ebb_storage::Export;
@@ -105,8 +105,8 @@ async fn next_entries(
 
 pub async fn piece(member: &Member, order: Upload) -> Result<Piece> {
     let archive = archive(member, &order.to).await?;
-    let shared = in_background(usable_tables(archive.clone(), order.clone())).await?;
-    let Upload { shard, slots, step, end, .. } = order;
+    let mut draft = in_background(Draft::begin(archive, order.clone())).await?;
+    let Upload { shard, slots, end, .. } = order;
     let tree = {
         let mut core = member.feed();
         let has_end = core.store().state(shard).log.base > end.position || core.has_entry(shard, end);
@@ -115,52 +115,18 @@ pub async fn piece(member: &Member, order: Upload) -> Result<Piece> {
         }
         core.store_mut().export(shard, end.position.index).map_err(failed)?
     };
-    let (position, member, own) = (tree.position(), member.launch.member, slots.clone());
-    let earlier = |checksum: Option<u128>| shared.get(&checksum?).cloned();
-    let table = |checksum| earlier(checksum).unwrap_or(Table { checksum, chunks: Vec::new() });
-    let mut tables = Vec::from_iter(tree.checksums().map(table));
-    let is_new = Vec::from_iter(tables.iter().map(|table| table.chunks.is_empty()));
+    let (position, member, is_new) = (tree.position(), member.launch.member, draft.list(tree.checksums()));
     let mut batches = read_on_a_thread(move |sink| {
         let mut new = tree.by_table().enumerate().filter(|(table, _)| is_new[*table]);
-        new.try_for_each(|(table, rows)| send_all(sink, table, rows, |row| own_row(&own, row)))
+        new.try_for_each(|(table, rows)| send_all(sink, table, rows, |row| own_row(&slots, row)))
     })?;
-    let shared_bytes = tables.iter().flat_map(|table| &table.chunks).map(|chunk| chunk.bytes).sum();
     in_background(async move {
-        let (mut packer, mut own_bytes) = (Packer::new(&archive, Kind::Tables, step), 0);
         while let Some((table, batch)) = batches.recv().await.transpose()? {
-            let chunk = packer.add(batch).await?;
-            own_bytes += chunk.bytes;
-            tables[table].chunks.push(chunk);
+            draft.add(table, batch).await?;
         }
-        let tables = packer.add_value(&tables).await?;
-        packer.finish().await?;
-        Ok(Piece { slots, member, position, step, tables, shared_bytes, own_bytes })
+        draft.finish(member, position).await
     })
     .await
-}
-
-async fn usable_tables(
-    archive: Archive,
-    Upload { earlier, rereads, slots, .. }: Upload,
-) -> Result<HashMap<u128, Table>> {
-    fn if_sound<T>(result: Result<T>) -> Result<Option<T>> {
-        match result {
-            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(None),
-            result => result.map(Some),
-        }
-    }
-    let mut usable = HashMap::new();
-    let Some(earlier) = earlier else { return Ok(usable) };
-    for mut table in if_sound(archive.value::<Vec<Table>>(&earlier).await)?.unwrap_or_default() {
-        let Some(checksum) = table.checksum else { continue };
-        table.chunks.retain(|chunk| overlap(&chunk.slots, &slots));
-        let mut is_sound = if_sound(archive.check_presence(&table.chunks).await)?.is_some();
-        for chunk in &table.chunks {
-            is_sound = is_sound && (!rereads || if_sound(archive.rows(chunk).await)?.is_some());
-        }
-        usable.extend(is_sound.then_some((checksum, table)));
-    }
-    Ok(usable)
 }
 
 pub fn live_keys(trees: Vec<(ShardCut, Export)>, pattern: Option<Bytes>) -> Result<Batches> {

@@ -1,15 +1,17 @@
 //! Backs one cluster up to one place, for as long as its spec or an `ebb backup create` asks for that.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_api::{BACKUP_IS_LATE_AFTER, BackupOutcome, BackupStatus, Cluster, Write};
+use ebb_api::{BACKUP_IS_LATE_AFTER, BackupOutcome, BackupStatus, Cluster, Requests, Write};
 use ebb_backup::wire::Ask;
-use ebb_backup::{Error, Members, Schedule, Stepped, Wish, Writer};
+use ebb_backup::{Claim, Error, Members, Schedule, Stepped, Wish, Writer};
+use ebb_protocol::format::is_finalized;
 use jiff::Timestamp;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::work::{Work, event, wanted, write};
+use super::work::{Work, event, wanted, write, write_once};
 use crate::catch_up::{self, Waiter, Waiters};
 use crate::links::OrchestratorLink;
 
@@ -21,6 +23,9 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// For `ebb backup create`, when the store keeps failing.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 
+/// Cuts go on without the orchestrator, so a step waits only so long for it.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(3);
+
 struct Job {
     link: OrchestratorLink,
     members: Members,
@@ -28,11 +33,22 @@ struct Job {
     writer: Option<Writer>,
     status: watch::Sender<BackupStatus>,
     store_fails_since: Option<Instant>,
+    fails_since: Option<Instant>,
+    neglected_since: Option<Instant>,
 }
 
 pub async fn run(link: OrchestratorLink, members: Members, to: String, waiters: Waiters) {
     let (status, statuses) = watch::channel(BackupStatus { to: to.clone(), ..BackupStatus::default() });
-    let mut job = Job { link: link.clone(), members, to, writer: None, status, store_fails_since: None };
+    let mut job = Job {
+        link: link.clone(),
+        members,
+        to,
+        writer: None,
+        status,
+        store_fails_since: None,
+        fails_since: None,
+        neglected_since: None,
+    };
     tokio::select! {
         () = job.run(waiters) => {}
         () = report(link, statuses) => {}
@@ -43,7 +59,9 @@ pub async fn run(link: OrchestratorLink, members: Members, to: String, waiters: 
 impl Job {
     async fn run(&mut self, mut arrivals: Waiters) {
         let mut waiters = Vec::new();
-        while let Some(wish) = self.wish() {
+        loop {
+            let snapshot = self.link.snapshots.borrow().clone();
+            let Some(wish) = self.wish(&snapshot.cluster) else { return };
             waiters.extend((0..arrivals.len()).filter_map(|_| arrivals.try_recv().ok()));
             let (began, latest) = (Instant::now(), self.status.borrow().latest);
             let patience = if self.store_fails_since.is_some() { Duration::ZERO } else { catch_up::PATIENCE };
@@ -53,7 +71,7 @@ impl Job {
                 first_waiter(&mut arrivals, true).await
             };
             let stepped = tokio::select! {
-                stepped = self.step(&wish) => stepped,
+                stepped = self.step(&snapshot.cluster, &wish) => stepped,
                 _ = turn_away => unreachable!("all are turned away"),
             };
             let Stepped { is_level, failure } = stepped.unwrap_or_else(|error| {
@@ -91,47 +109,74 @@ impl Job {
         }
     }
 
-    fn wish(&self) -> Option<Wish> {
-        let cluster = &self.link.snapshots.borrow().cluster;
+    fn wish(&self, cluster: &Cluster) -> Option<Wish> {
         let own = cluster.spec.backup.as_ref().filter(|it| it.to.trim_end_matches('/') == self.to);
+        let mut spec = serde_json::json!(cluster.spec);
+        if is_finalized() && !cluster.metadata.labels.is_empty() {
+            spec["labels"] = serde_json::json!(cluster.metadata.labels);
+        }
         wanted(cluster).contains(&Work::Backup(self.to.clone())).then(|| Wish {
-            spec: serde_json::to_string(&cluster.spec).expect("a spec's keys are text"),
+            spec: spec.to_string(),
             schedule: own.map(|it| Schedule { every: it.every.0, keep: it.keep.0 }),
             request: open_request(cluster, &self.to),
         })
     }
 
-    async fn step(&mut self, wish: &Wish) -> Result<Stepped, Error> {
-        let snapshot = self.link.snapshots.borrow().clone();
-        let lineage = snapshot.cluster.state.lineage;
-        self.writer.take_if(|writer| writer.lineage != lineage);
-        let writer = match &mut self.writer {
-            Some(writer) => writer,
-            none => none.insert(
-                Writer::open(
-                    &self.to,
-                    self.members.clone(),
-                    (snapshot.cluster.id, lineage),
-                    snapshot.cluster.name(),
-                    wish,
-                )
-                .await?,
-            ),
+    async fn step(&mut self, cluster: &Cluster, wish: &Wish) -> Result<Stepped, Error> {
+        let Requests { backup, backup_places, .. } = &cluster.requests;
+        let claim = Claim {
+            cluster: cluster.id,
+            name: cluster.name().into(),
+            lineage: cluster.state.lineage,
+            wrote_in: backup_places.lineages(&self.to).cloned(),
+            is_copy: backup_places.is_copy,
+            takes_over: wish.request.is_some() && backup.as_ref().is_some_and(|it| it.takes_over),
         };
-        writer.step(wish).await
+        let is_disowned = claim.wrote_in.as_ref().is_some_and(BTreeSet::is_empty);
+        self.writer.take_if(|writer| writer.lineage != claim.lineage || is_disowned);
+        if self.writer.is_none() {
+            self.writer = Some(self.open(cluster, claim, wish).await?);
+        }
+        let may_prune = async { confirm(&self.link, cluster, vec![Write::PruneBackup]).await.is_ok() };
+        self.writer.as_mut().expect("it was just opened").step(wish, may_prune).await
     }
 
-    fn note(&self, failure: Option<&Error>) {
+    /// It needs the lease, so an operator that has met its successor's step never writes another.
+    async fn open(&self, cluster: &Cluster, claim: Claim, wish: &Wish) -> Result<Writer, Error> {
+        confirm(&self.link, cluster, Vec::new()).await?;
+        let writer = Writer::open(claim.connect(&self.to).await?, self.members.clone(), &claim, wish).await?;
+        let found = Some(writer.found_lineage()).filter(|_| !claim.takes_over);
+        let lineages = BTreeSet::from_iter(found.flatten().into_iter().chain([claim.lineage]));
+        let now = self.link.snapshots.borrow().clone();
+        if now.cluster.requests.backup_places != cluster.requests.backup_places {
+            return Err(Error::Cluster("the cluster's places have changed".into()));
+        }
+        if claim.wrote_in.as_ref() != Some(&lineages) {
+            let begun = Write::BeginBackup { to: self.to.clone(), lineages };
+            confirm(&self.link, &now.cluster, vec![begun]).await?;
+        }
+        Ok(writer)
+    }
+
+    fn note(&mut self, failure: Option<&Error>) {
+        let neglect = self.writer.as_ref().and_then(Writer::neglect);
+        let is_neglected = has_lasted(&mut self.neglected_since, neglect.is_some());
+        let keeps_failing = has_lasted(&mut self.fails_since, failure.is_some());
         self.status.send_modify(|status| {
             // A store that merely fails still has what it had.
-            if self.writer.is_some() || !matches!(failure, Some(Error::Store(_) | Error::Taken(_))) {
+            if self.writer.is_some()
+                || !matches!(failure, Some(Error::Store(_) | Error::Taken(_) | Error::Cluster(_)))
+            {
                 status.latest = self.writer.as_ref().and_then(Writer::latest);
                 let is_broken = self.writer.as_ref().is_some_and(Writer::is_broken);
                 status.gaps += u64::from(!std::mem::replace(&mut status.gap, is_broken) && is_broken);
             }
             status.uploaded_percent = self.writer.as_ref().and_then(Writer::uploaded_percent);
-            let is_news = |error: &&Error| status.latest.is_some() || !matches!(error, Error::Cluster(_));
+            let is_news = |error: &&Error| {
+                status.latest.is_some() || keeps_failing || !matches!(error, Error::Cluster(_))
+            };
             status.trouble = failure.filter(is_news).map(Error::to_string);
+            status.neglect = neglect.filter(|_| is_neglected);
         });
     }
 
@@ -153,6 +198,17 @@ impl Job {
             };
         write(&mut self.link, vec![Write::FinishBackup { number, outcome }, event]).await;
     }
+}
+
+async fn confirm(link: &OrchestratorLink, cluster: &Cluster, writes: Vec<Write>) -> Result<(), Error> {
+    let answer = timeout(CONFIRM_WITHIN, write_once(&mut link.clone(), cluster, writes)).await;
+    let answer = answer.map_err(|_| Error::Cluster("the orchestrator doesn't answer".into()))?;
+    answer.map_err(|error| Error::Cluster(error.to_string()))
+}
+
+fn has_lasted(since: &mut Option<Instant>, goes_on: bool) -> bool {
+    *since = goes_on.then(|| since.unwrap_or_else(Instant::now));
+    since.is_some_and(|it| it.elapsed() >= BACKUP_IS_LATE_AFTER)
 }
 
 /// Nobody waits for a store that fails.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ebb_api::{Restore, RestoreStatus, Write};
+use ebb_api::{ErrorKind, Restore, RestoreStatus, Write};
 use ebb_backup::wire::{Answer, Ask, Source};
-use ebb_backup::{Error, Members};
+use ebb_backup::{Archive, Error, Members};
 use ebb_protocol::backup::cover_all;
 use ebb_protocol::slots::SLOTS;
 use tokio::time::sleep;
@@ -15,6 +15,7 @@ use crate::links::OrchestratorLink;
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn run(mut link: OrchestratorLink, members: Members) {
+    tokio::spawn(release_if_destroyed(link.clone()));
     let mut percents = vec![0; SLOTS];
     loop {
         let snapshot = link.snapshots.borrow().clone();
@@ -24,7 +25,7 @@ pub async fn run(mut link: OrchestratorLink, members: Members) {
             .restore
             .clone()
             .filter(|_| wanted(&snapshot.cluster).contains(&Work::Restore));
-        let Some(Restore { from, cluster, step, at }) = open else { return };
+        let Some(Restore { from, cluster, step, at, hold }) = open else { return };
         let (mut done, mut failure) = (Vec::new(), None);
         for answer in members.ask_all(Ask::Restore(Source { from: from.clone(), cluster, step })).await {
             let Answer::Restoring(shards) = answer else { continue };
@@ -43,9 +44,30 @@ pub async fn run(mut link: OrchestratorLink, members: Members) {
         };
         link.session.meter.note_backup(snapshot.cluster.name(), |it| it.restore = Some(status));
         if cover_all(&done) {
+            release(&from, step, hold).await;
             let event = event(false, "Restored", format!("restored from {from} as of {at}"));
             write(&mut link, vec![Write::FinishRestore, event]).await;
         }
         sleep(ASK_EVERY).await;
+    }
+}
+
+/// It outlives the cluster's own tasks. A cluster that is only stopped may go on with its restore.
+async fn release_if_destroyed(mut link: OrchestratorLink) {
+    let cluster = link.snapshots.borrow().cluster.clone();
+    let Some(Restore { from, step, hold, .. }) = &cluster.requests.restore else { return };
+    let is_gone = link.snapshots.wait_for(|it| it.cluster.requests.restore.is_none()).await.is_err();
+    if is_gone
+        && link.session.client.status(cluster.name()).await.is_err_and(|it| it.kind == ErrorKind::NotFound)
+    {
+        release(from, *step, *hold).await;
+    }
+}
+
+/// A hold that stays only keeps old backups, and their writer warns of it.
+async fn release(from: &str, step: u64, hold: Option<u64>) {
+    let Some(hold) = hold else { return };
+    if let Err(error) = async { Archive::open(from).await?.release(step, hold).await }.await {
+        tracing::warn!("cannot end the restore's hold: {error}");
     }
 }

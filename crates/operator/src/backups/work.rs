@@ -29,20 +29,30 @@ pub(super) fn wanted(Cluster { spec, requests, state, .. }: &Cluster) -> BTreeSe
 pub(super) async fn write(link: &mut OrchestratorLink, writes: Vec<Write>) {
     loop {
         let snapshot = link.snapshots.borrow().clone();
-        let Cluster { metadata, id, .. } = &snapshot.cluster;
-        let decides = writes.iter().any(|write| !matches!(write, Write::Event { .. }));
-        let batch = Batch {
-            lease: link.lease(),
-            cluster: metadata.name.clone(),
-            cluster_id: *id,
-            if_version: decides.then_some(metadata.resource_version),
-            writes: writes.clone(),
-        };
-        match link.request(Request::Operate(batch)).await {
-            Ok(_) => return,
-            Err(error) if error.kind == ErrorKind::Fenced => std::future::pending().await,
+        match write_once(link, &snapshot.cluster, writes.clone()).await {
+            Ok(()) => return,
             Err(_) => sleep(RETRY).await,
         }
+    }
+}
+
+/// Fails if the cluster has changed since. Never returns once another operator has taken over.
+pub(super) async fn write_once(
+    link: &mut OrchestratorLink,
+    Cluster { metadata, id, .. }: &Cluster,
+    writes: Vec<Write>,
+) -> ebb_api::Result<()> {
+    let decides = writes.iter().any(|write| !matches!(write, Write::Event { .. }));
+    let batch = Batch {
+        lease: link.lease(),
+        cluster: metadata.name.clone(),
+        cluster_id: *id,
+        if_version: decides.then_some(metadata.resource_version),
+        writes,
+    };
+    match link.request(Request::Operate(batch)).await {
+        Err(error) if error.kind == ErrorKind::Fenced => std::future::pending().await,
+        reply => reply.map(drop),
     }
 }
 

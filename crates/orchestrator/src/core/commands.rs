@@ -77,6 +77,7 @@ impl Transaction<'_> {
                 Command::DeletePods { .. }
                     | Command::Note { .. }
                     | Command::KeepVolumes { .. }
+                    | Command::DisownBackups { .. }
                     | Command::RaiseLineage { .. }
             )
         {
@@ -119,7 +120,8 @@ impl Transaction<'_> {
                 judged(vec![self.scale(&cluster, &scale.into(), asker)?])
             }
             Command::Replace { cluster, members } => judged(vec![self.replace(&cluster, &members, asker)?]),
-            Command::BackUp { cluster, to } => self.back_up(&cluster, to, by)?,
+            Command::BackUp { cluster, to, take_over } => self.back_up(&cluster, to, take_over, by)?,
+            Command::DisownBackups { cluster } => self.disown_backups(&cluster)?,
             Command::Restore { manifest, restore } => self.restore(*manifest, restore, asker)?,
             Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,

@@ -152,6 +152,10 @@ impl Transaction<'_> {
                     request.outcome = Some(outcome);
                 }
             }
+            Write::BeginBackup { to, lineages } => {
+                cluster.requests.backup_places.note(&to, lineages, cluster.spec.backup.as_ref())
+            }
+            Write::PruneBackup => self.check_may_prune(cluster)?,
             Write::FinishRestore => cluster.requests.restore = None,
             Write::ConfirmAdoption => cluster.requests.adopted = false,
             Write::HoldForLostRequest { number } => {

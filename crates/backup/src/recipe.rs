@@ -1,0 +1,88 @@
+//! What a restore must load.
+
+use ebb_protocol::backup::{LoggedTime, Restored, Row, Slots, cover_all, overlap};
+use ebb_protocol::slots::slot_of;
+use ebb_protocol::token::Token;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::Archive;
+use crate::archive::CALLS_AT_ONCE;
+use crate::catalog::chunks_of;
+use crate::error::Result;
+use crate::format::{self, Chunk, Moment, Piece, STEPS, Snapshot, Step};
+use crate::wire::Source;
+
+/// What to load for some of a new cluster's shards.
+pub struct Recipe {
+    archive: Archive,
+    pieces: Vec<Piece>,
+    log: Vec<(u64, usize, Chunk)>,
+    clocks: Vec<(Slots, LoggedTime)>,
+}
+
+impl Recipe {
+    pub async fn read(archive: Archive, source: Source, wanted: Vec<Slots>) -> Result<Self> {
+        let Step { newest, mut clocks, moment, .. } = archive.step(source.cluster, source.step).await?;
+        clocks.iter_mut().for_each(|(_, clock)| *clock = clock.current_at(moment.at.as_millisecond()));
+        let series = newest.filter(|_| cover_all(clocks.iter().map(|(slots, _)| slots)));
+        let series = series.ok_or_else(|| archive.damaged(format::path(STEPS, source.step)))?;
+        let pieces = archive.value::<Snapshot>(&series.snapshot).await?.pieces;
+        let is_wanted = |slots: &Slots| wanted.iter().any(|it| overlap(it, slots));
+        let own = Vec::from_iter(pieces.iter().filter(|piece| is_wanted(&piece.slots)).cloned());
+        let first = own.iter().map(|piece| piece.step + 1).min().unwrap_or(u64::MAX);
+        let read = |number| archive.step(source.cluster, number);
+        let (mut steps, mut log) =
+            (stream::iter(first..=source.step).map(read).buffered(CALLS_AT_ONCE), Vec::new());
+        while let Some(Step { moment: Moment { step, .. }, log: chunks, .. }) = steps.try_next().await? {
+            let chunks = chunks.into_iter().enumerate().filter(|(_, chunk)| is_wanted(&chunk.slots));
+            let is_new = |chunk: &Chunk| {
+                own.iter().any(|piece| piece.step < step && overlap(&piece.slots, &chunk.slots))
+            };
+            log.extend(chunks.filter(|(_, chunk)| is_new(chunk)).map(|(place, chunk)| (step, place, chunk)));
+        }
+        drop(steps);
+        let mut pieces = pieces;
+        pieces.sort_by_key(|piece| piece.slots.start);
+        Ok(Self { archive, pieces, log, clocks })
+    }
+
+    /// In order, each with how far a shard has got once it has it. That doesn't depend on the shard's slots.
+    pub async fn chunks(&self, slots: &Slots) -> Result<Vec<(Restored, Chunk)>> {
+        let mut all = Vec::new();
+        for (piece, own) in self.pieces.iter().enumerate() {
+            if overlap(&own.slots, slots) {
+                let chunks = chunks_of(&self.archive, own).await?.into_iter().enumerate();
+                all.extend(chunks.map(|(chunk, it)| (Restored::Tables { piece, chunk }, it)));
+            }
+        }
+        all.retain(|(_, chunk)| overlap(&chunk.slots, slots));
+        let log = self.log.iter().filter(|(_, _, chunk)| overlap(&chunk.slots, slots)).cloned();
+        all.extend(log.map(|(step, chunk, it)| (Restored::Log { step, chunk }, it)));
+        Ok(all)
+    }
+
+    /// Those of a chunk's rows that are to be loaded, with deadlines in Unix time.
+    pub async fn rows(&self, (place, chunk): &(Restored, Chunk), slots: &Slots) -> Result<Vec<Row>> {
+        let mut rows = self.archive.rows(chunk).await?;
+        rows.retain_mut(|row| {
+            let slot = if row.is_token {
+                Token::from_key(&row.key).map(|it| it.slot)
+            } else {
+                Some(slot_of(&row.key))
+            };
+            let Some(slot) = slot.filter(|slot| slots.contains(slot)) else { return false };
+            if let Some(value) = row.value.take_if(|value| value.header.deadline.is_some()) {
+                row.value =
+                    self.clocks[self.clocks.partition_point(|(it, _)| it.end <= slot)].1.in_unix_time(value);
+            }
+            let owner = self.pieces.partition_point(|it| it.slots.end <= slot);
+            match *place {
+                // A gap may lie between a piece and the log before it.
+                Restored::Log { step, .. } => step > self.pieces[owner].step,
+                // The halves of a split share their parent's chunks, which have the other half's old rows.
+                place => matches!(place, Restored::Tables { piece, .. } if piece == owner),
+            }
+        });
+        Ok(rows)
+    }
+}

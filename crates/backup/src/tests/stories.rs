@@ -1,0 +1,100 @@
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use super::*;
+
+async fn objects(world: &World) -> Vec<object_store::path::Path> {
+    world.store.sound.list(None).map_ok(|it| it.location).try_collect().await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_behind_for_a_while_hides_no_earlier_cut() {
+    let mut world = World::new(0);
+    let early = world.run(6).await;
+    world.cluster.state().clock_behind = Duration::from_hours(24);
+    world.run(5).await;
+    world.cluster.state().clock_behind = Duration::ZERO;
+    let late = world.run(5).await;
+    assert!(world.restores(early, 1).await && world.restores(late, 1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_store_is_not_covered_and_does_not_count_towards_keep() {
+    let mut world = World::new(0);
+    let (early, late) = (world.run(5).await, world.run(15).await);
+    world.fail_store(1.0);
+    world.run(50).await;
+    world.fail_store(0.0);
+    world.run(5).await;
+    assert!(world.restores(early, 1).await);
+    let warns = async |time| world.find(time).await.unwrap().unwrap().doubt.is_some();
+    assert_eq!([warns(early + STEP / 2).await, warns(late + KEEP).await], [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_pruned_while_it_is_held_or_keep_is_unconfirmed() {
+    let mut world = World::new(0);
+    let early = world.run(5).await;
+    world.may_prune = false;
+    world.run(60).await;
+    let step = world.find(early).await.unwrap().unwrap().cut.step;
+    world.archive.hold(step, 1).await.unwrap();
+    world.may_prune = true;
+    world.run(10).await;
+    assert!(world.restores(early, 1).await);
+    assert!(world.writer.as_ref().unwrap().neglect().unwrap().contains("a restore holds"));
+    world.archive.release(step, 1).await.unwrap();
+    world.run(10).await;
+    assert!(!world.archive.still_keeps(step).await.unwrap() && world.restore(step, 1).await.is_err());
+    assert_eq!(world.writer.unwrap().neglect(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_place_changes_hands_or_begins_again_only_when_an_admin_says_so() {
+    let mut world = World::new(0);
+    world.run(5).await;
+    let copy = Claim { lineage: 7, is_copy: true, ..Claim::default() };
+    let original = Claim { wrote_in: Some([0].into()), ..Claim::default() };
+    for (claim, is_emptied) in [(copy, false), (original.clone(), false), (original, true)] {
+        for object in objects(&world).await.iter().filter(|_| is_emptied) {
+            world.store.sound.delete(object).await.unwrap();
+        }
+        let before = objects(&world).await;
+        (world.claim, world.writer) = (claim, None);
+        assert!(world.step().await.unwrap_err().to_string().contains("--take-over"));
+        assert_eq!(objects(&world).await, before);
+        world.claim.takes_over = true;
+        let latest = world.run(5).await;
+        assert!(latest == world.cluster.state().now() && world.restores(latest, 1).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_bad_object_costs_both_of_two_backups_that_share_nothing() {
+    let mut world = World::new(0);
+    let cuts = [world.run(5).await, world.run(20).await];
+    for object in objects(&world).await {
+        let store = &world.store.sound;
+        let sound = store.get(&object).await.unwrap().bytes().await.unwrap();
+        store.put(&object, vec![0; sound.len()].into()).await.unwrap();
+        for _damaged_then_missing in 0..2 {
+            assert!(world.restores(cuts[0], 1).await || world.restores(cuts[1], 1).await, "{object}");
+            store.delete(&object).await.unwrap();
+        }
+        store.put(&object, sound.into()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_goes_on_from_new_tables_after_its_store_loses_an_object() {
+    for (folder, restarts) in [("log", false), ("tables", false), ("steps", false), ("steps", true)] {
+        let mut world = World::new(0);
+        world.wish.schedule = Some(Schedule { every: 100 * KEEP, keep: 100 * KEEP });
+        world.run(10).await;
+        let lost = objects(&world).await.into_iter().rfind(|it| it.as_ref().starts_with(folder)).unwrap();
+        world.store.sound.delete(&lost).await.unwrap();
+        world.writer.take_if(|_| restarts);
+        let latest = world.run(20).await;
+        assert!(latest == world.cluster.state().now() && world.restores(latest, 1).await, "{folder}");
+    }
+}

@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""Any cut can be restored, unless an object that it needs is missing or damaged (docs/backups.md).
+
+A cluster is backed up three times. One bit flips in the small object that lists the third backup's tables, which no earlier cut needs.
+`verify` names it, and `ebb backup create` is run, as the manual says. The first backup is then restored. --control flips no bit.
+"""
+
+from restores import *
+
+with Lab() as lab:
+    folder = lab.root / "backups"
+    place = f"file://{folder}"
+    lab.ebb("up", "--hosts", "a=1,b=1,c=1")
+    lab.create(members=3, coordinators=3, backup={"to": place})
+    lab.url, times = lab.json("endpoint", "db")["url"], []
+    for turn in range(3):
+        assert lab.fill(1, f"turn{turn}") == 0
+        times.append(lab.json("backup", "create", "db")["latest"])
+
+    newest = max(folder.glob("tables/*/*"), key=lambda path: path.stat().st_mtime_ns)
+    assert newest.stat().st_mtime > unix(times[1])
+    if "--control" not in sys.argv:
+        stored = bytearray(newest.read_bytes())
+        stored[len(stored) // 2] ^= 1
+        newest.write_bytes(stored)
+    lab.say(f"verify: {lab.ebb('backup', 'verify', place, check=False).stderr}")
+    lab.ebb("backup", "create", "db")
+    listed = lab.ebb("backup", "list", place, check=False)
+    lab.say(f"list: exit {listed.returncode}: {listed.stdout}{listed.stderr}")
+    done = lab.ebb("restore", "copy", "--from", place, "--at", times[0], check=False)
+    done = done if done.returncode else lab.ebb("wait", "copy", "--timeout", "60s", check=False)
+    keys, found = [key for key in lab.filled if key.startswith("turn0")], 0
+    if not done.returncode:
+        seen = Client(lab.json("endpoint", "copy")["url"], 10).insist(
+            [("GET", key) for key in keys], time.monotonic() + 20
+        )
+        found = sum(value == value_of(key, 8192) for key, value in zip(keys, seen))
+    lab.expect(found == len(keys), f"the first backup is restored {done.stderr.strip() if done.returncode else ''}")
+    lab.figure = f"exit {done.returncode}, with {found} of {len(keys)} keys"
