@@ -9,7 +9,7 @@ mod replace;
 pub mod stamp;
 mod unproved;
 
-pub use bad_sectors::read_past_bad_sectors;
+pub use bad_sectors::{SECOND_TRY_AFTER, is_device_error, read_past_bad_sectors};
 pub use block::{BlockFormat, Broken};
 pub use found::{sync_found, sync_found_or_disk};
 pub use readers::Readers;

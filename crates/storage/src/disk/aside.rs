@@ -10,12 +10,12 @@ use ebb_protocol::ShardId;
 use ebb_protocol::log::Position;
 use ebb_protocol::recovery::SET_ASIDE;
 
-use super::DiskStore;
 use super::log::frame::{Preface, salt};
 use super::log::record::Record;
 use super::recovery::Recovered;
 use super::replica::Replica;
 use super::volume::{Kind, Volume};
+use super::{DiskStore, identity};
 
 const SEGMENT: u64 = 1;
 
@@ -30,10 +30,10 @@ pub fn keep_what_the_log_has_lost(volume: &Volume, found: &Recovered) -> io::Res
     let root = volume.dir().with_file_name(SET_ASIDE);
     let folder = root.join(format!("damaged-log-of-disk-{}", found.disk));
     fs::create_dir_all(&folder)?;
-    let files = |number| [Kind::Segment, Kind::Mirror, Kind::Manifest].map(|kind| volume.path(kind, number));
+    let files = |number| Kind::OF_THE_LOG.map(|kind| volume.path(kind, number));
     let segments = volume.list(Kind::Segment)?.into_iter().flat_map(files);
     let tables = tables.into_iter().map(|number| volume.path(Kind::Table, number));
-    for path in tables.chain(segments).chain([volume.dir().join("identity")]) {
+    for path in tables.chain(segments).chain(identity::paths(volume.dir())) {
         link_into(&folder, &path)?;
     }
     [&folder.join("identity"), &folder, &root]
@@ -68,7 +68,7 @@ impl DiskStore {
             }
             fs::create_dir_all(&unfinished)?;
             let place = |path: &Path| unfinished.join(path.file_name().unwrap_or_default());
-            for path in replica.tables().map(|table| table.path()).chain([volume.dir().join("identity")]) {
+            for path in replica.tables().map(|table| table.path()).chain(identity::paths(volume.dir())) {
                 link_into(&unfinished, &path)?;
             }
             let mut records = Preface::default().encode();

@@ -24,8 +24,10 @@ fn block(volume: &Volume) -> BlockFormat {
 
 const BLOCK_VERSION_1: BlockFormat = BlockFormat { tag: 1u32.to_le_bytes(), seed: 1 };
 
+pub const FILE: &str = "fragments";
+
 fn path(volume: &Volume) -> PathBuf {
-    volume.dir().join("fragments")
+    volume.dir().join(FILE)
 }
 
 /// Those of earlier starts, and this one's. It comes before the new disk id, after which no start sees the damage.

@@ -21,6 +21,7 @@ mod garbage;
 mod governor;
 mod holes;
 mod housekeeping;
+mod identity;
 mod import;
 mod jobs;
 mod layers;
@@ -41,6 +42,7 @@ mod replica;
 mod replicas;
 mod residency;
 mod shadow;
+mod spill_damage;
 mod split;
 mod store;
 mod summary;
@@ -167,6 +169,7 @@ impl DiskStore {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
         let mut found = recovery::recover(&table_cache)?;
+        spill_damage::cut_logs(&volume, &mut found)?;
         let old_mark = MarkFile::read(&options.marks_dir)?;
         let Recovered { disk, reach, damaged, .. } = found;
         let is_copy = options.origin.is_copy_at(Progress { history: disk.0, count: reach.syncs });
@@ -312,6 +315,7 @@ impl DiskStore {
     fn log_manifest(&mut self, shard: ShardId) {
         let replica = self.replicas.change(shard);
         self.clock += push_local(&mut self.log, self.sharding, &Record::Manifest(shard, replica.manifest()));
+        replica.manifest_sync = self.log.pending();
         let tables: Vec<_> = replica.tables().cloned().collect();
         let numbers = |tables: &[Arc<Table>]| BTreeSet::from_iter(tables.iter().map(|it| it.meta.number));
         let (old_numbers, numbers) = (numbers(&replica.logged_tables), numbers(&tables));

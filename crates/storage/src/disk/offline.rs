@@ -1,66 +1,126 @@
 //! Reads a store's folder that no member runs on, such as one that was set aside.
+//!
+//! Recovery and repair write to files, so they run in a scratch folder, on copies of those that they may change.
 
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
+use bytes::Bytes;
 use ebb_protocol::expiry::ClockRecord;
-use ebb_protocol::log::Effect;
+use ebb_protocol::log::{Effect, Entry, receipt_rank};
 
-use super::backlog::{last_index, read_spill};
 use super::block::invalid;
+use super::fragments;
 use super::options::Limits;
 use super::recovery::recover;
 use super::replica::Replica;
-use super::table::{BadTable, TableCache};
-use super::tree::{Run, memtable_rows, newest_rows};
-use super::volume::{Volume, in_context, is_table};
+use super::spill_damage::readable_entries;
+use super::table::{Table, TableCache};
+use super::volume::{Kind, Volume, in_context};
+use crate::memtable::{self, Memtable};
 
 const CACHE_BYTES: u64 = 8 << 20;
+const PAGE_BYTES: usize = 1 << 20;
 
 /// Gives each key's value at the end of its shard's log, with that shard's clock. Entries that weren't known to be
 /// committed count, since they may have been acknowledged. A shard with only a log gives the keys that it wrote.
+///
+/// It goes on past damage, and fails only once it has given all that can be read.
 pub fn read_folder(
     dir: &Path,
     mut take: impl FnMut(Effect, Option<&ClockRecord>) -> io::Result<()>,
 ) -> io::Result<()> {
-    // Recovery may mend a log's files, so it runs on copies of them.
     let scratch = tempfile::tempdir()?;
-    let volume = Volume::beside(dir, scratch.path()).map_err(in_context(dir))?;
+    let volume = Arc::new(Volume::beside(dir, scratch.path()).map_err(in_context(dir))?);
+    let mut damage = Vec::new();
     for file in fs::read_dir(std::path::absolute(dir)?)? {
         let (from, to) = file.map(|file| (file.path(), scratch.path().join(file.file_name())))?;
-        if is_table(&from) {
-            std::os::unix::fs::symlink(from, to)?;
-        } else if from.is_file() {
-            fs::copy(&from, to).map_err(in_context(&from))?;
+        match stage(&from, &to) {
+            // Only the segment itself shows where its frames end.
+            Err(error) if ebb_files::is_device_error(&error) => {
+                damage.extend(Kind::Segment.names(&from).then(|| in_context(&from)(error).to_string()))
+            }
+            staged => staged.map_err(in_context(&from))?,
         }
     }
-    let found =
-        recover(&Arc::new(TableCache::new(Arc::new(volume), CACHE_BYTES, Limits::default().table_bytes)))?;
-    let mut damage = Vec::from_iter(found.damaged.then(|| "its log is damaged".to_string()));
+    let table_cache = Arc::new(TableCache::new(volume.clone(), CACHE_BYTES, Limits::default().table_bytes));
+    let mut found = recover(&table_cache)?;
+    damage.extend(found.damaged.then(|| "its log is damaged".to_string()));
+    let fragments = fragments::add_to_stored(&volume, &found.fragments);
+    fragments.shards().for_each(|shard| _ = found.replicas.entry(shard).or_default());
     for (shard, mut replica) in found.replicas {
-        let mut note = |bad: BadTable| damage.push(format!("shard {shard}: {}", bad.cause));
-        apply_whole_log(&mut replica).unwrap_or_else(&mut note);
-        let (tree, own) = (&replica.tree, found.sharding.ranks(shard));
-        let mut sources = memtable_rows(&tree.memtables, 0);
-        sources.extend(tree.runs.iter().map(Run::all_rows));
-        let rows = newest_rows(sources).map_while(|row| row.map_err(&mut note).ok());
-        for row in rows.filter(|row| own.contains(&row.rank) && !row.is_receipt()) {
-            take(Effect { key: row.key, value: row.value }, tree.clock.as_ref())?;
+        let mut note = |cause: String| damage.push(format!("shard {shard}: {cause}"));
+        replica.tree.tables().chain(replica.unflushed_spills()).try_for_each(|table| repair(table))?;
+        let last = replica.state.log.last();
+        let later = fragments.all().filter(|(of, _, entry)| *of == shard && entry.position > last);
+        if !apply_whole_log(&mut replica, later.map(|(.., entry)| entry.clone()).collect()) {
+            note("entries are missing from its log".into());
+        }
+        let is_known = usize::from(shard.0) < found.sharding.count();
+        let (tree, own) = (&replica.tree, if is_known { found.sharding.ranks(shard) } else { 0..u64::MAX });
+        let mut next = Some((own.start, Bytes::new()));
+        while let Some(from) = next {
+            let page = tree.rows(&from, own.end, PAGE_BYTES).map_err(|bad| note(bad.cause)).ok();
+            let Some(page) = page.or_else(|| tree.rows_in_hole(&from, own.end, PAGE_BYTES)) else { break };
+            for ((rank, key), value) in page.rows {
+                if receipt_rank(&key) != Some(rank) {
+                    take(Effect { key, value: Some(value) }, tree.clock.as_ref())?;
+                }
+            }
+            next = page.next.filter(|next| *next > from);
         }
     }
+    damage.dedup();
     match damage.is_empty() {
         true => Ok(()),
         false => Err(invalid(format!("some keys are missing or old: {}", damage.join("; ")))),
     }
 }
 
-fn apply_whole_log(Replica { tree, backlog, .. }: &mut Replica) -> Result<(), BadTable> {
-    for spill in &backlog.spills {
-        if last_index(spill) > tree.applied {
-            tree.apply_all(read_spill(spill, tree.applied + 1, usize::MAX)?.iter());
-        }
+/// Puts a file in the scratch folder, if a start would read it.
+fn stage(from: &Path, to: &Path) -> io::Result<()> {
+    if Kind::Table.names(from) {
+        return symlink(from, to);
     }
-    tree.apply_all(backlog.recent(tree.applied, u64::MAX));
+    if !Kind::OF_THE_LOG.iter().any(|kind| kind.names(from)) && !from.ends_with(fragments::FILE) {
+        return Ok(());
+    }
+    let mut bytes = Vec::new();
+    let bad_blocks = ebb_files::read_past_bad_sectors(&File::open(from)?, &mut bytes)?;
+    // Recovery writes to no segment, and zeros in place of its last blocks would pass for its end.
+    if Kind::Segment.names(from) && !bad_blocks.is_empty() { symlink(from, to) } else { fs::write(to, bytes) }
+}
+
+/// Puts a repaired copy in place of the link to a damaged table.
+fn repair(table: &Table) -> io::Result<()> {
+    if table.verify_cached().is_err() {
+        table.uncache();
+        fs::rename(table.readable_part()?.path(), table.path())?;
+        table.repair()?;
+        // It finds the blocks without the index, if that is damaged.
+        table.bad_ranks();
+    }
     Ok(())
+}
+
+/// Adds every readable entry to the tree, and then those from `past_a_gap`. Returns whether none is missing.
+fn apply_whole_log(replica: &mut Replica, mut past_a_gap: Vec<Entry>) -> bool {
+    let (spills, mut is_whole) = (Vec::from_iter(replica.unflushed_spills().cloned()), past_a_gap.is_empty());
+    let Replica { tree, backlog, .. } = replica;
+    let spilled = spills.iter().flat_map(|spill| {
+        let entries = readable_entries(spill);
+        is_whole &= entries.len() as u64 == spill.meta.rows;
+        entries
+    });
+    past_a_gap.sort_by_key(|entry| entry.position);
+    let logged = spilled.chain(backlog.recent(0, u64::MAX).cloned()).map(|stored| stored.entry());
+    let mut rows = Memtable::default();
+    for entry in logged.filter(|entry| entry.position.index > tree.applied).chain(past_a_gap) {
+        rows.insert(memtable::rows_of(&entry, &mut tree.clock));
+    }
+    tree.memtables.insert(0, Arc::new(rows));
+    is_whole
 }

@@ -322,14 +322,9 @@ fn fill(replica: &mut Replica, wanted: Wanted, fragments: &mut Fragments) -> boo
         replica.oldest = oldest;
     }
     entries.flatten().for_each(leave_out);
-    let state = &mut replica.state;
-    if last == state.log.last().index {
+    if last == replica.state.log.last().index {
         return whole;
     }
-    let end = state.log.position_at(last).expect("the cut is within the log");
-    let earlier_epochs = state.log.ends.iter().copied().filter(|run_end| run_end.index < last);
-    let ends = earlier_epochs.chain((end != state.log.base).then_some(end)).collect();
-    state.log = LogShape { base: state.log.base, ends };
-    state.committed = state.committed.min(last);
+    replica.cut_log_after(last);
     false
 }

@@ -42,6 +42,8 @@ pub struct Replica {
     pub must_flush: bool,
     /// The sync that makes good such a loss.
     pub repair: SyncId,
+    /// The sync with its last manifest. Until then a restart needs the files that an earlier one names.
+    pub manifest_sync: SyncId,
     /// Changes with the tree or the log as a whole, so that work on the old ones is thrown away.
     pub incarnation: u64,
     /// The tables in the last manifest that was logged.
@@ -96,6 +98,26 @@ impl Replica {
 
     pub fn tables_in_use(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.tree.tables().filter(|_| !self.treeless).chain(&self.backlog.spills)
+    }
+
+    /// The tables without which a restart would lack some of its writes. It also needs the log's segments from
+    /// [`Self::oldest`] on, and the volume's identity.
+    pub fn needed_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tree.tables().filter(|_| !self.treeless).chain(self.unflushed_spills())
+    }
+
+    /// Those with entries that no other file has.
+    pub fn unflushed_spills(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.backlog.spills.iter().filter(|spill| backlog::last_index(spill) > self.tree.flushed)
+    }
+
+    /// For a start that finds the next entry missing.
+    pub fn cut_log_after(&mut self, last: u64) {
+        let ReplicaState { log, committed, .. } = &mut self.state;
+        let end = log.position_at(last).expect("the cut is within the log");
+        log.ends.retain(|earlier| earlier.index < last);
+        log.ends.extend((end != log.base).then_some(end));
+        *committed = last.min(*committed);
     }
 
     pub fn memory(&self) -> u64 {

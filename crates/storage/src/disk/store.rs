@@ -32,7 +32,7 @@ impl DiskStore {
     /// Whether the segments with a shard's recent entries are all there. If not, the entries are still in
     /// memory, and a flush puts them back on the disk.
     fn check_segments(&mut self, shard: ShardId) -> bool {
-        let Replica { oldest, repair, .. } = *self.replica(shard);
+        let Replica { oldest, repair, manifest_sync, .. } = *self.replica(shard);
         let first = oldest.map_or(u64::MAX, |oldest| oldest.segment);
         let is_there = |segment| self.table_cache.volume.path(Kind::Segment, segment).exists();
         let all_there = (first..=self.synced_segment).all(is_there);
@@ -40,7 +40,14 @@ impl DiskStore {
             self.replica(shard).must_flush = true;
             self.look_again_soon();
         }
-        all_there && self.synced >= repair
+        all_there && self.synced >= repair.max(manifest_sync)
+    }
+
+    /// The same for its spill files, whose entries a full replica has in memory too.
+    fn check_spills(&mut self, shard: ShardId) -> bool {
+        let spills = Vec::from_iter(self.replica(shard).unflushed_spills().cloned());
+        spills.iter().filter_map(|spill| spill.check_presence().err()).for_each(|bad| self.suspect(&bad));
+        !spills.iter().any(|spill| self.suspects.contains(spill))
     }
 }
 
@@ -330,7 +337,10 @@ impl Store for DiskStore {
         }
         let presence =
             self.read(shard, |tree, _| Ok(tree.tables().try_for_each(|table| table.check_presence())));
-        let is_there = presence.is_ok() && self.log.is_on_disk() && self.check_segments(shard);
+        let is_there = presence.is_ok()
+            && self.log.is_on_disk()
+            && self.check_segments(shard)
+            && self.check_spills(shard);
         is_there && !self.has_holes(shard) && self.has_read_back(shard, since)
     }
 

@@ -183,13 +183,14 @@ impl DiskStore {
     /// That isn't so of a copy with holes.
     pub(super) fn drop_suspect_entries(&mut self, shard: ShardId) {
         let index = self.suspects.last_entry(&self.replicas[&shard]);
-        if index == 0 || self.replicas[&shard].state.log_only || self.has_holes(shard) {
+        if index == 0 || self.replicas[&shard].state.log_only {
             return;
         }
+        let has_holes = self.has_holes(shard);
         let replica = self.replicas.change(shard);
         if index > replica.tree.flushed {
             replica.must_flush |= !replica.flushing;
-        } else {
+        } else if !has_holes {
             replica.lose_entries(index);
             self.log_manifest(shard);
         }

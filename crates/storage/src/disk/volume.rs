@@ -1,12 +1,12 @@
 //! The store's folder: whose it is, what its files are called, and how they are removed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
 pub use ebb_files::is_full;
@@ -14,8 +14,9 @@ use ebb_files::stamp::{Origin, Stamp};
 use ebb_protocol::{ClusterId, DiskId, MemberId};
 use serde::{Deserialize, Serialize};
 
+use super::identity::{self, IDENTITY_FILES, IdentityFiles};
 use super::trash::Trash;
-use super::{Options, block};
+use super::{Options, block, direct};
 use crate::removal::free_bytes;
 
 /// A process exits with this code when it can no longer vouch for its disk.
@@ -67,6 +68,13 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// The files that a start reads for each segment.
+    pub const OF_THE_LOG: [Self; 3] = [Self::Segment, Self::Mirror, Self::Manifest];
+
+    pub fn names(self, file: &Path) -> bool {
+        file.extension() == Some(self.extension().as_ref())
+    }
+
     fn name(self, number: u64) -> String {
         format!("{number:016x}.{}", self.extension())
     }
@@ -87,8 +95,6 @@ impl Kind {
 /// earlier release refuses the volume.
 const FORMAT: u32 = 3;
 const FIRST_STAMPED_FORMAT: u32 = 3;
-/// They are equal. No log can be read without the disk id in them, so either one makes good the loss of the other.
-const IDENTITY_FILES: [&str; 2] = ["identity", "identity.spare"];
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -122,13 +128,9 @@ pub fn check_format(dir: &Path) -> io::Result<()> {
 /// Parts a folder's files from those that they were hard-linked to. Tables never change, so they stay shared.
 pub fn unshare(dir: &Path) -> io::Result<()> {
     fs::read_dir(dir)?.try_for_each(|file| match file?.path() {
-        table if is_table(&table) => Ok(()),
+        table if Kind::Table.names(&table) => Ok(()),
         file => ebb_files::unshare(&file),
     })
-}
-
-pub fn is_table(file: &Path) -> bool {
-    file.extension() == Some(Kind::Table.extension().as_ref())
 }
 
 pub struct Volume {
@@ -138,6 +140,8 @@ pub struct Volume {
     folder: File,
     /// Checkpoints hold the present id.
     pub first_disk_id: DiskId,
+    identity: IdentityFiles,
+    last_frames: Mutex<BTreeMap<u64, u64>>,
     pub trash: Trash,
 }
 
@@ -147,9 +151,16 @@ impl Volume {
         if !dir.exists() {
             fs::create_dir(&dir)?;
         }
-        let mut volume =
-            Self { folder: File::open(&dir)?, dir, place, first_disk_id: DiskId(0), trash: Trash::default() };
-        let paths = IDENTITY_FILES.map(|name| volume.dir.join(name));
+        let mut volume = Self {
+            folder: File::open(&dir)?,
+            dir,
+            place,
+            first_disk_id: DiskId(0),
+            identity: IdentityFiles::default(),
+            last_frames: Mutex::default(),
+            trash: Trash::default(),
+        };
+        let paths = identity::paths(&volume.dir);
         let read = |path, format| block::read_as::<Identity>(format, &mut File::open(path)?);
         let earlier = |path| (1..FORMAT).find_map(|format| read(path, format).ok());
         let others = || read(&paths[1], FORMAT).ok().or_else(|| paths.iter().find_map(earlier));
@@ -190,7 +201,7 @@ impl Volume {
                 }
             }
         }
-        volume.first_disk_id = identity.disk;
+        (volume.first_disk_id, volume.identity) = (identity.disk, IdentityFiles::holding(bytes));
         Ok(volume)
     }
 
@@ -208,6 +219,8 @@ impl Volume {
             place: scratch.into(),
             folder: File::open(scratch)?,
             first_disk_id: identity.ok_or_else(no_store)?.disk,
+            identity: IdentityFiles::default(),
+            last_frames: Mutex::default(),
             trash: Trash::default(),
         })
     }
@@ -217,6 +230,22 @@ impl Volume {
             return Err(block::invalid("it holds data but no identity file. Replace this member"));
         }
         Ok(Identity { cluster: options.cluster, member: options.member, disk: DiskId(rand::random()) })
+    }
+
+    pub fn check_identity(&self) -> io::Result<()> {
+        self.identity.check(&self.dir)
+    }
+
+    /// Whether the device still gives anything, which tells a file's damage from an outage.
+    pub fn answers(&self) -> bool {
+        let reads =
+            |path: &PathBuf| direct::open_past_cache(path).is_ok_and(|file| direct::can_read(&file, 0));
+        identity::paths(&self.dir).iter().any(reads)
+    }
+
+    /// The last frame that this process knows to be in each segment. A file that has lost its end doesn't show that.
+    pub fn last_frames(&self) -> MutexGuard<'_, BTreeMap<u64, u64>> {
+        self.last_frames.lock().expect("a panic ends the process")
     }
 
     pub fn dir(&self) -> &Path {

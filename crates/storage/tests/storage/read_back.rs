@@ -10,7 +10,7 @@ use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
 use crate::support::{
-    EXCLUSION, Home, Running, SHARD, TINY, at, copy, flip_two_bits, numbered, put, spoil_table,
+    EXCLUSION, Home, Running, SHARD, TINY, at, copy, flip_two_bits, layout, numbered, put, spoil_table, zero,
 };
 
 const OTHER: ShardId = ShardId(1);
@@ -171,4 +171,93 @@ fn a_log_is_read_again_once_a_leaver_may_have_stood_in() {
         assert_eq!(running.store.is_on_disk(SHARD, EXCLUSION), needs_no_reading);
     }
     assert!(running.vouches(SHARD));
+}
+
+/// A former stand-in with entries 1 to 10 in its tree, 11 to 200 only in the file that is returned, and ten more in its log.
+fn filled_under_writes(home: &Home) -> (Running, PathBuf) {
+    let source_home = Home::new();
+    let (mut source, mut running) = (open(&source_home), open(home));
+    write_table(&source_home, &mut source, SHARD);
+    running.store.start_log(SHARD, at(1, 10));
+    running.write(SHARD, 11..=200);
+    // Its log is flushed once the store is short of memory.
+    running.write(OTHER, 1..=1);
+    drop(running);
+    let mut running = home.open(Limits { table_bytes: 1 << 20, ..TINY });
+    running.until(|store| !home.files("table").is_empty() && !store.is_flushing(SHARD));
+    running.sync();
+    drop(running);
+    let (mut running, spill) = (open(home), home.files("table").remove(0));
+    let copy = copy(&mut source, &mut running, SHARD);
+    running.store.install(SHARD, copy);
+    running.write(SHARD, 201..=210);
+    running.until(|store| !store.state(SHARD).log_only);
+    (running, spill)
+}
+
+#[test]
+fn a_replica_vouches_only_once_a_bad_spill_files_entries_are_written_again() {
+    for is_missing in [false, true] {
+        let home = Home::new();
+        let (mut running, spill) = filled_under_writes(&home);
+        if is_missing {
+            fs::remove_file(spill).unwrap()
+        } else {
+            spoil_table(&spill, 10_000)
+        }
+        assert!(running.vouches(SHARD));
+        drop(running);
+        open(&home).assert_holds(SHARD, 1..=200);
+    }
+}
+
+#[test]
+fn a_start_keeps_the_tree_and_the_sound_entries_around_a_bad_spill_block() {
+    let home = Home::new();
+    let (running, spill) = filled_under_writes(&home);
+    let disk = running.store.disk_id();
+    drop(running);
+    spoil_table(&spill, 10_000);
+    for _ in 0..2 {
+        let mut running = open(&home);
+        assert!(!running.store.state(SHARD).log_only);
+        assert_ne!(running.store.disk_id(), disk, "it is no longer a witness");
+        running.assert_holds(SHARD, 1..=10);
+        let [before, after] = &running.store.fragments().logs(SHARD)[..] else { panic!("not two fragments") };
+        assert_eq!((before.base, after.last()), (running.store.state(SHARD).log.last(), at(1, 210)));
+        assert!(after.base.index - before.last().index < 60, "only one block's entries are missing");
+    }
+}
+
+#[test]
+fn a_replica_vouches_only_once_its_identity_is_sound() {
+    let home = Home::new();
+    let mut running = open(&home);
+    running.write(SHARD, 1..=10);
+    ["identity", "identity.spare"].iter().for_each(|name| zero(&home.data().join(name), 0..20));
+    assert!(running.vouches(SHARD));
+    drop(running);
+    open(&home).assert_logs(SHARD, 1..=10);
+}
+
+#[test]
+fn a_segment_that_has_lost_its_end_fails_the_reading_without_a_mirror() {
+    for restarts in [false, true] {
+        let (home, limits) = (Home::new(), Limits { window_bytes: 1 << 20, segment_bytes: 16 << 10, ..TINY });
+        let mut running = home.open(limits);
+        running.write(SHARD, 1..=400);
+        if restarts {
+            drop(running);
+            running = home.open(limits);
+            running.store.commit(SHARD, u64::MAX);
+        }
+        home.lose_mirrors();
+        let segment = home.files("log").remove(0);
+        let frames = layout(&segment).0;
+        let kept = frames[frames.len() / 2].start / 4096 * 4096;
+        zero(&segment, kept..segment.metadata().unwrap().len() as usize);
+        assert!(running.vouches(SHARD));
+        drop(running);
+        home.open(limits).assert_holds(SHARD, 1..=400);
+    }
 }

@@ -30,7 +30,7 @@ impl Frames {
         Self { sound, synced: scan.synced, is_version_1: false }
     }
 
-    fn last(&self) -> u64 {
+    pub fn last(&self) -> u64 {
         self.sound.last().map_or(0, |frame| frame.number)
     }
 
@@ -113,6 +113,9 @@ impl Segment {
                 outcome => outcome?,
             }
         }
+        if segment.is_fit() {
+            volume.last_frames().insert(number, segment.frames.last());
+        }
         Ok(segment)
     }
 
@@ -131,7 +134,8 @@ impl Segment {
     /// Takes the frames that only another file has.
     fn borrow_from(&mut self, volume: &Volume, kind: Kind, number: u64) -> io::Result<()> {
         let (mut theirs, own) = (Vec::new(), &self.frames.sound);
-        let (mut others, _) = read_file(volume, kind, number, &mut theirs)?;
+        let (mut others, scan) = read_file(volume, kind, number, &mut theirs)?;
+        self.is_worn |= scan.is_worn;
         let own =
             |frame: &Frame| own.binary_search_by_key(&frame.number, |it| it.number).ok().map(|it| &own[it]);
         if others.sound.iter().any(|frame| own(frame).is_some_and(|own| own.reach() != frame.reach())) {
@@ -174,7 +178,15 @@ fn read_file(volume: &Volume, kind: Kind, number: u64, bytes: &mut Vec<u8>) -> i
     let path = volume.path(kind, number);
     let scan =
         File::open(&path).and_then(|file| Scan::read(&file, salt(volume.first_disk_id, number), bytes));
-    let scan = scan.map_err(in_context(&path))?;
+    let scan = match scan {
+        // One bad sector may be all of a small file, and the log can do without its copies.
+        Err(error) if kind != Kind::Segment && ebb_files::is_device_error(&error) && volume.answers() => {
+            tracing::error!("{} can't be read, and is left out: {error}", path.display());
+            bytes.clear();
+            Scan { is_worn: true, ..Scan::default() }
+        }
+        scan => scan.map_err(in_context(&path))?,
+    };
     Ok((Frames::of(volume, number, &scan, bytes), scan))
 }
 

@@ -71,10 +71,12 @@ fn find_gap(
     let salt = salt(volume.first_disk_id, number);
     // Taken first, so that the segment is sure to have had all of it.
     let mirrored = volume.path(Kind::Mirror, number).metadata().map_or(0, |file| file.len() as usize);
+    let last_frame = volume.last_frames().get(&number).copied().unwrap_or(0);
     let bytes = read_from_device(volume, Kind::Segment, number, pacer)?;
     let scan = Scan::of(salt, &bytes);
     let frames = Frames::of(volume, number, &scan, &bytes);
-    if let Some(gap) = frames.first_gap().or(frames.sound.is_empty().then_some(0)) {
+    let is_short = frames.sound.is_empty() || frames.last() < last_frame;
+    if let Some(gap) = frames.first_gap().or(is_short.then(|| frames.last())) {
         return Ok(Some((Kind::Segment, gap)));
     }
     let lacks = |copy: &Scan, frame: u64| copy.frames.binary_search_by_key(&frame, |it| it.number).is_err();
@@ -104,7 +106,7 @@ fn find_gap(
     Ok(in_segment.map(|frame| (Kind::Segment, frame.number)).or(in_mirror))
 }
 
-/// Returns the bytes that the segment has.
+/// Checks a segment, and the identity without which it can't be read. Returns the bytes that the segment has.
 pub fn check(
     volume: &Volume,
     number: u64,
@@ -119,6 +121,7 @@ pub fn check(
             return Err(io::Error::other(format!("{} fails a checksum near frame {gap}", path.display())));
         }
     }
+    volume.check_identity()?;
     Ok(volume.path(Kind::Segment, number).metadata()?.len())
 }
 

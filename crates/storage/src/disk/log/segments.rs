@@ -199,6 +199,7 @@ impl Segments {
             return Err(io::Error::other(format!("{} was removed or replaced", current.id.path.display())));
         }
         self.mark.advance(current, self.reach)?;
+        self.volume.last_frames().insert(current.number, self.reach.syncs);
         current.mirror.write([&self.last_head[..]].into_iter().chain(records.iter().copied()));
         Ok(&current.id)
     }
@@ -267,6 +268,7 @@ impl Segments {
         }
         while self.has_any_below(number) {
             let oldest = self.live.pop_first().expect("there is a first");
+            self.volume.last_frames().remove(&oldest);
             self.volume.remove(self.volume.path(Kind::Mirror, oldest));
             self.volume.remove(self.volume.path(Kind::Manifest, oldest));
             let path = self.volume.path(Kind::Segment, oldest);

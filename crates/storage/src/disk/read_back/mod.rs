@@ -247,10 +247,7 @@ impl DiskStore {
     /// Suspects have checks of their own, and are read here once they have passed those.
     fn readable_tables(&self, shard: ShardId) -> impl Iterator<Item = &Arc<Table>> {
         let replica = self.replicas.get(&shard).filter(|replica| !replica.treeless);
-        replica
-            .into_iter()
-            .flat_map(|replica| replica.tree.tables())
-            .filter(|table| !self.suspects.contains(table))
+        replica.into_iter().flat_map(Replica::needed_tables).filter(|table| !self.suspects.contains(table))
     }
 
     fn awaited_tables(
