@@ -2,7 +2,7 @@
 """A shard's three replicas are cut off from all but a client, which writes for 12 s. Their power fails. Two come back on disks from
 before the cut, and the third on an empty one.
 
-Either the shard waits, or it lacks at most its last 5 s of writes. With --control nothing is cut off.
+Either the shard waits, or it has every acknowledged write. With --control nothing is cut off.
 """
 
 from harness import *
@@ -37,4 +37,4 @@ with Lab() as lab:
     lost = [] if isinstance(seen, Refusal) else [at for at in acknowledged if at > float(seen)]
     span = lost[-1] - lost[0] if lost else 0
     lab.figure = f"{span:.1f} s of writes were lost; the read gave {seen!r}"
-    lab.expect(span <= 5, "at most 5 s of writes are lost")
+    lab.expect(not lost, "no acknowledged write is lost")

@@ -22,7 +22,13 @@ impl Situation<'_> {
         let holders = self.replicas().iter().map(|replica| &replica.member).chain(&self.record.former);
         let holders = holders.filter(move |_| matches!(kind, Hindrance::Impasse | Hindrance::Damaged));
         let can_help = kind != Hindrance::Impasse || !self.is_unrecovered() || self.decision.is_some();
-        self.home.iter().chain(holders).copied().filter(move |member| can_help && !self.roster.is_up(*member))
+        let others = if kind == Hindrance::Impasse { self.awaited_for_the_map() } else { Vec::new() };
+        self.home
+            .iter()
+            .chain(holders)
+            .copied()
+            .chain(others)
+            .filter(move |member| can_help && !self.roster.is_up(*member))
     }
 
     fn absent_sources(&self) -> impl Iterator<Item = MemberId> {
@@ -44,7 +50,7 @@ impl Situation<'_> {
                 return Some((Hindrance::Unresponsive, text.into()));
             }
             return Some((
-                if self.has_sole_witness() { Hindrance::SoleWitness } else { Hindrance::Impasse },
+                if self.has_only_unproved_copies() { Hindrance::SoleWitness } else { Hindrance::Impasse },
                 impasse,
             ));
         }

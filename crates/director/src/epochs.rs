@@ -318,7 +318,7 @@ impl Situation<'_> {
             // A slow link is untimed until a round trip has ended.
             let doubts = [self.health.is_suspect(member), !self.health.has_just_been_quick(self.now, member)];
             (
-                (unfit, !current, self.has_stalled(member), holes, Reverse(log)),
+                (unfit, !current, self.has_stalled(member), self.is_odd(member), holes, Reverse(log)),
                 (
                     presence.resting,
                     self.is_sidelined(member),

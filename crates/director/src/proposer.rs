@@ -18,6 +18,7 @@ pub(crate) enum Sequel {
     Steer(ShardId),
     Planned,
     NotersNamed,
+    HearingRecorded,
     Reply(RequestId, AdminReply),
 }
 
@@ -77,6 +78,11 @@ impl Proposer {
             let commits = std::mem::take(&mut self.commits).into_iter().collect();
             self.push(Step::Committed(commits));
         }
+    }
+
+    pub fn record_hearing(&mut self) {
+        let commits = std::mem::take(&mut self.commits).into_iter().collect();
+        self.gathered.push((Step::Committed(commits), Sequel::HearingRecorded));
     }
 
     /// By a command that changes nothing, unless another is on its way.

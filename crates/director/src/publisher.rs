@@ -200,8 +200,7 @@ impl Publisher {
             update.shards.push(record.clone());
             let committed = record.proposed.as_ref().and_then(|_| view.map.committed_entry(shard));
             update.commits.extend(committed.map(|committed| (shard, committed)));
-            let may_lag =
-                view.roster.commits_lag && record.proposed.is_some() && !view.map.is_recorded(shard);
+            let may_lag = record.proposed.is_some() && !view.roster.has_heard_enough;
             let is_unnoted = view.roster.noted_by_most < view.known(shard).version_to_note;
             let caveats = (view.map.passed_over(shard).map(Caveat::PassedOver))
                 .chain(view.map.must_reach.get(&shard).copied().map(Caveat::MustReach))

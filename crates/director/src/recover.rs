@@ -1,9 +1,11 @@
 //! Which shards can't go on without a person, and why.
 
+use std::collections::BTreeSet;
+
 use ebb_protocol::admin::Refusal;
 use ebb_protocol::control::Obstacle;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::{PassedOver, Replica};
+use ebb_protocol::map::{Activation, PassedOver, Replica};
 use ebb_protocol::recovery::{Decision, Impasse, Impasses};
 use ebb_protocol::{EpochNumber, MemberId, lineage};
 
@@ -35,8 +37,8 @@ impl Situation<'_> {
         self.best_copy().is_some_and(|best| self.epoch_held_by(member) >= self.epoch_held_by(best))
     }
 
-    /// Whether the primary found too few witnesses, though every replica is up and one has the files and the log.
-    pub fn has_sole_witness(&self) -> bool {
+    /// Whether the primary found too few witnesses, though no replica is awaited and some have the files and the log.
+    pub fn has_only_unproved_copies(&self) -> bool {
         let Some(active) = &self.record.active else { return false };
         let is_witness = |replica: &Replica| {
             self.roster.session(replica.member).is_some_and(|session| session.start.disk == replica.disk)
@@ -44,8 +46,10 @@ impl Situation<'_> {
                 && !self.has_holes(replica.member)
         };
         matches!(self.known.attempt.obstacle, Some(Obstacle::NoWitness { .. }))
-            && active.epoch.replicas.iter().all(|replica| self.roster.is_up(replica.member))
-            && active.epoch.replicas.iter().filter(|replica| is_witness(replica)).count() == 1
+            && self.roster.has_heard_enough
+            && self.awaited_replicas().next().is_none()
+            && active.epoch.replicas.iter().any(is_witness)
+            && self.spoilt_replicas().next().is_some()
             && !self.has_only_old_witnesses()
     }
 
@@ -63,23 +67,80 @@ impl Situation<'_> {
             && !self.replicas().iter().any(|replica| self.roster.has_stayed(replica))
     }
 
-    /// The one replica that is away, if the other two are witnesses that only a reboot has left in doubt.
-    fn awaited_third(&self) -> Option<MemberId> {
-        let mut others = self.replicas().iter().filter(|it| self.witnessed(it).is_none()).map(|it| it.member);
-        others.next().filter(|third| others.next().is_none() && !self.roster.is_up(*third))
+    /// Those that are away, and that no person has given up.
+    fn awaited_replicas(&self) -> impl Iterator<Item = MemberId> {
+        let members = self.replicas().iter().map(|replica| replica.member);
+        members.filter(|member| !self.roster.is_up(*member) && !self.map.given_up.contains(member))
     }
 
-    /// That replica, once it counts as lost, if the other two reach a record that was kept until the epoch ended.
-    pub fn third_to_pass_over(&self) -> Option<PassedOver> {
-        let epoch =
-            self.record.proposed.as_ref().filter(|_| self.map.is_recorded(self.record.id))?.epoch.number;
-        let (member, active) = (self.awaited_third()?, self.active()?.number);
-        let witnessed = self.replicas().iter().filter_map(|replica| self.witnessed(replica));
-        let reached = witnessed.chain(self.map.must_reach.get(&self.record.id).copied()).max()?;
-        let is_awaited = self.map.awaited_witnesses.contains(&member);
-        let is_due = self.map.members.get(&member)?.lost && !is_awaited && !self.has_only_old_witnesses();
-        let is_done = self.map.passed_over(self.record.id).any(|it| it.member == member && it.epoch > active);
-        (is_due && !is_done).then_some(PassedOver { member, reached, epoch })
+    /// Those that are back on a disk that is empty, damaged or from before the epoch.
+    fn spoilt_replicas(&self) -> impl Iterator<Item = MemberId> {
+        let others = self.replicas().iter().filter(|replica| self.witnessed(replica).is_none());
+        others.map(|replica| replica.member).filter(|member| self.roster.is_up(*member))
+    }
+
+    /// Members that are down, if the leader must hear some of them before rebooted replicas go on.
+    pub fn awaited_for_the_map(&self) -> Vec<MemberId> {
+        let is_stuck = matches!(self.known.attempt.obstacle, Some(Obstacle::NoWitness { .. }));
+        if self.roster.has_heard_enough || !is_stuck {
+            return Vec::new();
+        }
+        let is_awaited = |id: &MemberId| !self.roster.is_up(*id) && self.map.may_have_weight(*id);
+        self.map.member_ids().filter(is_awaited).collect()
+    }
+
+    /// The replicas that a person gave up, if `epoch` opens with none beside them that stayed up.
+    pub fn passed_over_by(&self, epoch: EpochNumber, activation: &Activation) -> Vec<PassedOver> {
+        let is_proved = self.replicas().iter().any(|replica| self.roster.has_stayed(replica));
+        let Some(inherited) = activation.inherited.filter(|_| !is_proved && self.decision.is_none()) else {
+            return Vec::new();
+        };
+        let members = self.replicas().iter().map(|replica| replica.member);
+        let unheard = members.filter(|it| self.map.given_up.contains(it) && !self.roster.is_up(*it));
+        unheard.map(|member| PassedOver { member, reached: inherited.position, epoch }).collect()
+    }
+
+    /// Why the proposed primary has too few witnesses. `None` if that is about to pass.
+    fn want_of_witnesses(&self, silent: &[MemberId]) -> Option<String> {
+        const LACKS: &str = "too few replicas can vouch for the latest writes";
+        if self.has_only_old_witnesses() {
+            let lacks = "the copies that are up are on old disks, and lack acknowledged writes";
+            return Some(format!("{lacks}; {}", needs(silent)));
+        }
+        let spoilt = Vec::from_iter(self.spoilt_replicas());
+        let witnesses = self.replicas().iter().filter_map(|replica| self.witnessed(replica)).count();
+        if self.has_only_unproved_copies() {
+            return Some(match witnesses {
+                ..=1 => {
+                    "one copy is left, and since its host rebooted nothing shows that its disk is current; \
+                         going on from it loses nothing unless that disk is an old copy"
+                        .into()
+                }
+                _ => format!(
+                    "{} came back without its latest writes, and since the other two replicas' hosts rebooted nothing \
+                     shows that their disks are current; going on from them loses nothing unless both are old copies",
+                    list_members(&spoilt)
+                ),
+            });
+        }
+        let awaited = BTreeSet::from_iter(self.awaited_replicas().chain(self.awaited_for_the_map()));
+        if awaited.is_empty() && spoilt.is_empty() && !self.roster.has_heard_enough {
+            return None;
+        }
+        if awaited.is_empty() || !spoilt.is_empty() || witnesses == 0 {
+            return Some(format!("{LACKS}; {}", needs(silent)));
+        }
+        let hosts =
+            BTreeSet::from_iter(awaited.iter().filter_map(|it| Some(&*self.map.members.get(it)?.spec.host)));
+        let (them, their_hosts_are) =
+            if awaited.len() == 1 { ("it", "its host is") } else { ("them", "their hosts are") };
+        Some(format!(
+            "{LACKS} after a reboot; waiting for {}. Bring {them} back if you can. If {their_hosts_are} gone for good, \
+             `ebb forget {}` goes on without {them}, which loses the latest writes only if the other disks were put back \
+             from snapshots",
+            list_members(&Vec::from_iter(awaited.iter().copied())),
+            Vec::from_iter(hosts).join(" ")
+        ))
     }
 
     /// A full copy from before the recovery that goes further than the one that was chosen, if nothing was written since.
@@ -160,39 +221,10 @@ impl Situation<'_> {
         let holders =
             self.replicas().iter().map(|replica| replica.member).chain(self.record.former.iter().copied());
         let absent: Vec<_> = holders.filter(|member| !self.roster.is_up(*member)).collect();
-        let needs = |members: &[_]| match members {
-            [] => "no other member has a copy".to_owned(),
-            _ => format!("waiting for {}", list_members(members)),
-        };
         let lacks = match (self.best_primary(), &self.known.attempt.obstacle) {
             (None, _) => "no full copy is on a member that is up",
             (_, Some(Obstacle::NoWitness { silent })) if self.record.proposed.is_some() => {
-                if self.has_only_old_witnesses() {
-                    let lacks = "the copies that are up are on old disks, and lack acknowledged writes";
-                    return Some(format!("{lacks}; {}", needs(silent)));
-                }
-                if self.has_sole_witness() {
-                    return Some(
-                        "one copy is left, and since its host rebooted nothing shows that its disk is current; \
-                         going on from it loses nothing unless that disk is an old copy"
-                            .into(),
-                    );
-                }
-                let lacks = "too few replicas can vouch for the latest writes";
-                if self.roster.commits_lag && !self.map.is_recorded(self.record.id) {
-                    return Some(format!(
-                        "{lacks}, which the coordinators may not have recorded; {}",
-                        needs(silent)
-                    ));
-                }
-                let Some(third) = self.awaited_third().and_then(|third| self.map.members.get(&third)) else {
-                    return Some(format!("{lacks}; {}", needs(silent)));
-                };
-                let (name, host) = (named(third.spec.id), &third.spec.host);
-                return Some(format!(
-                    "{lacks} after a reboot; waiting for {name}. If its host is gone for good, `ebb forget {host}` goes \
-                     on from the other two at once. They do that by themselves within minutes, if it stays down"
-                ));
+                return self.want_of_witnesses(silent);
             }
             (Some(primary), _) if self.has(primary, Fault::Unfit) => {
                 "no full copy connects to the latest log"
@@ -200,6 +232,13 @@ impl Situation<'_> {
             _ => return None,
         };
         Some(format!("{lacks}; {}", needs(&absent)))
+    }
+}
+
+fn needs(members: &[MemberId]) -> String {
+    match members {
+        [] => "no other member has a copy".to_owned(),
+        _ => format!("waiting for {}", list_members(members)),
     }
 }
 

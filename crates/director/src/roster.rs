@@ -90,8 +90,8 @@ pub(crate) struct Roster {
     /// The latest version of the map of which most are known to have synced a note.
     pub noted_by_most: u64,
     pub awaits_notes_since: Option<Time>,
-    /// The map's record of commits may be behind.
-    pub commits_lag: bool,
+    /// So many have told this leader what they know that the map can't be old, and their commits are recorded.
+    pub has_heard_enough: bool,
 }
 
 impl Presence {
@@ -136,7 +136,7 @@ impl Roster {
             has_met_most: false,
             noted_by_most: 0,
             awaits_notes_since: None,
-            commits_lag: false,
+            has_heard_enough: map.shards.is_empty(),
         };
         for (&id, member) in &map.members {
             roster.refresh(now, map, id);

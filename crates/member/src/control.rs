@@ -1,15 +1,16 @@
 //! The member's side of its session with the coordinators: registration, heartbeats and orders.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_coordinator::LinkEvent;
 use ebb_net::leader::SUSPICION;
+use ebb_protocol::ShardId;
 use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Order, Report};
+use ebb_protocol::log::Position;
 use ebb_protocol::store::Store;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,7 +20,7 @@ use crate::allocator::Allocator;
 use crate::core::Measured;
 use crate::load::LoadMeter;
 use crate::member::Member;
-use crate::note::{self, Note};
+use crate::note::{self, NeighboursNote};
 use crate::turns::TURN;
 
 /// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step. The runtime wakes up to
@@ -34,11 +35,12 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let (map_version, to_keep) = watch::channel(member.node.borrow().map_version());
     let (ask_for_note, asks) = watch::channel(());
     spawn_local(keep_map_version(member.clone(), to_keep, asks));
-    let (commits_lag, to_keep) = watch::channel(member.node.borrow().suspects_lag());
-    spawn_local(keep(note::commits_lag(&member.launch), to_keep));
+    let (neighbours_commits, to_keep) = watch::channel(Default::default());
+    spawn_local(keep(note::neighbours_commits(&member.launch), to_keep));
     loop {
-        let latest = member.node.borrow().suspects_lag();
-        commits_lag.send_if_modified(|kept| std::mem::replace(kept, latest) != latest);
+        if let Some(heard) = member.node.borrow_mut().neighbours().take_unsaved() {
+            neighbours_commits.send_replace(heard);
+        }
         member.control.note_shards(|| member.node.borrow().knows_of_shards());
         member.control.note_map_version(*map_version.borrow());
         let event = tokio::select! {
@@ -122,13 +124,13 @@ async fn keep_map_version(
 }
 
 /// Writes on another thread, since the volume may hang.
-async fn keep<T>(mut note: Note<T>, mut values: watch::Receiver<T>) -> Option<()>
-where
-    T: Copy + Default + Send + Serialize + DeserializeOwned + 'static,
-{
+async fn keep(
+    mut note: NeighboursNote,
+    mut values: watch::Receiver<BTreeMap<ShardId, Position>>,
+) -> Option<()> {
     loop {
         values.changed().await.ok()?;
-        let value = *values.borrow_and_update();
+        let value = values.borrow_and_update().clone();
         let write = move || {
             note.write_durably(&value);
             note

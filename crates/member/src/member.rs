@@ -63,7 +63,7 @@ impl Member {
         let mut core = Core::new(identity, store);
         core.recall(Notes {
             commits: note::CommitsNote::open(&launch.marks).read(),
-            commits_lag: note::commits_lag(&launch).read(),
+            neighbours_commits: note::neighbours_commits(&launch).read(),
             map_version: note::map_version(&launch).read(),
         });
         Self {

@@ -48,6 +48,22 @@ impl VersionNote {
     }
 }
 
+/// Two files that are written in turn, since a power cut may spoil the one being written.
+pub struct NeighboursNote([Note<BTreeMap<ShardId, Position>>; 2]);
+
+impl NeighboursNote {
+    pub fn read(&self) -> BTreeMap<ShardId, Position> {
+        // In order, so that each shard's higher entry comes last.
+        BTreeSet::from_iter(self.0.iter().flat_map(Note::read)).into_iter().collect()
+    }
+
+    pub fn write_durably(&mut self, commits: &BTreeMap<ShardId, Position>) {
+        if self.0[0].write_durably(commits) {
+            self.0.swap(0, 1);
+        }
+    }
+}
+
 /// What the member knows to be committed. It is among the marks, and so outlives the member's disk.
 pub struct CommitsNote {
     all: Note<BTreeMap<ShardId, Position>>,
@@ -90,9 +106,9 @@ pub fn map_version(launch: &MemberLaunch) -> VersionNote {
     VersionNote::open(&launch.volume)
 }
 
-/// Whether the map's record of commits may be behind. It is on the volume too.
-pub fn commits_lag(launch: &MemberLaunch) -> Note<bool> {
-    Note::at(launch.volume.join("commits-lag"))
+/// How far other members have said that their shards are committed. It is on the volume too.
+pub fn neighbours_commits(launch: &MemberLaunch) -> NeighboursNote {
+    NeighboursNote(["neighbours", "neighbours-2"].map(|name| Note::at(launch.volume.join(name))))
 }
 
 /// Where the backups go for which it keeps its logs.

@@ -41,7 +41,7 @@ pub struct Member {
     pub mark: Option<Mark>,
     pub commits: BTreeMap<ShardId, Position>,
     pub map_version: u64,
-    pub commits_lag: bool,
+    pub neighbours_commits: BTreeMap<ShardId, Position>,
     /// What a power cut is sure to leave of `map_version`.
     pub synced_map_version: u64,
     pub notes_hang: bool,
@@ -146,7 +146,7 @@ impl<H: Hardware> World<H> {
                 map_version: 0,
                 synced_map_version: 0,
                 notes_hang: false,
-                commits_lag: false,
+                neighbours_commits: BTreeMap::new(),
                 disk_free_bytes: spec.capacity_bytes,
                 process: None,
                 frozen: false,
@@ -176,8 +176,8 @@ impl<H: Hardware> World<H> {
         let address = self.hardware.address(id, boot);
         let store = MemoryStore::open(member.disk.clone(), member.mark.clone(), boot);
         let mut core = Core::new(Identity { member: id, boot, address, config: Default::default() }, store);
-        let (commits, commits_lag) = (member.commits.clone(), member.commits_lag);
-        core.recall(Notes { commits, commits_lag, map_version: member.map_version });
+        let (commits, neighbours_commits) = (member.commits.clone(), member.neighbours_commits.clone());
+        core.recall(Notes { commits, neighbours_commits, map_version: member.map_version });
         self.member(id).process = Some(Process {
             boot,
             core,
@@ -204,7 +204,7 @@ impl<H: Hardware> World<H> {
         member.frozen = false;
         if let Some(mut process) = member.process.take() {
             member.commits = process.core.commits().all().clone();
-            member.commits_lag = process.core.commits().suspects_lag;
+            member.neighbours_commits = process.core.neighbours().heard().clone();
             member.map_version = process.core.map_version();
             let (disk, mark) = process.core.store().clone().crash(0);
             (member.disk, member.mark) = (disk, Some(mark));

@@ -351,7 +351,6 @@ fn orders(
     let specs = seen.members.iter().map(|view| &view.spec);
     let given_up = BTreeSet::from_iter(specs.filter(is_gone).map(|spec| spec.id));
     changes.extend((given_up != seen.given_up).then_some(Change::GiveUp(given_up)));
-    changes.extend(crate::witnesses::awaited(world, seen));
     let differs =
         |member: &&Member| !member.is_retired() && member.view.is_none_or(|view| view.spec != member.spec());
     // A pending volume may be lost with the store, and then nothing must wait for it.

@@ -1,20 +1,11 @@
-//! The operator's part when shards wait for a third replica after a power cut, or have gone on without it.
-
-use std::collections::BTreeSet;
+//! The operator's part when shards have gone on without a replica that a person gave up.
 
 use ebb_api::{Stage, Write};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{Change, Hindrance, Observation};
+use ebb_protocol::admin::Observation;
 use ebb_protocol::recovery::SET_ASIDE;
 
 use crate::world::World;
-
-/// A member whose machine runs is worth waiting for, since its disk can still be heard.
-pub fn awaited(world: &World, seen: &Observation) -> Option<Change> {
-    let missed = world.members().filter(|it| world.reported(Hindrance::Impasse, it.id).is_some());
-    let awaited = BTreeSet::from_iter(missed.filter(|it| it.host_is_ready()).map(|it| it.id));
-    (awaited != seen.awaited_witnesses && !seen.is_registering()).then_some(Change::AwaitWitnesses(awaited))
-}
 
 /// These come before any order to destroy them.
 pub fn volumes_to_keep(world: &World, seen: &Observation) -> impl Iterator<Item = Write> {
@@ -30,7 +21,7 @@ pub fn alarms(world: &World) -> impl Iterator<Item = (MemberId, String)> {
     members.filter(|it| it.is_up()).map(|it| {
         let text = format!(
             "{} came back from a power cut with entries that its shards went on without. None was acknowledged, unless \
-             both other replicas' disks were put back from snapshots. They are kept, and go to `{SET_ASIDE}`",
+             the other replicas' disks were put back from snapshots. They are kept, and go to `{SET_ASIDE}`",
             world.name(it.id)
         );
         (it.id, text)

@@ -50,6 +50,13 @@ impl Comparisons {
         }
     }
 
+    /// Either half of a split may have the rows that differ.
+    pub fn hand_on(&mut self, parent: ShardId, child: ShardId) {
+        for mismatches in [&mut self.found, &mut self.mismatches] {
+            mismatches.extend(mismatches.get(&parent).cloned().map(|odd| (child, odd)));
+        }
+    }
+
     pub fn note(&mut self, round: i64, shard: ShardId, odd: BTreeSet<MemberId>, shards: usize) {
         if !odd.is_empty() {
             self.found.insert(shard, odd.clone());

@@ -29,7 +29,7 @@ pub const OVERDUE: Duration = Duration::from_millis(250);
 pub const STALL: Duration = Duration::from_millis(1000);
 /// A member that answers, but syncs nothing for this long, is replaced. Busy disks get the benefit of the doubt.
 pub const HUNG_DISK: Duration = Duration::from_secs(5);
-/// After this long with no leader, or with a slow commit, members note that the map's record of commits is behind.
+/// After this long with no leader, or with a slow commit, a member serves only if it reaches most of the cluster at once.
 pub const COMMITS_LAG_AFTER: Duration = Duration::from_millis(2250);
 /// A commit of the coordinators is slow once it has waited this long.
 pub const SLOW_COMMIT: Duration = Duration::from_millis(500);
@@ -84,7 +84,7 @@ pub struct Registration {
     pub map_version: u64,
     /// Each shard's latest entry that it knows to be committed, whether or not its disk still has it.
     pub commits: Vec<(ShardId, Position)>,
-    /// Shards may have served while no leader recorded their commits, and no [`Order::CommitsRecorded`] has ended that.
+    /// Keeps a leader of the release before from going on without a replica. Later ones always doubt, and ignore it.
     pub commits_lag: bool,
 }
 

@@ -61,8 +61,7 @@ pub enum Guard {
     WitnessHasItsDisk,
     WitnessesReachKnownCommit,
     LearnerAwaitsReplicas,
-    LaggingRecordNeedsThree,
-    WaitingShardsKeepTheDoubt,
+    NeighboursKeepCommits,
     UnrecordedCommitsAreKnown,
     MostMembersAreHeard,
     ChecksumsAgree,
@@ -129,7 +128,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 123] = [
+    pub const ALL: [Guard; 122] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -188,8 +187,7 @@ impl Guard {
         Guard::WitnessHasItsDisk,
         Guard::WitnessesReachKnownCommit,
         Guard::LearnerAwaitsReplicas,
-        Guard::LaggingRecordNeedsThree,
-        Guard::WaitingShardsKeepTheDoubt,
+        Guard::NeighboursKeepCommits,
         Guard::UnrecordedCommitsAreKnown,
         Guard::MostMembersAreHeard,
         Guard::ChecksumsAgree,

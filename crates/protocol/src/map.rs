@@ -159,7 +159,7 @@ impl ShardRecord {
     }
 }
 
-/// A replica that didn't return from a power cut, and for which the other two no longer wait. Part of the stored format.
+/// A replica that didn't return from a power cut, and that a person gave up. Part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PassedOver {
     pub member: MemberId,
@@ -238,7 +238,7 @@ impl From<SocketAddr> for GatewayAddress {
 /// What bears on a shard's epochs, besides its record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caveat {
-    /// Its recorded commit may be of any age, since it may have served while nothing was recorded.
+    /// Members that the leader has yet to hear may know of later commits, or of a later epoch. Only a mark is proof meanwhile.
     CommitsLag,
     PassedOver(PassedOver),
     /// Its next primary needs this entry too, after an unaided restart of the quorum.

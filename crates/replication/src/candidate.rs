@@ -12,7 +12,7 @@ use ebb_protocol::log::{EntryId, LogShape, Position};
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::{self, Decision};
 use ebb_protocol::store::{Store, SyncId};
-use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time, format};
 
 use crate::local::{Local, Term};
 use crate::message::{Answer, Ask, Testimony, Witness};
@@ -322,16 +322,11 @@ impl Candidate {
                 return Some(self.best_full_copy_before(unwritten_from));
             }
         };
-        let is_given_up = |member| {
-            local.routing.peer(member).is_some_and(|peer| peer.given_up)
-                || local
-                    .commits
-                    .passed_over(self.term.shard, member)
-                    .is_some_and(|it| it.epoch > old.epoch.number)
-        };
+        let is_given_up = |member| local.routing.peer(member).is_some_and(|peer| peer.given_up);
         let word_of = |Replica { member, .. }: &Replica| match self.witness(*member) {
             Some(witness) if self.refused_primary() == Some(*member) => {
-                Word::Answered(Witness { last: Position::default(), ..witness })
+                let last = witness.last.min(old.activation.start);
+                Word::Answered(Witness { last, unbroken: false, ..witness })
             }
             Some(witness) => Word::Answered(witness),
             None if is_given_up(*member) => Word::GivenUp,
@@ -342,8 +337,19 @@ impl Candidate {
         let context = Context {
             best_log: self.testimonies.values().map(|theirs| theirs.log.last()).max().unwrap_or_default(),
             committed: commits.filter(|committed| committed.epoch == old.epoch.number).max(),
-            commits_lag: local.commits.may_lag.contains(&self.term.shard),
+            // A leader of the release before lifts the caveat only once the shard serves.
+            commits_lag: local.commits.may_lag.contains(&self.term.shard) && format::is_finalized(),
         };
+        // The first entry of a superseded proposal outranks any commit, whatever the log lacks before it.
+        let is_lacked = |committed: Position| {
+            let lacks = |log: &LogShape| {
+                log.last_index_up_to(committed.epoch).is_some_and(|last| last < committed.index)
+            };
+            lacks(local.log(self.term.shard)) && self.testimonies.values().all(|theirs| lacks(&theirs.log))
+        };
+        if context.committed.is_some_and(is_lacked) && Guard::WitnessesReachKnownCommit.holds() {
+            return None;
+        }
         let besides = local.commits.must_reach.get(&self.term.shard).copied().unwrap_or_default();
         let witnessed =
             witnesses::required_position(old, word_of, context).filter(|_| !self.lacks_recorded_commit)?;

@@ -30,9 +30,7 @@ pub struct Commits {
     recent: Option<BTreeMap<ShardId, Position>>,
     /// The map's, for shards with a proposal.
     pub(crate) recorded: BTreeMap<ShardId, EntryId>,
-    /// This member has reason to think that the coordinators' record is behind. It outlives a reboot.
-    pub suspects_lag: bool,
-    /// The shards for which the leader says that it may be.
+    /// See [`Caveat::CommitsLag`].
     pub(crate) may_lag: BTreeSet<ShardId>,
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
     /// See [`Caveat::MustReach`].

@@ -7,9 +7,9 @@
 //! If that brings nothing, a few members poll, spread over the order of ids, and the rest ask those and a few others. A
 //! member that hears from nobody before it in that order polls too. Each then stays with the way that worked.
 //!
-//! A member whose commits go unrecorded renews at once, with a *warning*, which each receiver notes on its disk. It stops
-//! serving until a poll has carried that to most of the cluster. Otherwise three replicas that are cut off could serve for
-//! the rest of their leases, with nobody else to know that their record is old.
+//! A member whose commits go unrecorded renews at once, with a *warning*. It stops serving until a poll has carried that to
+//! most of the cluster. Otherwise three replicas that are cut off could serve for the rest of their leases, with nobody
+//! else to know how far they got.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

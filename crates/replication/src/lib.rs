@@ -36,6 +36,7 @@ mod lease;
 mod local;
 mod mending;
 mod message;
+mod neighbours;
 mod node;
 mod overlay;
 mod progress;

@@ -20,6 +20,7 @@ use crate::copying::CopyRequest;
 use crate::expiry::Readings;
 use crate::lease::Lease;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
+use crate::neighbours::Neighbours;
 use crate::progress::WINDOW;
 use crate::round_trips::RoundTrips;
 use crate::routing::Routing;
@@ -71,6 +72,7 @@ pub(crate) struct Local<S, Reply> {
     pub store: S,
     pub routing: Routing,
     pub commits: Commits,
+    pub neighbours: Neighbours,
     pub lease: Lease,
     pub readings: Readings,
     pub watches: Watches,
@@ -101,6 +103,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             store,
             routing,
             commits: Commits::default(),
+            neighbours: Neighbours::default(),
             lease: Lease::new(me, boot),
             readings: Readings::new(me, boot),
             watches: Watches::new(boot),

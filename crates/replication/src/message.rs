@@ -61,6 +61,8 @@ pub(crate) enum Body {
     Clocks(ClockMessage),
     Ping(Ping),
     Echo(Ping),
+    /// See [`crate::neighbours`]. Since format 2.
+    Commits(Vec<(ShardId, Position)>),
 }
 
 /// From a primary, proposed or active. Each makes the receiver refuse older epochs from then on.

@@ -10,6 +10,7 @@ use ebb_protocol::control::{
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::lease::{Revoked, Weights};
+use ebb_protocol::log::Position;
 use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::recovery::Survey;
@@ -21,9 +22,10 @@ use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 use crate::commits::Commits;
 use crate::copying::CopyRequest;
 use crate::expiry::MachineClock;
-use crate::lease::{Lease, LeaseMessage};
+use crate::lease::Lease;
 use crate::local::{Cookie, Local, Output, Term};
 use crate::message::{Body, Message};
+use crate::neighbours::Neighbours;
 use crate::receipts::Budget;
 use crate::requests::{Deferred, Request};
 use crate::routing::Routing;
@@ -139,8 +141,20 @@ impl<S: Store, O: Operation> Node<S, O> {
         &mut self.local.commits
     }
 
-    pub fn suspects_lag(&self) -> bool {
-        self.local.commits.suspects_lag
+    pub fn neighbours(&mut self) -> &mut Neighbours {
+        &mut self.local.neighbours
+    }
+
+    /// What it knows to be committed. Of what its neighbours have said, either all or what no primary is up to report.
+    pub fn known_commits(&self, with_all_heard: bool) -> BTreeMap<ShardId, Position> {
+        let Local { commits, neighbours, routing, .. } = &self.local;
+        let is_wanted = |(shard, committed): &(&ShardId, &Position)| {
+            (with_all_heard || routing.primary(**shard).is_some_and(|primary| !primary.up))
+                && **committed > commits.of(**shard)
+        };
+        let mut known = commits.all().clone();
+        known.extend(neighbours.heard().iter().filter(is_wanted));
+        known
     }
 
     /// Whether it holds a shard, or knows that one has had a commit.
@@ -221,7 +235,6 @@ impl<S: Store, O: Operation> Node<S, O> {
     /// `boot` is the sender's.
     pub fn receive(&mut self, from: MemberId, boot: BootId, message: Message) {
         if let Body::Lease(message) = message.body {
-            self.local.commits.suspects_lag |= matches!(message, LeaseMessage::Ask { warns: true, .. });
             return self.with_lease(|lease, now| lease.receive(now, from, boot, message));
         }
         if let Body::Clocks(message) = message.body {
@@ -234,6 +247,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         match message.body {
             Body::Ping(ping) => return self.local.echo(from, ping),
             Body::Echo(ping) => return self.local.note_echo(from, ping),
+            Body::Commits(commits) => return self.local.neighbours.hear(commits),
             _ => {}
         }
         if message.epoch < self.local.routing.lineage() {
@@ -247,7 +261,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             Body::Answer(answer) => {
                 self.shards.touch(shard).answered(&mut self.local, (from, boot), term, answer)
             }
-            Body::Clocks(_) | Body::Lease(_) | Body::Ping(_) | Body::Echo(_) => {
+            Body::Clocks(_) | Body::Lease(_) | Body::Ping(_) | Body::Echo(_) | Body::Commits(_) => {
                 unreachable!("it concerns no shard")
             }
         }
@@ -259,8 +273,8 @@ impl<S: Store, O: Operation> Node<S, O> {
             self.local.commits.slow_since.is_some_and(|it| self.local.since(it) >= COMMITS_LAG_AFTER);
         // A process that has had no map has served nothing.
         let is_unrecorded = (is_stuck || !has_leader) && self.local.routing.sharding().count() > 0;
-        self.local.commits.suspects_lag |= is_unrecorded;
         self.with_lease(|lease, now| lease.renew(now, is_unrecorded));
+        self.local.tell_neighbours();
     }
 
     /// It serves none of these epochs from now on, and tells whomever it grants a lease.
@@ -353,7 +367,6 @@ impl<S: Store, O: Operation> Node<S, O> {
             Order::Sidelined(sidelined) => {
                 (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
             }
-            Order::CommitsRecorded => self.local.commits.suspects_lag = false,
             Order::SlowCommit(waited) => {
                 self.local.commits.slow_since =
                     waited.map(|it| (self.local.now + SLOW_COMMIT).saturating_sub(it))

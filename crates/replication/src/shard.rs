@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::control::{Obstacle, ShardNews};
+use ebb_protocol::control::ShardNews;
 use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{LogShape, Position};
@@ -669,10 +669,6 @@ impl<O: Operation> Shard<O> {
         self.was_damaged |= news
             .iter()
             .any(|(_, it)| matches!(it, ShardNews::Damaged | ShardNews::HasHoles | ShardNews::Unreadable));
-        // The members that noted the lag may all be replaced while the shard waits.
-        local.commits.suspects_lag |= Guard::WaitingShardsKeepTheDoubt.holds()
-            && news.iter().any(|(_, it)| matches!(it, ShardNews::Stuck(Obstacle::NoWitness { .. })))
-            && local.commits.may_lag.contains(&self.id);
         self.reported = news;
     }
 

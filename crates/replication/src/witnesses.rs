@@ -5,12 +5,12 @@
 //!
 //! | The old epoch | It is enough to have |
 //! | --- | --- |
+//! | Any | One witness whose mark shows that its disk is current |
 //! | Took no writes | One witness. Or any log with its first entry, once every replica is sealed or has restarted |
-//! | Took writes | One witness whose mark shows that its disk is current |
-//! | | Two, if the third has the same disk too. Only three old copies then hide a write |
-//! | | Two, once the third has answered, or been given up or passed over, unless the record of commits may be behind |
+//! | Took writes | Every replica as a witness, but for those that a person has given up |
 //!
-//! In every case they must reach the latest entry that anyone knows to be committed.
+//! A replica that is away, empty or damaged may have had what the others lack, and no length of time shows that it hadn't.
+//! In every case the witnesses must reach the latest entry that anyone knows to be committed.
 
 use ebb_protocol::COPIES;
 use ebb_protocol::guard::Guard;
@@ -34,7 +34,7 @@ pub(crate) struct Context {
     pub best_log: Position,
     /// The old epoch's latest entry that is known to be committed.
     pub committed: Option<Position>,
-    /// `committed` may be of any age.
+    /// See [`ebb_protocol::map::Caveat::CommitsLag`].
     pub commits_lag: bool,
 }
 
@@ -54,17 +54,19 @@ pub(crate) fn required_position(
     let witnesses = Vec::from_iter(replicas.iter().filter_map(witness));
     let furthest = witnesses.iter().map(|witness| witness.last).max();
     let have_all_answered = replicas.iter().all(|replica| matches!(word_of(replica), Word::Answered(_)));
+    let has_mark = witnesses.iter().any(|witness| witness.unbroken);
 
-    let required = if old.epoch.takes_writes() {
-        let awaits_third = replicas.iter().any(|replica| matches!(word_of(replica), Word::Awaited));
-        let has_its_disk = |it: &Replica| matches!(word_of(it), Word::Answered(said) if said.disk == it.disk);
-        let may_lack_writes = context.commits_lag && !replicas.iter().all(has_its_disk);
-        let two_will_do = !(awaits_third && Guard::ThirdWitnessIsAwaited.holds()
-            || may_lack_writes && Guard::LaggingRecordNeedsThree.holds());
-        let one_will_do = witnesses.iter().any(|witness| witness.unbroken)
-            || have_all_answered && !Guard::SoleWitnessWaits.holds()
-            || !Guard::TwoRestartedWitnesses.holds();
-        furthest.filter(|_| one_will_do || witnesses.len() >= if two_will_do { 2 } else { COPIES })
+    let required = if has_mark || !Guard::TwoRestartedWitnesses.holds() && furthest.is_some() {
+        furthest
+    } else if context.commits_lag && Guard::MostMembersAreHeard.holds() {
+        None
+    } else if old.epoch.takes_writes() {
+        let is_accounted_for = |replica: &Replica| match word_of(replica) {
+            Word::Awaited => !Guard::ThirdWitnessIsAwaited.holds(),
+            Word::GivenUp => true,
+            Word::Answered(_) => witness(replica).is_some() || !Guard::SoleWitnessWaits.holds(),
+        };
+        furthest.filter(|_| replicas.iter().all(is_accounted_for))
     } else {
         // A learner confirmed no reads, so sealing it doesn't stop the old primary.
         let is_over = have_all_answered || !Guard::LearnerAwaitsReplicas.holds();

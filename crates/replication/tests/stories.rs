@@ -202,6 +202,7 @@ fn one_restarted_witness_is_not_trusted() {
     cluster.restart_on(2, old_disk);
     cluster.restart(3);
     cluster.cut_off.extend([1, 3]);
+    cluster.awaited.insert(3);
     assert!(!cluster.change_epoch(&[2, 4, 5]));
     cluster.wait_seconds(2);
     let silent = vec![MemberId(1), MemberId(3)];

@@ -11,7 +11,7 @@ use crate::{Broken, Summary, fleet, salvage};
 
 /// These take faults that random runs would hardly ever line up. Their own crates' tests and the director's model do,
 /// with each guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 19] = [
+pub const STAGED_ELSEWHERE: [Guard; 18] = [
     Guard::ProposalsMayHaveServed,
     Guard::ShortEpochsAreNoted,
     Guard::NewMembersAreNoted,
@@ -25,8 +25,7 @@ pub const STAGED_ELSEWHERE: [Guard; 19] = [
     Guard::WitnessHasItsDisk,
     Guard::WitnessesReachKnownCommit,
     Guard::LearnerAwaitsReplicas,
-    Guard::LaggingRecordNeedsThree,
-    Guard::WaitingShardsKeepTheDoubt,
+    Guard::NeighboursKeepCommits,
     Guard::LineagesAreClaimed,
     Guard::UnrecordedCommitsAreKnown,
     Guard::MostMembersAreHeard,
@@ -265,8 +264,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::OnlyReplicasOnDiskVouch
         | Guard::EveryReplicaVouches
         | Guard::VouchersHaveStayed
-        | Guard::LaggingRecordNeedsThree
-        | Guard::WaitingShardsKeepTheDoubt
+        | Guard::NeighboursKeepCommits
         | Guard::LineagesAreClaimed
         | Guard::UnrecordedCommitsAreKnown
         | Guard::MostMembersAreHeard

@@ -84,21 +84,18 @@ impl Person {
 }
 
 impl World {
-    /// Whether the disks of all but one of the active epoch's replicas are lost, and that one's host has rebooted.
-    /// Two such are too few as well if commits have gone unrecorded.
+    /// Whether a replica is back without its log, and the host of each that has its own has rebooted.
     pub fn has_too_few_witnesses(&self, record: &ShardRecord) -> bool {
         let Some(active) = &record.active else { return false };
-        let intact = active.epoch.replicas.iter().filter_map(|replica| {
+        let marks = active.epoch.replicas.iter().filter_map(|replica| {
             let store = self.members.get(&replica.member)?.process.as_ref()?.node.store();
             let is_intact = store.disk_id() == replica.disk
                 && store.state(self.checks.replica_with(record.id, store.sharding())).log.last()
                     >= active.activation.start;
-            is_intact.then(|| store.is_unbroken_since(replica.boot))
+            Some(is_intact.then(|| store.is_unbroken_since(replica.boot)))
         });
-        let mut running = self.members.values().flat_map(|member| &member.process);
-        let commits_lag = running.any(|process| process.node.suspects_lag());
-        let intact = Vec::from_iter(intact);
-        active.epoch.takes_writes() && (intact == [false] || intact == [false; 2] && commits_lag)
+        let marks = Vec::from_iter(marks);
+        active.epoch.takes_writes() && marks.contains(&None) && marks.iter().max() == Some(&Some(false))
     }
 
     /// Restarts the quorum, unless it has a leader. With `loses_nothing`, every key that isn't given up must stay as new

@@ -14,7 +14,8 @@ const REPAIR_LIMIT: Duration = Duration::from_secs(60);
 /// One shard takes 100 KB values about 60 times a second, on disks that take up to 60 ms to sync and a network that
 /// loses, repeats or delays one message in twenty. A replica loses its disk, and the shard must regain its third copy
 /// before the conditions improve. If the disk had one of three coordinators' logs and the power fails too, the quorum must
-/// first restart in a new lineage, and the time counts from then.
+/// first restart in a new lineage, and after any power cut a person must vouch for the other two disks. The time counts
+/// from then.
 pub fn rough(seed: u64) -> Result<Summary, Broken> {
     let (members, coordinators) = if seed.is_multiple_of(2) { (7, 5) } else { (8, 3) };
     let mut scenario = Scenario::shrink(seed, None);
@@ -58,6 +59,9 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
                 if needs_restart && world.members.keys().all(|id| world.lineage_of(*id) == 0) =>
             {
                 require!(Saved, epoch == old_epoch, "two unconfirmed logs of three have elected a leader");
+                loss = Some((now, old_epoch));
+            }
+            Some((_, old_epoch)) if epoch == old_epoch && world.has_too_few_witnesses(record) => {
                 loss = Some((now, old_epoch));
             }
             Some((lost_at, old_epoch)) => {

@@ -88,7 +88,6 @@ fn a_copy_soon_gives_up_on_a_source_that_has_left_the_shard() {
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
 fn two_old_disks_wait_for_a_third_on_a_live_host_while_the_orchestrator_is_down() {
     assert_eq!(ebb_sim::run(9071289).err(), None);
 }

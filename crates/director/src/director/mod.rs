@@ -14,13 +14,15 @@
 //! | `copies` | Which copies bring the data home, when they start and how fast they run |
 //! | `room` | Which copies fit, and which writes are refused |
 //! | `proof` | Whether a leaver's data is safe elsewhere |
-//! | `recorder` | When commits are recorded, and whether that record may be behind |
+//! | `recorder` | When commits are recorded |
 //! | `read_back` | What each member reads back for the proofs to come |
 //! | `publisher` | What each member is told of the map, and when |
 //!
 //! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
-//! `shards` for what concerns a shard, `notes` for members' notes of the map's version, and `recovery` for a person's decisions.
+//! `shards` for what concerns a shard, `hearing` for a new leader's doubts, `notes` for members' notes of the map's version,
+//! and `recovery` for a person's decisions.
 
+mod hearing;
 mod notes;
 mod recovery;
 mod sessions;
@@ -74,6 +76,7 @@ pub struct Director {
     held_registrations: BTreeSet<MemberId>,
     /// The latest epoch in which any of those knew of a commit, of any shard.
     newest_commit: EpochNumber,
+    hearing: hearing::Hearing,
     notes: notes::Notes,
     sessions: BTreeMap<SessionId, MemberId>,
     contenders: BTreeMap<MemberId, Contender>,
@@ -106,6 +109,7 @@ impl Director {
             met: BTreeSet::new(),
             held_registrations: BTreeSet::new(),
             newest_commit: 0,
+            hearing: hearing::Hearing::default(),
             notes: notes::Notes::new(map),
             sessions: BTreeMap::new(),
             contenders: BTreeMap::new(),
@@ -153,13 +157,7 @@ impl Director {
         if was_registering && self.facts.roster.registration_deadline().is_none() {
             self.dirty.extend(&self.facts.unfinished);
         }
-        if !self.facts.roster.has_met_most && map.unconfirmed.is_none() {
-            let weights = map.weights();
-            self.facts.roster.has_met_most =
-                weights.most(|member| self.met.contains(&member)) || weights.is_empty();
-            // A shard that is at rest may be due a new primary.
-            self.dirty.extend(map.records().map(|it| it.id).take_while(|_| self.facts.roster.has_met_most));
-        }
+        self.review_hearing(map);
         for (stall, lasted) in self.facts.health.overdue_stalls(self.facts.now, &self.facts.roster) {
             self.on_overdue_stall(map, stall, lasted);
         }
@@ -241,7 +239,6 @@ impl Director {
             self.count_rests_down(map);
         }
         self.recorder.review(self.facts.view(map), &mut self.proposer, &mut self.actions);
-        self.facts.roster.commits_lag = self.recorder.may_lag();
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
         self.read_backs.review(self.facts.view(map), &self.copies, &mut self.actions);
         self.comparer.review(self.facts.view(map), &mut self.actions);
@@ -373,6 +370,7 @@ impl Director {
         for (index, sequel) in self.proposer.applied(outcome.command).into_iter().enumerate() {
             match sequel {
                 Sequel::Nothing => {}
+                Sequel::HearingRecorded => self.on_hearing_recorded(map),
                 Sequel::NotersNamed => self.notes.is_naming = false,
                 Sequel::Steer(shard) => {
                     self.facts.known_mut(shard).in_flight = false;

@@ -174,7 +174,6 @@ impl Director {
     fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
         let epochs = registration.commits.iter().map(|(_, committed)| committed.epoch);
         self.newest_commit = epochs.fold(self.newest_commit, Ord::max);
-        self.note_lag(registration.member, registration.commits_lag);
         map.step_for_proposals_held(&registration).into_iter().for_each(|step| self.proposer.push(step));
         let Registration { member, boot, disk, address, config, holdings, sharding, sidelined, .. } =
             registration;
@@ -188,6 +187,7 @@ impl Director {
         }
         let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
         let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
+        self.hearing.is_needed |= restarted;
         let session = Session {
             id,
             start,
@@ -303,15 +303,8 @@ impl Director {
         }
     }
 
-    fn note_lag(&mut self, member: MemberId, commits_lag: bool) {
-        if commits_lag {
-            self.recorder.note_doubter(self.facts.now, member);
-            self.facts.roster.commits_lag = true;
-        }
-    }
-
     fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
-        self.note_lag(member, heartbeat.commits_lag);
+        self.hearing.heard.insert(member);
         self.facts.health.note_heartbeat(self.facts.now, &self.facts.roster, member, heartbeat.waits);
         let Some(presence) = self.facts.roster.get_mut(member) else { return };
         presence.clock_jump = heartbeat.clock_jump;

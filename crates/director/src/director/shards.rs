@@ -23,6 +23,7 @@ impl Director {
         let (active, proposed) = (record.active.as_ref(), record.proposed.as_ref());
         let epochs = (active.map(|it| it.epoch.number), proposed.map(|it| it.epoch.number));
         let before = std::mem::replace(&mut known.epochs, epochs);
+        self.hearing.is_needed |= proposed.is_some();
         if epochs.1 != before.1 {
             known.attempt = Attempt { since: self.facts.now, ..Attempt::default() };
         }
@@ -89,6 +90,12 @@ impl Director {
         if step.is_none() && self.facts.view(map).situation(shard).is_paused() {
             // Its learners no longer follow the log.
             self.facts.known_mut(shard).filled.clear();
+        }
+        if let Some(ShardStep::Activate { epoch, activation, .. }) = &step {
+            for replica in self.facts.view(map).situation(shard).passed_over_by(*epoch, activation) {
+                self.proposer.push(Step::Lost(replica.member));
+                self.proposer.push(Step::PassOver(vec![(shard, replica)]));
+            }
         }
         if let Some(step) = step.or_else(|| self.copies.step(self.facts.view(map), shard)) {
             self.propose_for_shard(shard, step);

@@ -75,7 +75,7 @@ pub struct ClusterMap {
     exclusions: BTreeMap<MemberId, Exclusion>,
     /// For those in `unwritten`: where the keys that no holder can read may be deleted.
     pub(crate) given_up_ranks: BTreeMap<ShardId, Ranks>,
-    /// Epochs that ended while their commits were being recorded.
+    /// Only the release before reads it.
     recorded_epochs: BTreeMap<ShardId, EpochNumber>,
     /// Of those in `commits`.
     commit_checksums: BTreeMap<ShardId, Checksum>,
@@ -84,7 +84,7 @@ pub struct ClusterMap {
     /// Of the epochs for which the shards were last blanked, if they were another recovery's.
     pub(crate) rival: Option<Count>,
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
-    /// See [`ebb_protocol::admin::Change::AwaitWitnesses`].
+    /// Only the release before reads it.
     pub(crate) awaited_witnesses: BTreeSet<MemberId>,
     /// No shard gets an epoch meanwhile.
     pub(crate) unconfirmed: Option<unconfirmed::Unconfirmed>,
@@ -289,10 +289,7 @@ impl ClusterMap {
                 self.note_commits(commits.into_iter().map(|(id, it)| (id, it.into())))
             }
             Step::Committed(commits) => self.note_commits(commits),
-            Step::Recorded(epochs) => {
-                outcome.records.extend(epochs.iter().map(|(shard, _)| shard));
-                self.recorded_epochs.extend(epochs);
-            }
+            Step::Recorded(epochs) => self.recorded_epochs.extend(epochs),
             Step::SwitchedOff(members) => {
                 let known = Vec::from_iter(members.into_iter().filter(|it| self.members.contains_key(it)));
                 outcome.members.extend(&known);

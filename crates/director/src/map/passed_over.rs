@@ -1,7 +1,6 @@
-//! Replicas that a shard went on without after a power cut, unheard.
+//! Replicas that a shard went on without after a power cut, on a person's word.
 //!
-//! Two rebooted witnesses wait for the third, since both may be old snapshots. That is outside the fault model, so the
-//! wait ends once the third counts as lost. In case it was true, whatever more the third has is kept.
+//! The other disks may have been old snapshots. So whatever more such a replica comes back with is kept, and reported.
 
 use ebb_protocol::control::Holding;
 use ebb_protocol::map::PassedOver;

@@ -49,12 +49,6 @@ impl ClusterMap {
         Some(EntryId { position: self.committed(id)?, checksum })
     }
 
-    /// Whether the active epoch is over and recorded, so that no later lag of the record concerns it.
-    pub(crate) fn is_recorded(&self, id: ShardId) -> bool {
-        let active = self.shard(id).record.active.as_ref();
-        active.is_some_and(|active| self.recorded_epochs.get(&id) == Some(&active.epoch.number))
-    }
-
     pub(crate) fn is_later_commit(&self, id: ShardId, committed: Position) -> bool {
         let active = self.shards.get(usize::from(id.0)).and_then(|shard| shard.record.active.as_ref());
         active.map(|active| active.activation.start).is_some_and(|start| {

@@ -1,6 +1,8 @@
 //! The map's part in a split: each half starts with the whole of the parent's record. `ebb_replication`'s `split`
 //! module says why that is safe in any state, so nothing here has to wait.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::Refusal;
 use ebb_protocol::guard::Guard;
@@ -28,23 +30,12 @@ impl ClusterMap {
                 "shards split only once they have gone on from the power cut".into(),
             ));
         }
-        let mut halves = std::collections::BTreeSet::new();
+        let mut halves = BTreeSet::new();
         while let Some(parent) = self.sharding().next_to_split().filter(|_| self.shards.len() < count) {
             let child = ShardId(self.shards.len() as u16);
             // What has arrived of a copy is of the whole range.
             self.shard_mut(parent).record.copies.clear();
-            let mut shard = self.shard(parent).clone();
-            shard.record.id = child;
-            self.shards.push(shard);
-            self.splits += 1;
-            self.recovering.extend(self.recovering.contains(&parent).then_some(child));
-            self.unwritten.extend(self.unwritten.get(&parent).map(|unwritten| (child, *unwritten)));
-            self.passed_over.extend(self.passed_over.get(&parent).map(|replicas| (child, replicas.clone())));
-            self.continued.extend(self.continued.get(&parent).map(|eras| (child, *eras)));
-            // A member may leave only on proof of every shard that it ever had rows of.
-            for member in self.members.values_mut().filter(|member| member.held.contains(&parent)) {
-                member.held.extend(Guard::HoldingsFollowSplits.holds().then_some(child));
-            }
+            self.hand_on(parent, child);
             outcome.splits.push((parent, child));
             halves.extend([parent, child]);
         }
@@ -55,6 +46,39 @@ impl ClusterMap {
             self.plan_basis = 0;
         }
         Ok(())
+    }
+
+    /// Gives a new half all that is known of its parent. Every field is named, so that a new one can't be overlooked.
+    fn hand_on(&mut self, parent: ShardId, child: ShardId) {
+        fn inherit<T: Clone>(facts: &mut BTreeMap<ShardId, T>, parent: ShardId, child: ShardId) {
+            facts.extend(facts.get(&parent).cloned().map(|fact| (child, fact)));
+        }
+        #[rustfmt::skip]
+        let Self {
+            shards, splits, members, recovering, commits, commit_checksums, unwritten, given_up_ranks, passed_over,
+            must_reach, continued, comparisons,
+            version: _, fence: _, exclusion_version: _, forgotten: _, policy: _, voters: _, learners: _,
+            voter_target: _, epoch_floor: _, plan_basis: _, calm_micros: _, copied_bytes: _, unused_leads: _,
+            rest_limits: _, given_up: _, request: _, proved: _, once_window: _, switched_off: _, exclusions: _,
+            recorded_epochs: _, known_counts: _, rival: _, awaited_witnesses: _, unconfirmed: _, noters: _,
+        } = self;
+        let mut shard = shards[usize::from(parent.0)].clone();
+        shard.record.id = child;
+        shards.push(shard);
+        *splits += 1;
+        recovering.extend(recovering.contains(&parent).then_some(child));
+        inherit(commits, parent, child);
+        inherit(commit_checksums, parent, child);
+        inherit(unwritten, parent, child);
+        inherit(given_up_ranks, parent, child);
+        inherit(passed_over, parent, child);
+        inherit(must_reach, parent, child);
+        inherit(continued, parent, child);
+        comparisons.hand_on(parent, child);
+        // A member may leave only on proof of every shard that it ever had rows of.
+        for member in members.values_mut().filter(|member| member.held.contains(&parent)) {
+            member.held.extend(Guard::HoldingsFollowSplits.holds().then_some(child));
+        }
     }
 
     /// A fork ends every role, so the shard needs a new epoch. It names the same processes as the latest.

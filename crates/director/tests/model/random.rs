@@ -8,7 +8,7 @@ use ebb_protocol::admin::{AdminReply, Change, Policy, Standing};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::support::{Cluster, MIB, millis};
+use crate::support::{Cluster, MIB, millis, seconds};
 
 #[test]
 fn any_run_of_faults_and_requests_converges_and_loses_no_shard() {
@@ -37,6 +37,13 @@ fn run(seed: u64) {
     cluster.set_policy(Policy::default());
     // Reports of the last faults are still on their way.
     cluster.run_for(millis(100));
+    // A wipe just before a reboot leaves disks that only a person can vouch for.
+    let until = cluster.now + seconds(30);
+    cluster.run_until(|cluster| cluster.is_readable() || cluster.now >= until);
+    if !cluster.is_readable() {
+        cluster.assert_blocked_by("came back without its latest writes");
+        crate::recovery::recover(&mut cluster, false);
+    }
     let leavers = with_standing(&cluster, Standing::Excluded);
     cluster.run_until(|cluster| cluster.is_whole() && cluster.bytes_on(&leavers) == 0);
     cluster.settle();

@@ -41,9 +41,8 @@ fn primary_has(cluster: &Cluster, entry: Position) -> bool {
 }
 
 #[test]
-fn two_old_disks_wait_for_the_third_however_long_it_is_away_while_its_host_runs() {
+fn two_old_disks_wait_for_the_third_however_long_it_is_away() {
     let (mut cluster, [first, second, third], written) = power_cut(2);
-    cluster.change(Change::AwaitWitnesses([third].into()));
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(600));
     assert!(!cluster.is_readable());
@@ -66,13 +65,15 @@ fn two_disks_that_lack_a_recorded_commit_wait_for_a_dead_third_however_long() {
     assert!(primary_has(&cluster, written));
 }
 
-/// The third is away until its shard is whole without it. Gives whether the shard has the last write, whether the
+/// The third is given up, and away until its shard is whole without it. Gives whether the shard has the last write, whether the
 /// third kept its copy, and whether that is reported.
 fn after_a_late_third(old: usize, places: [usize; 3]) -> (bool, bool, bool) {
     let (mut cluster, [first, second, third], written) = power_cut_after(millis(30), old, places);
     [first, second].into_iter().for_each(|member| cluster.start(member));
-    cluster.run_for(seconds(10));
+    cluster.run_for(seconds(600));
     assert!(!cluster.is_readable());
+    cluster.assert_blocked_by("`ebb forget ");
+    cluster.change(Change::GiveUp([third].into()));
     assert!(cluster.run_until(Cluster::is_writable) < seconds(10));
     let has_it = primary_has(&cluster, written);
     cluster.run_until(Cluster::is_whole);
@@ -83,24 +84,20 @@ fn after_a_late_third(old: usize, places: [usize; 3]) -> (bool, bool, bool) {
 }
 
 #[test]
-fn two_disks_go_on_by_themselves_once_the_third_is_lost_though_one_is_old() {
+fn two_disks_lose_nothing_once_the_third_is_given_up_though_one_is_old() {
     for (old, places) in [0, 1].into_iter().flat_map(|old| ORDERS.map(|places| (old, places))) {
-        assert_eq!(after_a_late_third(old, places), (true, false, false));
+        assert_eq!(after_a_late_third(old, places), (true, true, false));
     }
 }
 
-/// Two snapshots of the last moment are outside the fault model.
 #[test]
 fn a_third_that_was_passed_over_keeps_whatever_more_it_has_and_is_reported() {
     assert_eq!(after_a_late_third(2, ORDERS[0]), (false, true, true));
-    Guard::switch_off(Some(Guard::ThirdKeepsItsEntries));
-    assert_eq!(after_a_late_third(2, ORDERS[0]), (false, false, true));
 }
 
 #[test]
 fn two_disks_go_on_once_a_person_gives_up_the_third() {
     let (mut cluster, [first, second, third], written) = power_cut(1);
-    cluster.change(Change::AwaitWitnesses([third].into()));
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(60));
     cluster.change(Change::GiveUp([third].into()));
@@ -110,9 +107,20 @@ fn two_disks_go_on_once_a_person_gives_up_the_third() {
 }
 
 #[test]
+fn one_disk_goes_on_only_once_a_person_gives_up_both_others() {
+    let (mut cluster, [first, second, third], written) = power_cut(0);
+    cluster.start(first);
+    cluster.change(Change::GiveUp([third].into()));
+    cluster.run_for(seconds(600));
+    assert!(!cluster.is_readable());
+    cluster.change(Change::GiveUp([second, third].into()));
+    assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
+    assert!(primary_has(&cluster, written));
+}
+
+#[test]
 fn an_outage_of_the_coordinators_during_the_wait_for_a_third_casts_no_doubt() {
     let (mut cluster, [first, second, third], written) = power_cut(1);
-    cluster.change(Change::AwaitWitnesses([third].into()));
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(30));
     cluster.lose_leader(seconds(10));
@@ -126,7 +134,6 @@ fn an_outage_of_the_coordinators_during_the_wait_for_a_third_casts_no_doubt() {
 fn a_third_that_returns_after_it_was_given_up_sets_its_copy_aside() {
     for is_given_up_first in [false, true] {
         let (mut cluster, [first, second, third], _) = power_cut(2);
-        cluster.change(Change::AwaitWitnesses([third].into()));
         if is_given_up_first {
             cluster.change(Change::GiveUp([third].into()));
         }
@@ -181,10 +188,16 @@ fn with_no_mark_left_the_coordinators_expose_two_old_disks() {
 }
 
 #[test]
-fn a_reboot_beside_an_empty_disk_needs_no_person_unless_both_others_are_old() {
+fn two_sound_disks_wait_beside_an_empty_one_since_nothing_tells_them_from_old_ones() {
     for (old, places) in [0, 1].into_iter().flat_map(|old| ORDERS.map(|places| (old, places))) {
         for (pause, keeps_marks) in [(millis(100), true), (seconds(6), false)] {
-            assert!(beside_an_empty_disk(pause, old, places, keeps_marks).is_writable());
+            let mut cluster = beside_an_empty_disk(pause, old, places, keeps_marks);
+            assert!(!cluster.is_readable());
+            cluster.assert_blocked_by("loses nothing unless both are old copies");
+            let written = cluster.members.values().map(|it| it.state(SHARD).log.last()).max().unwrap();
+            crate::recovery::recover(&mut cluster, false);
+            cluster.run_until(Cluster::is_writable);
+            assert!(primary_has(&cluster, written));
         }
     }
 }
@@ -194,65 +207,56 @@ fn commits_are_recorded_within_two_seconds() {
     beside_an_empty_disk(seconds(2), 2, ORDERS[1], false).assert_blocked_by("on old disks");
 }
 
-/// A write is taken while there is no leader for 30 s, and the power fails this long after that began.
-fn after_an_outage(power_fails_after: Duration, old: usize) -> Cluster {
+#[test]
+fn two_disks_that_lack_only_the_last_moments_writes_wait_beside_an_empty_one_under_any_leader() {
+    let mut cluster = beside_an_empty_disk(millis(30), 2, ORDERS[1], false);
+    assert!(!cluster.is_readable());
+    cluster.change_leader();
+    cluster.run_for(seconds(60));
+    assert!(!cluster.is_readable());
+}
+
+/// A write is taken while there is no leader, and the power fails 3 s later. The replicas boot long before the rest.
+fn serves_after_an_outage(old: usize, gives_up_third: bool) -> bool {
     let mut cluster = Cluster::new(&[2; 5], 1, MIB);
     let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
     cluster.run_for(seconds(2));
     let disks = Vec::from_iter(replicas.iter().map(|member| cluster.store(*member).disk().clone()));
-    cluster.lose_leader(seconds(30));
+    cluster.lose_leader(seconds(10));
     cluster.write_after(0, millis(1));
-    cluster.run_for(power_fails_after);
+    cluster.run_for(seconds(3));
     cluster.ids().into_iter().for_each(|member| cluster.stop(member));
-    cluster.wipe(replicas[2]);
     for (member, disk) in replicas.iter().zip(disks).take(old) {
-        (cluster.member(*member).disk, cluster.member(*member).commits_lag) = (disk, false);
+        cluster.member(*member).disk = disk;
+        cluster.member(*member).neighbours_commits.clear();
     }
-    cluster.ids().into_iter().for_each(|member| cluster.start(member));
-    cluster.run_for(seconds(90));
-    cluster
-}
-
-fn serves_on_two_old_disks_after_an_outage(power_fails_after: Duration, old: usize) -> bool {
-    after_an_outage(power_fails_after, old).is_readable()
-}
-
-/// While the shard waits, each member that noted the outage gets an empty disk. Then the leader changes.
-fn forgets_an_outage() -> bool {
-    let mut cluster = after_an_outage(seconds(25), 2);
-    let epoch = cluster.epochs().next().unwrap().clone();
-    for member in cluster.ids().into_iter().filter(|it| epoch.replica(*it).is_none()) {
-        cluster.wipe(member);
-        cluster.start(member);
-        cluster.run_for(seconds(5));
+    let dead = BTreeSet::from_iter(gives_up_third.then_some(replicas[2]));
+    for members in [replicas, cluster.ids()] {
+        members.into_iter().filter(|it| !dead.contains(it)).for_each(|member| cluster.start(member));
+        cluster.run_for(seconds(30));
     }
+    cluster.change(Change::GiveUp(dead));
     cluster.change_leader();
-    cluster.run_for(seconds(60));
+    cluster.run_for(seconds(30));
     cluster.is_readable()
 }
 
 #[test]
-fn two_old_disks_still_wait_once_all_who_noted_the_outage_are_gone() {
-    assert!(!forgets_an_outage());
-    Guard::switch_off(Some(Guard::WaitingShardsKeepTheDoubt));
-    assert!(forgets_an_outage());
+fn old_disks_cannot_hide_behind_a_record_that_the_coordinators_were_not_there_to_keep() {
+    assert!(serves_after_an_outage(0, false) && serves_after_an_outage(0, true));
+    assert!(!serves_after_an_outage(3, false) && !serves_after_an_outage(2, true));
+    Guard::switch_off(Some(Guard::NeighboursKeepCommits));
+    assert!(serves_after_an_outage(3, false) && serves_after_an_outage(2, true));
 }
 
 #[test]
-fn two_old_disks_cannot_hide_behind_a_record_that_the_coordinators_were_not_there_to_keep() {
-    assert!(!serves_on_two_old_disks_after_an_outage(seconds(4), 2));
-    assert!(!serves_on_two_old_disks_after_an_outage(seconds(40), 2));
-    assert!(serves_on_two_old_disks_after_an_outage(seconds(40), 0), "the doubt ends with the outage");
-    Guard::switch_off(Some(Guard::LaggingRecordNeedsThree));
-    assert!(serves_on_two_old_disks_after_an_outage(seconds(25), 2));
-}
-
-/// Outside the fault model. Nothing that is left tells this from a power cut that cost one disk.
-#[test]
-#[should_panic(expected = "it serves without the write")]
-fn two_disks_that_lack_only_the_last_moments_writes_pass_beside_an_empty_one() {
-    let cluster = beside_an_empty_disk(millis(30), 2, ORDERS[1], false);
-    assert!(!cluster.is_readable(), "it serves without the write");
+fn a_commit_that_was_recorded_before_a_split_exposes_old_disks_in_both_halves() {
+    let (mut cluster, replicas, _) = power_cut_after(seconds(3), 3, ORDERS[0]);
+    cluster.change(Change::SplitShards { count: 2 });
+    replicas.into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.map.records().filter(|record| record.proposed.is_some()).count(), 2);
+    cluster.assert_blocked_by("on old disks");
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn submit(cluster: &mut Cluster, rulings: Vec<Ruling>) -> AdminReply {
 }
 
 #[track_caller]
-fn recover(cluster: &mut Cluster, dry_run: bool) -> Vec<Ruling> {
+pub fn recover(cluster: &mut Cluster, dry_run: bool) -> Vec<Ruling> {
     let rulings = plan(cluster);
     if !dry_run {
         assert_eq!(submit(cluster, rulings.clone()), AdminReply::Done);
@@ -85,7 +85,9 @@ fn without_witnesses_only_recover_goes_on() {
     cluster.start(MemberId(1));
     cluster.grow(&[0, 1, 1]);
     cluster.run_for(seconds(30));
-    cluster.assert_blocked_by("too few replicas can vouch for the latest writes; waiting for {member:");
+    cluster.assert_blocked_by(
+        "too few replicas can vouch for the latest writes after a reboot; waiting for {member:",
+    );
 
     let at_risk = recover(&mut cluster, true);
     assert_eq!(at_risk.iter().filter(|shard| shard.decision.source == Some(MemberId(1))).count(), 16);
@@ -192,7 +194,6 @@ fn a_restarted_quorum_lets_shards_serve_reads_but_no_writes_until_it_has_more_vo
 fn two_holders_that_both_have_a_fault_do_not_take_turns_to_lead() {
     let mut cluster = Cluster::new(&[1; 3], 1, MIB);
     let (lost, holders) = (cluster.epochs().next().unwrap().primary, cluster.ids());
-    cluster.change(ebb_protocol::admin::Change::AwaitWitnesses([lost].into()));
     holders.iter().for_each(|member| cluster.kill(*member));
     let holders = Vec::from_iter(holders.into_iter().filter(|member| *member != lost));
     holders.iter().for_each(|member| cluster.start(*member));

@@ -30,6 +30,7 @@ use std::time::Duration;
 use ebb_gateway::wire::{Answer, Forward};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
+use ebb_protocol::format;
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::read_back::{ReadBackOrder, ReadBackReport};
 use ebb_protocol::waits::Load;
@@ -106,7 +107,7 @@ pub struct Measured {
 /// What earlier processes have kept.
 pub struct Notes {
     pub commits: BTreeMap<ShardId, Position>,
-    pub commits_lag: bool,
+    pub neighbours_commits: BTreeMap<ShardId, Position>,
     pub map_version: u64,
 }
 
@@ -125,7 +126,7 @@ pub struct Core<S, C: Command> {
     ticker: Ticker,
     /// What this session has been told.
     reported_sizes: BTreeMap<ShardId, ReplicaSize>,
-    reported_commits: BTreeMap<ShardId, Position>,
+    reported_commits: Option<BTreeMap<ShardId, Position>>,
     map_version: u64,
     next_survey: Time,
     pace: Pace,
@@ -142,7 +143,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             admission: Admission::default(),
             ticker: Ticker::default(),
             reported_sizes: BTreeMap::new(),
-            reported_commits: BTreeMap::new(),
+            reported_commits: None,
             map_version: 0,
             next_survey: Time::ZERO,
             pace: Pace::default(),
@@ -151,9 +152,10 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         }
     }
 
-    pub fn recall(&mut self, Notes { commits, commits_lag, map_version }: Notes) {
+    pub fn recall(&mut self, Notes { commits, neighbours_commits, map_version }: Notes) {
         commits.into_iter().for_each(|(shard, committed)| self.node.commits().note(shard, committed));
-        (self.node.commits().suspects_lag, self.map_version) = (commits_lag, map_version);
+        self.node.neighbours().hear(neighbours_commits);
+        self.map_version = map_version;
     }
 
     /// The highest that this member has been sent.
@@ -166,7 +168,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.node.commits().slow_since = None;
         self.reported_sizes.clear();
         self.next_survey = Time::ZERO;
-        self.reported_commits.clear();
+        self.reported_commits = None;
         self.note_room(BTreeMap::new());
         self.removal.forget(self.node.store_mut());
         let Identity { member, boot, address, config } = self.identity;
@@ -183,7 +185,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             sidelined,
             map_version: self.map_version,
             commits: Vec::from_iter(self.node.commits().all().clone()),
-            commits_lag: self.node.commits().suspects_lag,
+            commits_lag: !format::is_finalized(),
         })
     }
 
@@ -199,7 +201,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         let read_back = self.removal.beat(self.node.store_mut(), now, self.pace.share(), surveys);
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();
-        let (commits_lag, weights) = (self.node.commits().suspects_lag, self.node.weights().digest());
+        let (commits_lag, weights) = (!format::is_finalized(), self.node.weights().digest());
         let requests = self.admission.meter.take_recent();
         Report::Heartbeat(Heartbeat {
             sizes,
@@ -217,12 +219,15 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         })
     }
 
-    /// Only a primary reports a shard more than once in a session, since it knows best.
+    /// While a primary is up, only it reports its shard more than once in a session, since it knows best.
     fn changed_commits(&mut self) -> Vec<(ShardId, EntryId)> {
-        let known = self.node.commits().all().clone();
-        let reported = std::mem::replace(&mut self.reported_commits, known.clone());
+        let known = self.node.known_commits(self.reported_commits.is_none());
+        let reported = self.reported_commits.replace(known.clone()).unwrap_or_default();
+        let is_reporter = |shard| {
+            self.node.is_serving(shard) || self.node.routing().primary(shard).is_some_and(|it| !it.up)
+        };
         let is_news = |(shard, committed): &(ShardId, Position)| {
-            reported.get(shard).is_none_or(|old| old < committed && self.node.is_serving(*shard))
+            reported.get(shard).is_none_or(|old| old < committed && is_reporter(*shard))
         };
         let store = self.node.store();
         let with_checksum =

@@ -97,26 +97,27 @@ impl Case {
             let has_witness = self.count(&[Fate::StayedUp, Fate::Rebooted, Fate::OldCopy]) > 0;
             return required == START && (has_witness || self.count(&[Fate::Away, Fate::GivenUp]) == 0);
         }
-        // The fault model allows for no more old copies than this, unless a recorded commit exposes them.
-        let old = self.count(&[Fate::OldCopy, Fate::CopyFromBeforeTheEpoch]);
-        let are_too_many = self.count(&[Fate::OldCopy]) > 1 && (old == COPIES || !self.commits_lag);
-        required == ACKNOWLEDGED || !self.is_recorded && are_too_many && self.count(&[Fate::Away]) == 0
+        // Old copies pass only if a person has given up every other replica, and no recorded commit exposes them.
+        required == ACKNOWLEDGED || !self.is_recorded && self.count(&[Fate::OldCopy, Fate::GivenUp]) == COPIES
+    }
+
+    fn heeds_the_leaders_doubt(&self) -> bool {
+        !self.commits_lag || self.count(&[Fate::StayedUp]) > 0 || self.verdict().is_none()
     }
 
     fn must_go_on(&self) -> bool {
-        let rebooted = self.count(&[Fate::Rebooted]);
-        self.count(&[Fate::StayedUp]) > 0
-            || rebooted > 0 && (!self.took_writes() || self.count(&[Fate::Rebooted, Fate::OldCopy]) == COPIES)
-            || rebooted == 2 && self.count(&[Fate::Away]) == 0 && !self.commits_lag
-            || rebooted == 2 && self.count(&[Fate::CopyFromBeforeTheEpoch]) == 1
-            || !self.took_writes() && self.has_learner && self.count(&[Fate::Away, Fate::GivenUp]) == 0
+        let are_all_accounted_for = self.count(&[Fate::Rebooted, Fate::OldCopy, Fate::GivenUp]) == COPIES;
+        let have_enough = self.count(&[Fate::Rebooted]) > 0 && (!self.took_writes() || are_all_accounted_for)
+            || !self.took_writes() && self.has_learner && self.count(&[Fate::Away, Fate::GivenUp]) == 0;
+        self.count(&[Fate::StayedUp]) > 0 || have_enough && !self.commits_lag
     }
 }
 
 #[test]
 fn no_case_loses_a_write_and_none_waits_without_need() {
     for case in every_case() {
-        assert!(case.is_safe() && (case.verdict().is_some() || !case.must_go_on()), "{case:?}");
+        assert!(case.is_safe() && case.heeds_the_leaders_doubt(), "{case:?}");
+        assert!(case.verdict().is_some() || !case.must_go_on(), "{case:?}");
     }
 }
 
@@ -127,12 +128,12 @@ fn without_any_one_part_of_the_rule_some_case_is_unsafe() {
         Guard::WitnessReachesActivation,
         Guard::WitnessesReachKnownCommit,
         Guard::LearnerAwaitsReplicas,
-        Guard::LaggingRecordNeedsThree,
+        Guard::MostMembersAreHeard,
         Guard::ThirdWitnessIsAwaited,
         Guard::SoleWitnessWaits,
         Guard::TwoRestartedWitnesses,
     ] {
         Guard::switch_off(Some(guard));
-        assert!(!every_case().all(|case| case.is_safe()), "{guard:?}");
+        assert!(!every_case().all(|case| case.is_safe() && case.heeds_the_leaders_doubt()), "{guard:?}");
     }
 }

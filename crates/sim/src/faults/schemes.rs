@@ -18,7 +18,7 @@ pub enum Scheme {
     /// Two return on old disks with no marks, while the third is away, perhaps for longer than the coordinators wait
     /// before they rebuild a member elsewhere.
     TwoOldWitnesses,
-    /// Two return on backups of their files, and the third on an empty disk. Every host has rebooted.
+    /// Two return on backups or snapshots, and the third on a backup, or an empty or damaged disk. Every host has rebooted.
     CopiedWitnesses,
     /// One replica returns on an old disk and one on an empty disk, while the third is away.
     OldAndEmptyWitnesses,
@@ -99,7 +99,9 @@ impl World {
                 self.env.up_to(millis(800))
             }
             Scheme::TwoOldWitnesses | Scheme::CopiedWitnesses => {
-                self.members.entry(cast[1]).and_modify(|member| member.backup = Some(member.durable()));
+                for &id in &cast[..2] {
+                    self.members.entry(id).and_modify(|member| member.backup = Some(member.durable()));
+                }
                 self.env.up_to(millis(800))
             }
             Scheme::FailedReplicaSyncs => {
@@ -197,12 +199,11 @@ impl World {
             }
             Scheme::CopiedWitnesses if self.quorum_survives(&cast) && self.may_lose_disks(true) => {
                 self.nemesis.losses.may_be_stuck = true;
+                use DiskFault::{Copied, DamagedLog, Empty, Old};
+                let mixes = [(Copied, Copied), (Empty, Copied), (Empty, Old), (DamagedLog, Old)];
+                let (third, two) = self.env.pick(mixes).expect("there are some");
                 for &id in &cast {
-                    self.swap_disk(
-                        if id == cast[0] { DiskFault::Empty } else { DiskFault::Copied },
-                        id,
-                        soon,
-                    );
+                    self.swap_disk(if id == cast[0] { third } else { two }, id, soon);
                     self.members.entry(id).and_modify(|member| member.marks = Default::default());
                 }
             }

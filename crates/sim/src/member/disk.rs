@@ -22,7 +22,7 @@ pub struct Disk {
     pub map_version: u64,
     /// What it has told a leader that a power cut will leave of that.
     pub synced_map_version: u64,
-    pub commits_lag: bool,
+    pub neighbours_commits: BTreeMap<ShardId, Position>,
     pub revoked: Revoked,
 }
 
@@ -48,7 +48,7 @@ impl Disk {
             lineage: 0,
             map_version: 0,
             synced_map_version: 0,
-            commits_lag: false,
+            neighbours_commits: BTreeMap::new(),
             revoked: Revoked::default(),
         }
     }

@@ -142,6 +142,7 @@ impl Member {
     pub fn durable(&self) -> Disk {
         let data = self.durable_data().clone();
         Disk {
+            neighbours_commits: self.disk.neighbours_commits.clone(),
             data,
             quorum_log: self.disk.quorum_log.clone(),
             revoked: self.disk.revoked.clone(),
@@ -179,8 +180,9 @@ impl World {
         self.checks.logs.note_durable(id, member.host.zone, store.disk());
         let mut node = Core::new(Identity { member: id, boot, address, config }, store);
         node.enter_lineage(member.disk.lineage);
-        let Disk { commits_lag, map_version, .. } = member.disk;
-        node.recall(Notes { commits: member.marks.commits.clone(), commits_lag, map_version });
+        let (neighbours_commits, map_version) =
+            (member.disk.neighbours_commits.clone(), member.disk.map_version);
+        node.recall(Notes { commits: member.marks.commits.clone(), neighbours_commits, map_version });
         node.revoke(&member.disk.revoked);
         member.process = Some(Box::new(Process {
             id: (id, boot),
@@ -218,7 +220,7 @@ impl World {
         }
         let Some(mut process) = member.process.take() else { return };
         member.marks.commits = process.node.commits().all().clone();
-        member.disk.commits_lag = process.node.commits().suspects_lag;
+        member.disk.neighbours_commits = process.node.neighbours().heard().clone();
         member.disk.map_version = process.node.map_version();
         let store = process.node.store();
         let most = store.unsynced_changes();

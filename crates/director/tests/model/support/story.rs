@@ -98,7 +98,7 @@ impl Cluster {
 
     pub fn wipe(&mut self, member: MemberId) {
         self.kill(member);
-        (self.member(member).map_version, self.member(member).commits_lag) = (0, false);
+        (self.member(member).map_version, self.member(member).neighbours_commits) = Default::default();
         self.member(member).disk = MemoryDisk::empty(DiskId(self.random.random()));
     }
 

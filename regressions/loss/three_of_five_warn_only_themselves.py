@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""In a cluster of five, a shard's three replicas are cut off from the other two, which have the coordinators' quorum. A client writes for
+30 s. Then the three lose power. Two come back on disks from before the cut, and the third on an empty one.
+
+Either the shard waits, or it has every acknowledged write. With --control nothing is cut off.
+"""
+
+from harness import *
+
+with Lab() as lab:
+    lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=1,e=1")
+    lab.create(members=5, coordinators=3, shards=64)
+    lab.url, voters, pods = lab.json("endpoint", "db")["url"], lab.status()["coordinators"], lab.get("pods")
+    side = lambda shard: sorted((replica["member"] for replica in shard["replicas"]), key=voters.__contains__)
+    shard = next(shard for shard in lab.json("shards", "db") if len(set(side(shard)) & set(voters)) == 1)
+    *old, third = apart = side(shard)
+    key = next(key for n in range(9999) if shard["slots"][0] <= slot(key := f"k{n}") <= shard["slots"][1])
+    host, port = pods[shard["primary"]]["address"].rsplit(":", 1)
+    link = Link((host, int(port)), Client(lab.url).password, 10)
+    # A named library isn't sent on to a host's gateway.
+    link.call("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
+    assert link.call("SET", key, time.monotonic()) == "OK"
+    time.sleep(2)
+    lab.ebb("chaos", "snapshot", *old)
+    if "--control" not in sys.argv:
+        lab.ebb("chaos", "partition", *apart)
+    acknowledged, deadline = [], time.monotonic() + 30
+    try:
+        while (now := time.monotonic()) < deadline:
+            acknowledged += [now] if link.call("SET", key, now) == "OK" else []
+            time.sleep(0.1)
+    except TimeoutError:
+        lab.say("the three have stopped serving")
+    lab.ebb("chaos", "down", *apart)
+    lab.ebb("chaos", "restore", *old)
+    lab.ebb("chaos", "wipe", third)
+    lab.ebb("chaos", "drop-marks", *apart)
+    lab.ebb("chaos", "heal")
+    [seen] = Client(lab.url, 1).insist([("GET", key)], time.monotonic() + 15)
+    lab.show()
+    lost = [] if isinstance(seen, Refusal) else [at for at in acknowledged if at > float(seen)]
+    span = lost[-1] - lost[0] if lost else 0
+    lab.figure = (
+        f"{len(lost)} of {len(acknowledged)} writes, or {span:.1f} s, were lost; the state is {lab.status()['state']}"
+    )
+    lab.expect(not lost, "no acknowledged write is lost")
