@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The power fails on the machines of three controllers, and one doesn't boot again.
 
-The other two must lead with no person, and have every request. When the third boots after all, it must take part again.
+The other two must wait and say why, then lead after `--recover-controllers`, and have every request.
+When the third boots after all, it must take part again.
 With --control no machine reboots.
 """
 
@@ -27,6 +28,13 @@ with Lab() as lab:
         drop_marks(lab.root)
     began = time.monotonic()
     boots = [subprocess.Popen([EBB, "--home", home, "up"]) for home in (lab.home, second)]
+    if "--control" not in sys.argv:
+        time.sleep(15)
+        refusal = lab.ebb("status", "db", check=False).stderr
+        lab.expect("--recover-controllers" in refusal, f"`status` says why they wait: {refusal}")
+        [boot.kill() for boot in boots]
+        lab.ebb("up", "--recover-controllers")
+        boots = [subprocess.Popen([EBB, "--home", home, "up"]) for home in (lab.home, second)]
     lab.expect([boot.wait() for boot in boots] == [0, 0], "`ebb up` succeeds on both")
     lab.figure = f"two controllers led after {time.monotonic() - began:.0f} s"
     lab.expect(lab.status()["paused"], "the last request stands")

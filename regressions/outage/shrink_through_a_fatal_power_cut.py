@@ -2,11 +2,12 @@
 """A cluster with three coordinators shrinks by two fifths under checked load. The power fails everywhere midway, and the machine of the
 coordinators' leader never boots again.
 
-The shrink must end with no person, and nothing lost. `--members N` sets the size, which is 15. With `--five` there are five
+The shrink must end after one `ebb forget`, and nothing lost. `--members N` sets the size, which is 15. With `--five` there are five
 coordinators. With `--late` the machine boots once its shards have gone on. With `--control` no host reboots.
 """
 
 from backups import *
+from outages import forget_awaited
 
 size = int(sys.argv[sys.argv.index("--members") + 1]) if "--members" in sys.argv else 15
 with Lab() as lab:
@@ -28,7 +29,10 @@ with Lab() as lab:
     lab.ebb("chaos", "revive", *(host for host in hosts if host != dead))
     takes_writes = lambda: (lab.status()["shards"] or {}).get("writable") == 8 * size
     time.sleep(2)
-    lab.expect(lab.until(takes_writes, 60, 0.5), "every shard takes writes within 60 s")
+    began = time.monotonic()
+    if "--control" not in sys.argv:
+        forget_awaited(lab, dead)
+    lab.expect(lab.until(takes_writes, began + 60 - time.monotonic(), 0.5), "every shard takes writes within 60 s")
     served = time.monotonic() - cut
     assert not lab.get("hosts")[dead]["ready"] or "--control" in sys.argv
     if "--late" in sys.argv:

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""After a power cut, one of three coordinators boots late. The one with the best log is cut off in the last second of its wait, and
-restarts the quorum by itself. The other two then restart it as well, and the cut heals.
+"""After a power cut, one of three coordinators boots late. The one with the best log is cut off just before that. Neither side may
+restart the quorum by itself. Then the cut heals.
 
 The cluster must converge with no person, and lose nothing. With --control nobody is cut off.
 """

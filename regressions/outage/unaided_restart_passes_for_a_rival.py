@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""The coordinators restart unaided after two power cuts. Then two of them lose their disks, and a person recovers the cluster. The
+"""The coordinators resume after two power cuts, each without a forgotten machine. Then two of them lose their disks, and a person recovers the cluster. The
 machine that the second cut killed boots after all.
 
-Its copies are of the cluster's own past, so it must stop no shard. With --control it stays dead, and is forgotten.
+Its copies are of the cluster's own past, so it must stop no shard. With --control it stays dead.
 """
 
 from backups import *
+from outages import forget_awaited
 
 with Lab() as lab:
     signal.alarm(250)
@@ -16,21 +17,24 @@ with Lab() as lab:
     for _ in range(2):
         lab.ebb("chaos", "heal")
         lab.converges(40)
+        members = lab.members()
         dead = lab.status()["coordinators"][0]
         lab.ebb("chaos", "down", *hosts)
         lab.ebb("chaos", "kill", "all")
         drop_marks(lab.root)
         lab.ebb("up", check=False)
         lab.ebb("chaos", "revive", *(host for host in hosts if host != members[dead]["host"]))
+        forget_awaited(lab, members[dead]["host"])
         assert takes_writes()
     assert lab.until(lambda: lab.status()["shards"]["fullyReplicated"] == 12, 30)
     wiped = [name for name in lab.status()["coordinators"] if name != dead][:2]
     for fault in "down", "wipe", "revive":
         lab.ebb("chaos", fault, *wiped)
     time.sleep(5)
-    lab.recovery(give_up=[dead], switched_off=True)
+    lab.recovery(switched_off=True)
     assert takes_writes()
-    lab.ebb(*(["forget", members[dead]["host"]] if "--control" in sys.argv else ["chaos", "heal"]))
+    if "--control" not in sys.argv:
+        lab.ebb("chaos", "heal")
     time.sleep(3)
     lab.converges(30)
     lab.figure = f"the state is {lab.status()['state']}"
