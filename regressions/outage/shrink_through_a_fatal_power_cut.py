@@ -34,7 +34,7 @@ with Lab() as lab:
         forget_awaited(lab, dead)
     lab.expect(lab.until(takes_writes, began + 60 - time.monotonic(), 0.5), "every shard takes writes within 60 s")
     served = time.monotonic() - cut
-    assert not lab.get("hosts")[dead]["ready"] or "--control" in sys.argv
+    assert not lab.get("hosts").get(dead, {}).get("ready") or "--control" in sys.argv
     if "--late" in sys.argv:
         lab.ebb("chaos", "revive", dead)
     lab.converges(60 + size // 2, size * 3 // 5)

@@ -57,7 +57,7 @@ pub trait Machine: Default {
     }
 
     /// Whether the answers so far allow going on from this state, which may lack the last commits.
-    fn may_restart_unaided(&self, _respondents: &BTreeMap<MemberId, Respondent>) -> bool {
+    fn may_resume(&self, _respondents: &BTreeMap<MemberId, Respondent>) -> bool {
         false
     }
 

@@ -107,7 +107,7 @@ impl<M: Machine> Quorum<M> {
         let respondents = logs.by_member.iter().map(|(member, log)| (*member, respondent(log))).collect();
         let mut awaited = &witnesses - &self.given_up;
         awaited.retain(|member| !logs.by_member.contains_key(member));
-        if !machine.may_restart_unaided(&respondents) {
+        if !machine.may_resume(&respondents) {
             self.survey.obstacle = Some(Abstention::Unprovable).filter(|_| !witnesses.is_empty());
         } else if !awaited.is_empty() {
             self.survey.obstacle = Some(Abstention::Awaits(awaited));

@@ -47,7 +47,7 @@ impl Machine for Sum {
         self.resting == Some(member)
     }
 
-    fn may_restart_unaided(&self, _: &BTreeMap<MemberId, Respondent>) -> bool {
+    fn may_resume(&self, _: &BTreeMap<MemberId, Respondent>) -> bool {
         true
     }
 

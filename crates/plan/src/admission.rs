@@ -4,7 +4,9 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Admission, Cluster, ClusterSpec, Error, Layout, Preview, Result, Revision, Scale, Snapshot};
+use ebb_api::{
+    Admission, Cluster, ClusterSpec, Error, Host, Layout, Preview, Result, Revision, Scale, Snapshot,
+};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Observation;
 use ebb_protocol::capacity::{Claim, Claims};
@@ -181,9 +183,15 @@ pub fn check_hosts(
 ) -> Result<(Preview, Claims)> {
     let mut snapshot = snapshot.clone();
     snapshot.cluster.requests.claims.clear();
-    let world = World::new(&snapshot, seen, now);
-    check_present_target(&world, needs_room)?;
-    Ok(preview(&world, &snapshot))
+    // Forgetting may be all that ends an outage, so a zone may lose its last host that way. `status` then asks for another.
+    let mut judged = snapshot.clone();
+    if !needs_room {
+        let unforgotten =
+            |(name, host): (&String, &Host)| (name.clone(), Host { forgotten: false, ..host.clone() });
+        judged.hosts = snapshot.hosts.iter().map(unforgotten).collect();
+    }
+    check_present_target(&World::new(&judged, seen, now), needs_room)?;
+    Ok(preview(&World::new(&snapshot, seen, now), &snapshot))
 }
 
 /// Judges a snapshot with a new request in it, by the choices that it claims.

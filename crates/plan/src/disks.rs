@@ -35,14 +35,14 @@ pub fn room_on<'m, 'a: 'm>(members: impl IntoIterator<Item = &'m Member<'a>>) ->
 }
 
 /// Drained leavers that are kept, because without them the survivors would be refusing writes, or about to. One that
-/// is down, or was asked to go, or whose own disk needs the space, is no help.
+/// is dead, or was asked to go, or whose own disk needs the space, is no help.
 pub fn held_leavers(world: &World, plan: &Membership) -> BTreeSet<MemberId> {
     let could_help = |member: &&Member| {
         let disk = member.host.and_then(|host| host.disk.as_ref());
         member.stage == Some(Stage::Drained)
             && Seen::of(member) == Seen::Drained
             && !plan.keeps(member)
-            && member.is_up()
+            && world.may_serve(member)
             && !member.host_is_leaving()
             && !world.state.displaced.contains(&member.id)
             && disk.is_none_or(|disk| disk.fault.is_none() && !disk.space.has_reached(Limit::Move))

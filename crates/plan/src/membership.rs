@@ -12,6 +12,7 @@ use std::time::Duration;
 use ebb_api::{Host, Stage};
 use ebb_protocol::admin::{Hindrance, Standing};
 use ebb_protocol::capacity::Limit;
+use ebb_protocol::lease::Weights;
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::capacity::{Disks, Forecast, Goal};
@@ -113,7 +114,27 @@ impl<'a> Membership<'a> {
             // The request may have been admitted while the size of the data was unknown.
             plan.obstacle = Forecast::new(world, &plan, Goal::NoWorse(Limit::Move)).problem(world);
         }
+        plan.obstacle = plan.obstacle.take().or_else(|| plan.loss_of_leases(world));
         plan
+    }
+
+    /// A leaver loses its weight as it is excluded, so none is marked while that would stop the others.
+    fn loss_of_leases(&self, world: &World) -> Option<String> {
+        let is_away = |id| world.members.get(&id).is_some_and(|it| it.in_maintenance || is_out(it));
+        let present = || world.members().filter(|it| !it.is_retired() && !it.host.is_some_and(Host::is_gone));
+        let before = || Weights::with_leavers(present().map(|it| (it.id, it.zone(), it.stage.is_some())));
+        let joiners = self.joiners.iter().map(|new| (new.id, new.host.zone.as_str(), false));
+        let after =
+            || Weights::with_leavers(present().map(|it| (it.id, it.zone(), !self.keeps(it))).chain(joiners));
+        let serves = |weights: Weights| weights.most(|id| !is_away(id));
+        (self.leavers.keys().any(|id| !is_away(*id)) && serves(before()) && !serves(after())).then(|| {
+            let away = present().filter(|it| self.keeps(it) && is_away(it.id)).map(|it| it.id);
+            format!(
+                "no member leaves while {} may be down, since half of the rest or more would be, and the cluster would \
+                 stop; bring them back, or end their maintenance",
+                world.list(away)
+            )
+        })
     }
 
     /// Whether the cluster is to have fewer members, or smaller volumes.
@@ -153,7 +174,7 @@ impl<'a> Membership<'a> {
     }
 
     fn replace_the_dead(&mut self, world: &World) {
-        // A verified leaver's pod is not recreated, and it may be waiting for these very replacements.
+        // A verified leaver may be waiting for these very replacements.
         let is_draining = |member: &&Member| member.stage.is_some_and(|stage| stage < Stage::Verified);
         let under_way = world.members().filter(is_draining).filter(|member| is_dead(world, member)).count();
         // With its whole zone out there is nowhere to put a replacement.

@@ -156,6 +156,11 @@ impl<'a> World<'a> {
             || down_for(stray) > self.cluster.spec.replace_after.0
     }
 
+    /// It is up, or may yet come back.
+    pub fn may_serve(&self, member: &Member) -> bool {
+        member.down_for() <= self.cluster.spec.replace_after.0 && !member.host.is_some_and(Host::is_gone)
+    }
+
     /// Some copy waits for space.
     pub fn lacks_room(&self) -> bool {
         self.observation.is_some_and(|seen| seen.blocked.iter().any(|it| it.kind == Hindrance::NoRoom))

@@ -114,8 +114,8 @@ impl Transport {
 
     fn no_leader(&self) -> Error {
         let message = format!(
-            "none of the controllers ({}) leads. Most of them must be running: `ebb up` starts one. If most are \
-             lost for good, run `ebb up --recover-controllers` on one that is left",
+            "none of the controllers ({}) leads. Most of them must be running, and after a power cut one more: \
+             `ebb up` starts one. Bring them back if you can. If they are lost for good, run `ebb up --recover-controllers` on one that is left",
             ControllerList::format(&self.finder.controllers())
         );
         Error::new(ErrorKind::Unreachable, message)

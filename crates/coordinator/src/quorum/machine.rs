@@ -46,7 +46,7 @@ impl Machine for Map {
         self.0.witnesses_of_map(listed)
     }
 
-    fn may_restart_unaided(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
+    fn may_resume(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
         self.0.may_resume(&respondents.iter().map(|(member, it)| (*member, (it.disk, it.version))).collect())
     }
 

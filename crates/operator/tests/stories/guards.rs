@@ -107,7 +107,28 @@ fn a_later_shrink_keeps_the_third_zone_until_the_maintenance_ends() {
     model.run_for(60);
     assert_eq!(model.members().len(), 4);
     model.assert_waits_on("waits for maintenance to end");
+    model.frozen = model.members_where(|it| it.zone == "d");
+    model.run_for(5);
+    model.frozen.clear();
+    model.run_for(5);
+    assert_eq!(model.members().len(), 4, "a leaver that is down for a moment is still held");
     model.ask(Command::Maintenance { hosts: vec![host], duration: Duration::ZERO });
+    model.converge();
+}
+
+#[test]
+fn a_shrink_waits_while_it_would_leave_half_of_the_weight_in_maintenance() {
+    let mut model = Model::cluster("members: 8, zones: {a: 2, b: 2, c: 2, d: 2}, coordinatorZones: 4");
+    let pairs = ["c", "d"].map(|zone| Vec::from_iter(model.members_where(|it| it.zone == zone)));
+    let [resting, leaving] = [0, 1].map(|place| pairs.each_ref().map(|pair| model.host_of(pair[place])));
+    model.ask(maintenance(&[&resting[0], &resting[1]]));
+    model.operator_runs = false;
+    model.ask(Command::Retire { hosts: leaving.into(), undo: false });
+    model.ask(apply("members: 6, zones: {a: 2, b: 2, c: 1, d: 1}, coordinatorZones: 4"));
+    model.operator_runs = true;
+    model.run_for(20);
+    model.assert_waits_on("no member leaves while");
+    model.ask(Command::Maintenance { hosts: resting.into(), duration: Duration::ZERO });
     model.converge();
 }
 

@@ -159,10 +159,10 @@ impl Machine for State {
         self.ids.clone()
     }
 
-    /// A new lineage's first leader takes the store for an old one, and gets what it lacks from the keepers.
-    fn may_restart_unaided(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
-        let logs = self.ids.iter().filter(|id| respondents.get(id).is_some_and(|it| it.has_log)).count();
-        logs > 1 && 2 * logs > self.ids.len()
+    /// No controller is ever given up, so this is asked only once all voters have sound logs, as in a change of voters.
+    /// A sole voter's log may be from before the others joined.
+    fn may_resume(&self, respondents: &BTreeMap<MemberId, Respondent>) -> bool {
+        self.ids.len() > 1 && self.ids.iter().all(|id| respondents.get(id).is_some_and(|it| it.has_log))
     }
 }
 

@@ -139,7 +139,7 @@ fn a_zone_keeps_its_last_host_though_that_one_is_still_empty() {
     assert_fails(story.command(retire("b-2")), ErrorKind::Refused, "zone b");
     assert_fails(story.send(Request::Join(Join::new("b-2", "c"))), ErrorKind::Refused, "last host in zone b");
     story.pass(6, &["b-2"]);
-    assert_fails(story.command(Command::Forget { hosts: vec!["b-2".into()] }), ErrorKind::Refused, "zone b");
+    story.command(Command::Forget { hosts: vec!["b-2".into()] }).expect("a zone's last host may be gone too");
 }
 
 #[test]
