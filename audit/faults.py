@@ -9,7 +9,7 @@ from record import CLUSTER, Event, now
 
 SLOWDOWNS = ["--disk 400ms", "--link 150ms", "--loss 30"]
 REBOOT = "drop-marks " + " ".join(ZONES)
-# A lost quorum restarts by itself 10 s after its last voter has answered.
+# How long a person lets the coordinators try by themselves.
 UNAIDED_SECONDS = 20.0
 
 
@@ -54,7 +54,7 @@ class Faults:
         self.home.signal(self.signalled, SIGCONT)
         self.signalled, self.frozen = [], []
 
-    def heal(self, is_hasty: bool = False) -> None:
+    def heal(self, is_hasty: bool = False, lacks_a_log: bool = False) -> None:
         """A hasty person runs `ebb recover` as soon as `status` names it."""
         self.thaw()
         self.home.run("chaos heal")
@@ -62,7 +62,9 @@ class Faults:
         if self.has_rebooted:
             is_asked = self.is_asked_to_recover(0 if is_hasty else UNAIDED_SECONDS)
             if not is_hasty:
-                self.home.record.add("rebooted", needs_a_person=is_asked)
+                self.home.record.add(
+                    "rebooted", needs_a_person=is_asked and not lacks_a_log
+                )
             if is_asked:
                 self.recover()
         self.has_rebooted = False

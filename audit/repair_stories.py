@@ -150,7 +150,7 @@ def crowded_disk(home: Home, seed: int) -> None:
 
 
 def old_coordinators(home: Home, seed: int) -> None:
-    """Every host reboots, and one coordinator is on an old disk. That needs no person, and a hasty one loses nothing."""
+    """Every host reboots, and one coordinator is on an old disk. That needs a person only if it leaves two logs of three, and loses nothing."""
     rng, changes, faults = cast(home, seed)
     load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
     cases = [(3, True, False), (3, False, False), (5, True, False), (3, True, True)]
@@ -168,6 +168,6 @@ def old_coordinators(home: Home, seed: int) -> None:
                 load.each(load.write_to_each(home.view("shards")), "newer", 20)
                 changes.resize()
                 faults.old_disk(with_reboot=True)
-                faults.heal(is_hasty)
+                faults.heal(is_hasty, lacks_a_log=predates and coordinators == 3)
                 changes.settle()
                 load.each(load.write_to_each(home.view("shards")), "rebooted", 20)

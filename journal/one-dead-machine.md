@@ -1,5 +1,7 @@
 # A power cut with one dead machine
 
+Going on by a timer, as chosen here, lost writes and was [withdrawn](waiting-for-a-person.md).
+
 ## The problem
 
 After a reboot, nothing on a disk shows that its blocks weren't rolled back. So two replicas waited for the third, and two logs of

@@ -34,6 +34,7 @@ def cut_the_power():
     drop_marks(lab.root)
     lab.ebb("up", check=False)
     lab.ebb("chaos", "revive", *(host for host in hosts if host != dead))
+    assert lab.until(lambda: lab.ebb("forget", dead, check=False).returncode == 0, 30, 0.5)
 
 
 def has(test):
