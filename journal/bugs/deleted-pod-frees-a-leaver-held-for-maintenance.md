@@ -6,6 +6,6 @@
 
 **Cause.** The hold applied only while the leaver was up at that instant. So did the hold for space.
 
-**Fix.** Both last until the leaver has been down for `replaceAfter`, or is forgotten. A maintenance that has run out holds it too, until it is ended.
+**Fix.** Both last until the leaver has been down for `replaceAfter`, or is forgotten. Holding it after a maintenance has run out was tried too. Two simulated shrinks then never ended, so that case stays open.
 
 **Test.** `regressions/outage/deleted_pod_frees_a_leaver_held_for_maintenance.py`.

@@ -19,10 +19,10 @@ def log_thread(pid):
 with Lab() as lab:
     lab.env["EBB_OPERATOR_TIMEOUT"] = "30s"
     lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=1,e=1")
-    spec = dict(coordinators=3, shards=1)
+    spec = {"coordinators": 3, "shards": 1}
     # So the coordinators are the shard's replicas.
     lab.create(members=3, zones=dict.fromkeys("abc", 1), **spec)
-    spec |= dict(members=5, zones=dict.fromkeys("abcde", 1))
+    spec |= {"members": 5, "zones": dict.fromkeys("abcde", 1)}
     lab.create(**spec)
     lab.url, status = lab.json("endpoint", "db")["url"], lab.status()
     b = status["coordinatorHealth"]["leader"]
@@ -39,7 +39,7 @@ with Lab() as lab:
     # The next steps only aim the cut. First the operator takes the request up, and is paused before it can split.
     lab.ebb("chaos", "down", c)
     if "--control" not in sys.argv:
-        lab.ebb("apply", "-f", "-", stdin=lab.spec(**spec | dict(shards=2)))
+        lab.ebb("apply", "-f", "-", stdin=lab.spec(**spec | {"shards": 2}))
     time.sleep(2)
     lab.ebb("chaos", "freeze", "operator")
     lab.ebb("chaos", "revive", c)

@@ -10,7 +10,9 @@ from harness import *
 from outages import expect_wait, forget_awaited
 
 with Lab() as lab:
-    lab.start("--hosts", "a=1,b=1,c=1,d=1,e=1", mib=1, members=5, coordinators=3, shards=8)
+    # A forgotten host's member needs somewhere to go.
+    hosts = "a=2,b=2,c=2,d=2,e=2" if "--forget" in sys.argv else "a=1,b=1,c=1,d=1,e=1"
+    lab.start("--hosts", hosts, mib=1, members=5, coordinators=3, shards=8)
     status = lab.status()
     best = status["coordinatorHealth"]["leader"]
     behind, late = (name for name in status["coordinators"] if name != best)

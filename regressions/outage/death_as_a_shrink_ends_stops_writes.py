@@ -9,7 +9,13 @@ from harness import *
 
 with Lab() as lab:
     lab.ebb("up", "--hosts", "a=2,b=2,c=2")
-    spec = lambda zones: dict(members=sum(zones.values()), zones=zones, coordinators=3, shards=8, replaceAfter="10s")
+    spec = lambda zones: {
+        "members": sum(zones.values()),
+        "zones": zones,
+        "coordinators": 3,
+        "shards": 8,
+        "replaceAfter": "10s",
+    }
     small, keys = spec({"a": 1, "b": 1, "c": 1}), [f"key:{n}" for n in range(100)]
     lab.create(**small)
     lab.url = lab.json("endpoint", "db")["url"]

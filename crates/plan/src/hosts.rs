@@ -32,7 +32,7 @@ pub fn clusters_in_maintenance(objects: &Objects, now: Timestamp) -> BTreeSet<St
     folders.filter(rests).map(|volume| &volume.cluster).filter(runs).cloned().collect()
 }
 
-pub(crate) fn may_stop(host: &Host, now: Timestamp) -> bool {
+fn may_stop(host: &Host, now: Timestamp) -> bool {
     host.in_maintenance(now) || host.is_overdue(now) && !host.is_gone()
 }
 

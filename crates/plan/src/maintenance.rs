@@ -90,26 +90,22 @@ fn lacks_leases(world: &World) -> Option<String> {
 /// Drained leavers that are kept until the maintenance ends, since without them it would leave too few zones to write
 /// in. Until it is proved, a leaver can stand in.
 pub fn held_leavers(world: &World) -> BTreeSet<MemberId> {
-    let zones = BTreeSet::from_iter(world.staying().filter(|it| !may_stop(world, it)).map(Member::zone));
-    let is_short = zones.len() < COPIES && world.staying().any(|it| may_stop(world, it));
+    let zones = BTreeSet::from_iter(world.staying().filter(|it| !it.in_maintenance).map(Member::zone));
+    let is_short = zones.len() < COPIES && world.staying().any(|it| it.in_maintenance);
     let helps = |it: &&Member| {
         it.stage == Some(Stage::Drained)
             && world.may_serve(it)
-            && !may_stop(world, it)
+            && !it.in_maintenance
             && !zones.contains(it.zone())
     };
     ids(world.members().filter(|it| is_short && helps(it)))
-}
-
-fn may_stop(world: &World, member: &Member) -> bool {
-    member.host.is_some_and(|host| crate::hosts::may_stop(host, world.now))
 }
 
 pub fn held_removals(world: &World) -> Option<Wait> {
     let wait = Wait::about(world, held_leavers(world), |names| {
         format!("the removal of {names} waits for maintenance to end, so that {COPIES} zones can take writes")
     })?;
-    let hosts = world.staying().filter(|it| may_stop(world, it)).map(|it| it.volume.host.as_str());
+    let hosts = world.staying().filter(|it| it.in_maintenance).map(|it| it.volume.host.as_str());
     let hosts = Vec::from_iter(BTreeSet::from_iter(hosts)).join(" ");
     Some(wait.helped_by(format!("ebb maintenance {hosts} --for 0s")))
 }
