@@ -68,7 +68,12 @@ fn read(options: Options, take: impl FnMut(Item) -> Result<()>) -> Result<()> {
         }
         Some(path) => {
             let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
-            read_export(BufReader::with_capacity(1 << 20, file), take)
+            let (is_file, mut input) = (file.metadata()?.is_file(), BufReader::with_capacity(1 << 20, file));
+            ensure!(
+                is_file || !input.fill_buf()?.is_empty(),
+                "the pipe is empty, so whatever feeds it has failed"
+            );
+            read_export(input, take)
         }
     }
 }

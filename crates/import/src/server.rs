@@ -69,10 +69,22 @@ fn primaries(node: &ConnectionInfo) -> Result<Vec<Primary>> {
     if !info.contains("cluster_enabled:1") {
         return Ok(Vec::new());
     }
-    parse_primaries(&redis::cmd("CLUSTER").arg("NODES").query::<String>(&mut connection)?)
+    let ranges: Vec<Vec<redis::Value>> = redis::cmd("CLUSTER").arg("SLOTS").query(&mut connection)?;
+    let endpoint =
+        |range: &Vec<redis::Value>| from_redis_value(range.get(2)?.as_sequence()?.first()?.clone()).ok();
+    let endpoint: Option<String> = ranges.iter().find_map(endpoint);
+    let nodes: String = redis::cmd("CLUSTER").arg("NODES").query(&mut connection)?;
+    // Only `CLUSTER SLOTS` shows whether clients are to use hostnames.
+    let mut names = nodes.split_whitespace().filter_map(hostname);
+    parse_primaries(&nodes, names.any(|name| Some(name) == endpoint.as_deref()))
 }
 
-fn parse_primaries(nodes: &str) -> Result<Vec<Primary>> {
+/// From `IP:PORT@BUS,HOSTNAME`.
+fn hostname(address: &str) -> Option<&str> {
+    address.split_once('@')?.1.split(',').nth(1).filter(|it| !it.is_empty())
+}
+
+fn parse_primaries(nodes: &str, by_name: bool) -> Result<Vec<Primary>> {
     let mut all = Vec::new();
     for line in nodes.lines() {
         let (words, unknown) =
@@ -81,10 +93,15 @@ fn parse_primaries(nodes: &str) -> Result<Vec<Primary>> {
         let has = |flag| flags.split(',').any(|it| it == flag);
         // A primary that failed stays listed after a replica has taken its slots.
         if has("master") && !(slots.is_empty() && (has("fail") || has("noaddr"))) {
+            let name = hostname(address).filter(|_| by_name);
             let address = address.split('@').next().and_then(|it| it.rsplit_once(':'));
             let (host, port) = address.with_context(unknown)?;
             let slots = slots.iter().map(|it| it.to_string()).collect();
-            all.push(Primary { host: host.into(), port: port.parse().with_context(unknown)?, slots });
+            all.push(Primary {
+                host: name.unwrap_or(host).into(),
+                port: port.parse().with_context(unknown)?,
+                slots,
+            });
         }
     }
     Ok(all)
@@ -172,7 +189,8 @@ mod tests {
                      b ::1:2@12,name master - 0 0 0 connected\n\
                      c ::1:3@13 master,fail - 0 0 2 disconnected\n\
                      d ::1:4@14 slave a 0 0 1 connected\n";
-        let found = parse_primaries(nodes).unwrap();
+        assert_eq!(parse_primaries(nodes, true).unwrap()[1].host, "name");
+        let found = parse_primaries(nodes, false).unwrap();
         let found = Vec::from_iter(found.iter().map(|it| (&it.host[..], it.port, it.slots.len())));
         assert_eq!(found, [("", 1, 2), ("::1", 2, 0)]);
     }
