@@ -5,7 +5,6 @@ No disk is old, empty or damaged, the coordinators were up until the cut, and no
 again without `ebb recover`, at the latest once the dead host is forgotten. With --control all machines stop at once. With --late the dead machine boots after all, and is not forgotten.
 """
 
-# Expected to fail
 from harness import *
 from outages import expect_wait
 
