@@ -363,3 +363,16 @@ fn members_whose_records_are_archived_still_count_as_destroyed() {
     story.objects().as_changes().for_each(|change| copy.apply(change));
     assert_eq!(copy.snapshot("db").unwrap().destroyed, [LEAVER].into());
 }
+
+/// Expected to fail: a slow proof's grace also lets its folder go.
+#[test]
+#[should_panic = "the folder goes on a proof that is 5 s old"]
+fn no_folder_goes_on_a_slow_proof_that_is_over_3_s_old() {
+    let mut story = Story::with_verified_leaver();
+    let volume = story.objects().volumes["db-10"].metadata.uid;
+    let ticket = story.ticket(LEAVER);
+    story.pass(5, &[]);
+    story.destroy(ticket, Proof { grace: std::time::Duration::from_secs(3), ..proof(2) }).unwrap();
+    let reply = story.send(Request::MayDelete { host: "e-1".into(), volume, is_reversible: false });
+    assert!(!matches!(reply.unwrap(), Reply::MayDelete(true)), "the folder goes on a proof that is 5 s old");
+}
