@@ -17,3 +17,8 @@ time begins when a proof takes "about 3 s", but since the fourth release it has 
 Starting later isn't open to us: a deletion takes up to four rounds, so rounds of 1 s could never end one. The manual now gives the formula.
 
 **Tests.** `only_a_slow_proof_lasts_over_3_s_and_only_for_its_own_leavers`, and the guards `Ticket` and `LateDeletionNeedsProof`, whose absence the check still notices.
+
+**Still open.** A folder may go on a proof of up to 31 s. `no_folder_goes_on_a_slow_proof_that_is_over_3_s_old` shows it, and is expected to fail.
+
+**An unfinished attempt.** `may_delete` was made to ignore the grace, so that the ledger records the destruction but the folder stays. That kept the folder in this test, and two simulator
+tests of slow disks held. It was not kept: where no proof fits in 3 s, each refusal should ask for another proof without end, and it was run neither on the two seeds above nor on real slow disks.
