@@ -76,13 +76,13 @@ fn a_doubt_outlasts_the_only_member_that_noted_it() {
 }
 
 #[test]
-#[ignore = "an open bug: docs/known-issues.md"]
+#[ignore = "an open bug: README.md"]
 fn a_shard_is_mended_from_a_verified_leaver_whose_pod_was_deleted() {
     assert_eq!(ebb_sim::run(9020712).err(), None);
 }
 
 #[test]
-#[ignore = "an open bug: docs/known-issues.md"]
+#[ignore = "an open bug: README.md"]
 fn a_copy_soon_gives_up_on_a_source_that_has_left_the_shard() {
     assert_eq!(ebb_sim::slow_survivor(9000143).err(), None);
 }

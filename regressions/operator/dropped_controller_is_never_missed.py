@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""One of three control machines dies, and `ebb status` warns of it. Then another of them reboots.
+
+The installation can't lose one more controller, so `ebb status` must go on warning. With `--control` that controller restarts without a reboot.
+"""
+
+from backups import *
+
+with Lab() as lab:
+    lab.ebb("up", "--hosts", "a=1,b=1,c=1", "--listen", "127.0.0.1:7400")
+    lab.create(members=3, coordinators=3, shards=4)
+    second, third = others = [lab.root / name for name in ("second", "third")]
+    lab.homes += others
+    for number, home in enumerate(others, 2):
+        join = ["--join", "https://127.0.0.1:7400", "--token-file", lab.home / "token"]
+        lab.ebb("up", *join, "--advertise", f"127.0.0.{number}", home=home)
+
+    def warnings():
+        done = lab.ebb("status", "db")
+        return [line for line in (done.stdout + done.stderr).splitlines() if "controller" in line]
+
+    lab.ebb("down", home=third)
+    assert lab.until(warnings, 10)
+    lab.ebb("down", home=second)
+    if "--control" not in sys.argv:
+        drop_marks(second)
+    lab.ebb("up", home=second)
+    lab.ebb("up")
+    time.sleep(8)
+    key = (lab.home / "viewer-key").read_text().strip()
+    with socket.create_connection(("127.0.0.1", 7400)) as link:
+        link.sendall(f"GET /metrics HTTP/1.0\r\nHost: 127.0.0.1\r\nAuthorization: Bearer {key}\r\n\r\n".encode())
+        lab.say("".join(line for line in link.makefile() if line.startswith(("HTTP", "ebb_controller_ready"))))
+    lab.figure = (
+        f"{sum(row['ready'] for row in lab.json('get', 'controllers'))} controllers run; warnings: {warnings()}"
+    )
+    lab.expect(warnings(), "`ebb status` warns that a controller is missing")
