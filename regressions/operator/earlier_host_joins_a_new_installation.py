@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """A new host with an earlier release fetches the installation's program (docs/upgrades.md). A refusal would do too.
 
-An installation begins with 0.5.0. A machine whose image still has 0.4.0 (EBB_LAST) joins, to replace a host that is then retired.
+An installation begins with 0.5.0. A machine whose image still has 0.4.0 (EBB_PREVIOUS) joins, to replace a host that is then retired.
 With --control the installation began with 0.4.0, and was upgraded and finalized.
 """
 
 import harness
 from harness import *
 
-LAST = os.environ.get("EBB_LAST", "/work/old/200e88c9/ebb")
+LAST = os.path.abspath(os.environ["EBB_PREVIOUS"])
 with Lab() as lab:
     harness.EBB = LAST if "--control" in sys.argv else EBB
     lab.start("--hosts", "a=1,b=1,c=1", mib=1, members=3, coordinators=3)

@@ -1,3 +1,5 @@
+#!/usr/bin/env python3
+# Expected to fail
 """A backup to a store that is sound, but behind a slow link, ends in about the time that its bytes take.
 
 Six members have 48 MiB, and share an uplink of 10 Mbit/s to the store, which needs 41 s for that. The script waits for
@@ -18,7 +20,7 @@ def tc(words):
 
 
 with Lab() as lab:
-    subprocess.run("ip link set lo mtu 9000".split(), check=True)
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "9000"], check=True)
     store, spec = S3(lab), {"members": 6, "coordinators": 3, "shards": 6}
     lab.ebb("up", "--hosts", "a=2,b=2,c=2")
     lab.create(**spec)

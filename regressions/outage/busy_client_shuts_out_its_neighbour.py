@@ -47,7 +47,9 @@ def own_gateway():
 
 with Lab() as lab:
     # Doubling a cluster gives half of all addresses another gateway, and this is one of them.
-    subprocess.run("ip route change local 127.0.0.1 dev lo table local src 127.0.0.2".split(), check=True)
+    subprocess.run(
+        ["ip", "route", "change", "local", "127.0.0.1", "dev", "lo", "table", "local", "src", "127.0.0.2"], check=True
+    )
     lab.ebb("up", "--hosts", "a=2,b=2,c=2")
     lab.create(members=3, coordinators=3)
     url = lab.json("endpoint", "db")["url"]

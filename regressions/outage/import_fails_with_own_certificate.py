@@ -17,8 +17,10 @@ with Lab() as lab:
         new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -days 30"
         for command in (
             f"{new} -subj /CN=company -keyout ca.key -out ca.pem",
-            f"{new} -subj /CN=db -keyout own.key -out own.pem -CA ca.pem -CAkey ca.key"
-            " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE",
+            (
+                f"{new} -subj /CN=db -keyout own.key -out own.pem -CA ca.pem -CAkey ca.key"
+                " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+            ),
         ):
             subprocess.run(command.split(), cwd=lab.root, check=True, capture_output=True)
         (lab.home / "clients.pem").write_text((lab.root / "own.pem").read_text() + (lab.root / "own.key").read_text())

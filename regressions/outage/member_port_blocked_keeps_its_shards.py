@@ -6,6 +6,8 @@ The firewall of one host of five drops what other machines send to its member's 
 With --control the rule names a port that nothing uses.
 """
 
+import itertools
+
 from harness import *
 from machines import CONTROL_IP, Machines
 
@@ -63,7 +65,7 @@ with Lab() as lab:
         lab.say(f"{dict(collections.Counter(failed))}; {status['state']} {lab.complaints()[:150]}")
         time.sleep(1)
     lab.show()
-    hidden = sum(bool(before and is_calm and after) for (before, is_calm), (after, _) in zip(rounds[3:], rounds[4:]))
+    hidden = sum(bool(before and is_calm and after) for (before, is_calm), (after, _) in itertools.pairwise(rounds))
     lab.expect(not hidden, "a sound host's clients are served again, or else `ebb status` says that something is wrong")
     lab.figure = (
         f"after 70 s {rounds[-1][0]} of {2 * len(KEYS)} requests fail; {hidden} statuses amid failures were calm"

@@ -1,3 +1,5 @@
+#!/usr/bin/env python3
+# Expected to fail
 """A client that is given what `ebb ca` prints can connect.
 
 One host's agent is stopped, which leaves its gateway serving. The authority is rotated, and the command says "Give clients what
