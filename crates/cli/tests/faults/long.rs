@@ -76,7 +76,7 @@ fn two_zones_without_coordinators_are_wiped_while_every_machine_reboots() {
     let is_wiped = |replica: &&serde_json::Value| wiped.iter().any(|member| replica["member"] == **member);
     let shards = trial.ebb.list("shards db");
     let doubtful =
-        shards.iter().filter(|shard| items(&shard["replicas"]).iter().filter(is_wiped).count() == 2);
+        shards.iter().filter(|shard| items(&shard["replicas"]).iter().any(|replica| is_wiped(&replica)));
     let doubtful = Vec::from_iter(doubtful.map(|shard| &shard["id"]));
     assert!(!doubtful.is_empty());
     for fault in ["kill all", "drop-marks a b c d e", &format!("wipe {}", zones.join(" "))] {
@@ -84,10 +84,12 @@ fn two_zones_without_coordinators_are_wiped_while_every_machine_reboots() {
     }
     trial.ebb.ok("up");
 
-    // Exactly the shards with one copy left wait, and `finish` shows that going on lost no write.
-    eventually("status to say why it waits", || {
-        trial.ebb.ok("status db").contains("loses nothing unless that disk is an old copy").then_some(())
-    });
+    // An empty disk proves nothing, so exactly the shards that had one wait. `finish` shows that going on lost no write.
+    for reason in
+        ["loses nothing unless that disk is an old copy", "loses nothing unless both are old copies"]
+    {
+        eventually("status to say why it waits", || trial.ebb.ok("status db").contains(reason).then_some(()));
+    }
     eventually("the other shards to go on", || {
         let recovery = trial.ebb.json("recover db --dry-run");
         items(&recovery["shardsAtRisk"]).iter().map(|shard| &shard["id"]).eq(doubtful.clone()).then_some(())
