@@ -1,5 +1,7 @@
 //! One member's part in one shard: its role, how the map and peers change it, and where requests go.
 
+mod spare;
+
 use std::collections::VecDeque;
 
 use ebb_protocol::control::ShardNews;
@@ -12,6 +14,7 @@ use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::{PendingRead, Store};
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
+use self::spare::RollCall;
 use crate::candidate::Candidate;
 use crate::copying::{CopyRequest, Copying};
 use crate::follower::{Follower, Taken};
@@ -29,9 +32,6 @@ const NO_PRIMARY: &str = "the shard has no primary that can serve; `ebb status` 
 const NO_LEASE: &str = "the shard's primary can't reach most of the cluster; see `ebb status`";
 /// Any others are asked again.
 const MOST_UNANSWERED: usize = 8;
-
-/// How long a replica that has moved away is kept, while a backup lacks some of its log.
-const KEPT_FOR_A_BACKUP: Time = Time::from_secs(30);
 
 enum Role {
     Bystander,
@@ -58,6 +58,7 @@ pub(crate) struct Shard<O: Operation> {
     /// The coordinators may know of damage, from a report or a registration, and not that it has gone.
     was_damaged: bool,
     awaits_backup_since: Option<Time>,
+    roll_call: Option<Box<RollCall>>,
     /// Requests that haven't run, in arrival order.
     held: VecDeque<Request<O>>,
     /// True of the first held request. It may be a long scan, so it runs again at a flush, and not at each arrival.
@@ -89,6 +90,7 @@ impl<O: Operation> Shard<O> {
             salvage: None,
             was_damaged: false,
             awaits_backup_since: None,
+            roll_call: None,
             held: VecDeque::new(),
             awaits_clocks: false,
             waiters: Waiters::new(),
@@ -108,6 +110,7 @@ impl<O: Operation> Shard<O> {
         (self.record, self.role, self.copy_caller) = (record, Role::Bystander, None);
         self.waiters.give_up_scans(local);
         self.unanswered.clear();
+        self.roll_call = None;
         let fork = |&id| {
             let slots = local.store.sharding().slots(id);
             Self {
@@ -157,6 +160,7 @@ impl<O: Operation> Shard<O> {
         };
         role_is_idle
             && self.copying.is_idle()
+            && self.roll_call.is_none()
             && self.held.is_empty()
             && self.waiters.is_empty()
             && self.reported.is_empty()
@@ -197,20 +201,7 @@ impl<O: Operation> Shard<O> {
         }
         self.record = record;
         self.drop_if_unneeded(local);
-        self.forget_spare_fragments(local);
         self.routing_changed(local);
-    }
-
-    /// They are spare once a later epoch has 3 full copies, none of them on the disk that was damaged.
-    fn forget_spare_fragments<S: Store>(&self, local: &mut Local<S, O::Reply>) {
-        let newest = local.store.fragments().logs(self.id).iter().map(|log| log.last().epoch).max();
-        if let (Some(newest), Some(active)) = (newest, &self.record.active)
-            && self.record.is_settled()
-            && active.epoch.number > newest
-            && active.epoch.replica(local.me).is_none_or(|me| me.disk == local.store.disk_id())
-        {
-            local.store.forget_fragments(self.id);
-        }
     }
 
     fn follow_copy_orders<S: Store>(
@@ -285,28 +276,6 @@ impl<O: Operation> Shard<O> {
         if self.waiters.predate(activation.start.epoch) {
             let discarded = self.waiters.settle(local, self.id, activation, has_all_copies);
             discarded.into_iter().rev().for_each(|request| self.held.push_front(request));
-        }
-    }
-
-    /// Frees the copy once 3 others are full, unless a later epoch has asked for it meanwhile.
-    pub fn drop_if_unneeded<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
-        let unneeded_since = self.awaits_backup_since.take().unwrap_or(local.now);
-        let Some(active) = &self.record.active else { return };
-        let is_staying = local.routing.peer(local.me).is_some_and(|me| !me.leaving);
-        let is_fenced = self.promised > active.epoch.number && Guard::FencedDrop.holds();
-        let has_data = local.log(self.id).last() != Position::default();
-        if !self.record.is_settled() || self.record.names(local.me) || is_fenced || !has_data {
-            return;
-        }
-        if local.committed(self.id) > local.store.backed_up(self.id)
-            && local.since(unneeded_since) < KEPT_FOR_A_BACKUP
-        {
-            self.awaits_backup_since = Some(unneeded_since);
-        } else if is_staying && local.may_destroy(Term { shard: self.id, epoch: active.epoch.number }) {
-            local.store.discard(self.id);
-            (self.role, self.copying) = (Role::Bystander, Copying::new(self.id));
-        } else {
-            local.store.let_cool(self.id);
         }
     }
 
@@ -419,6 +388,11 @@ impl<O: Operation> Shard<O> {
         term: Term,
         answer: Answer,
     ) {
+        if let (Answer::Sealed(theirs), Some(roll_call)) = (&answer, &mut self.roll_call)
+            && roll_call.term == term
+        {
+            roll_call.hear((from, boot), theirs, local.now);
+        }
         match (&mut self.role, answer) {
             _ if term.epoch != self.promised => {}
             (Role::Bystander | Role::Follower(_), Answer::Committed { previous, era, entries }) => {
@@ -590,6 +564,9 @@ impl<O: Operation> Shard<O> {
     }
 
     pub fn flush<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        if self.roll_call.is_some() {
+            self.drop_if_unneeded(local);
+        }
         let is_installed = self.copying.flush(local, &self.record);
         if (is_installed || self.was_damaged) && local.is_sound(self.id) {
             self.was_damaged = false;

@@ -211,3 +211,29 @@ fn a_recovery_takes_nothing_past_an_entry_that_no_log_has() {
     let source = cluster.recover(&[1, 2, 3]).source.unwrap().0;
     assert_eq!(cluster.ask(source, Read), Some(Done(3)));
 }
+
+#[test]
+fn a_returning_member_keeps_its_copy_until_all_three_replicas_say_that_theirs_are_sound() {
+    for fault in ["dead", "empty", "damaged"] {
+        let mut cluster = Cluster::new();
+        cluster.ask(1, Increment);
+        cluster.wait_seconds(1);
+        cluster.order_copy(4, 1);
+        cluster.wait_seconds(1);
+        cluster.cut_off.insert(3);
+        assert!(cluster.change_epoch(&[1, 2, 4]));
+        match fault {
+            "dead" => cluster.cut_links.extend([(3, 4)]),
+            "empty" => cluster.restart_empty(4),
+            _ => damage(&mut cluster, 4, b"counter"),
+        }
+        cluster.reconnect_all();
+        cluster.wait_seconds(5);
+        assert!(cluster.state(3).log.last().index > 0, "{fault}");
+
+        cluster.order_copy(5, 1);
+        cluster.wait_seconds(1);
+        assert!(cluster.change_epoch(&[1, 2, 5]));
+        assert_eq!(cluster.state(3), Default::default(), "{fault}");
+    }
+}
