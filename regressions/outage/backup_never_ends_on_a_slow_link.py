@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A backup to a store that is sound, but behind a slow link, ends in about the time that its bytes take.
 
 Six members have 48 MiB, and share an uplink of 10 Mbit/s to the store, which needs 41 s for that. The script waits for
 three times as long. With --control, the link has 30 Mbit/s. Needs `tc`, and the network of its own that regressions/run gives.
 """
-# Expected to fail
 
 import re
 

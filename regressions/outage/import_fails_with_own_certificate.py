@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`ebb import` loads an export into an installation that shows clients its own certificate, in `clients.pem`.
 
 --control has no such file.

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A member needs `cacheSize` plus 256 MiB of memory, whatever its data.
 
 While a cluster is backed up, four keys are each overwritten 40 times with 8 MiB. That backup is restored. With --control, the same bytes are
 values of 1 MiB.
 """
-# Expected to fail
 
 import re
 

@@ -19,15 +19,19 @@ mod holds;
 mod members;
 mod newest;
 mod packer;
+mod prefetch;
 mod recipe;
 mod retention;
 pub mod rows;
 mod scrub;
 mod shipping;
 mod snapshots;
+mod store;
 #[cfg(test)]
 mod tests;
+mod variables;
 pub mod wire;
+mod worker;
 mod writer;
 
 pub use archive::Archive;
@@ -37,7 +41,9 @@ pub use draft::Draft;
 pub use error::{Error, Result};
 pub use members::{Connection, Cut, Members, Replicas};
 pub use packer::Packer;
+pub use prefetch::Prefetch;
 pub use recipe::Recipe;
+pub use worker::{serve_folder, use_workers};
 pub use writer::{Schedule, Stepped, Wish, Writer};
 
 #[cfg(test)]

@@ -5,12 +5,12 @@ use ebb_protocol::slots::slot_of;
 use ebb_protocol::token::Token;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::Archive;
 use crate::archive::CALLS_AT_ONCE;
 use crate::catalog::chunks_of;
 use crate::error::Result;
 use crate::format::{self, Chunk, Moment, Piece, STEPS, Snapshot, Step};
 use crate::wire::Source;
+use crate::{Archive, Prefetch};
 
 /// What to load for some of a new cluster's shards.
 pub struct Recipe {
@@ -61,9 +61,12 @@ impl Recipe {
         Ok(all)
     }
 
+    pub fn fetch(&self, chunks: &[(Restored, Chunk)]) -> Prefetch {
+        Prefetch::new(&self.archive, chunks.iter().map(|(_, chunk)| chunk.clone()))
+    }
+
     /// Those of a chunk's rows that are to be loaded, with deadlines in Unix time.
-    pub async fn rows(&self, (place, chunk): &(Restored, Chunk), slots: &Slots) -> Result<Vec<Row>> {
-        let mut rows = self.archive.rows(chunk).await?;
+    pub fn select(&self, place: Restored, mut rows: Vec<Row>, slots: &Slots) -> Vec<Row> {
         rows.retain_mut(|row| {
             let slot = if row.is_token {
                 Token::from_key(&row.key).map(|it| it.slot)
@@ -76,13 +79,13 @@ impl Recipe {
                     self.clocks[self.clocks.partition_point(|(it, _)| it.end <= slot)].1.in_unix_time(value);
             }
             let owner = self.pieces.partition_point(|it| it.slots.end <= slot);
-            match *place {
+            match place {
                 // A gap may lie between a piece and the log before it.
                 Restored::Log { step, .. } => step > self.pieces[owner].step,
                 // The halves of a split share their parent's chunks, which have the other half's old rows.
                 place => matches!(place, Restored::Tables { piece, .. } if piece == owner),
             }
         });
-        Ok(rows)
+        rows
     }
 }

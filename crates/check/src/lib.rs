@@ -21,4 +21,4 @@ pub use bench::workload::{Mix, Pace, Workload};
 pub use bench::{Bench, probe};
 pub use client::{CallError, Client};
 pub use connection::{Connection, Dialler, Endpoint};
-pub use wire::Value;
+pub use wire::{Value, write_command};

@@ -107,7 +107,7 @@ pub(crate) fn login(password: &str) -> Vec<u8> {
     bytes
 }
 
-pub(crate) fn write_command(words: &[impl AsRef<[u8]>], out: &mut Vec<u8>) {
+pub fn write_command(words: &[impl AsRef<[u8]>], out: &mut Vec<u8>) {
     write_word_count(words.len(), out);
     words.iter().for_each(|word| write_word(word.as_ref(), out));
 }

@@ -77,6 +77,8 @@ pub enum Role {
     Tunnel,
     Reaper,
     Fallback,
+    /// Uses a backup's folder for a member or the operator.
+    Folder,
     /// These two only answer a question of the release before.
     Describe,
     Inspect,

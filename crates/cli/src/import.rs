@@ -1,7 +1,7 @@
 //! `ebb import`.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufReader};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -37,7 +37,7 @@ pub async fn run(client: &Client, options: Options, format: Format) -> Result<()
         (_, true) => ebb_import::Mode::OnlyMissing,
         _ => ebb_import::Mode::Overwrite,
     };
-    let mut loader = Loader::new(&url.replacen("redis:", "rediss:", 1), &authority, mode, on_skip)?;
+    let mut loader = Loader::new(&url, &authority, mode, on_skip)?;
     let verb = if options.dry_run { "would load" } else { "loaded" };
     let (read, (report, loaded)) = tokio::task::spawn_blocking(move || {
         let mut progress = Progress::new();
@@ -58,22 +58,10 @@ pub async fn run(client: &Client, options: Options, format: Format) -> Result<()
 fn read(options: Options, take: impl FnMut(Item) -> Result<()>) -> Result<()> {
     match options.file {
         None => read_server(&options.from.unwrap_or_default(), take),
-        Some(path) if path.as_os_str() == "-" => {
-            let mut input = io::stdin().lock();
-            ensure!(
-                !input.fill_buf()?.is_empty(),
-                "standard input is empty, so whatever feeds it has failed"
-            );
-            read_export(input, take)
-        }
+        Some(path) if path.as_os_str() == "-" => read_export(io::stdin().lock(), take),
         Some(path) => {
             let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
-            let (is_file, mut input) = (file.metadata()?.is_file(), BufReader::with_capacity(1 << 20, file));
-            ensure!(
-                is_file || !input.fill_buf()?.is_empty(),
-                "the pipe is empty, so whatever feeds it has failed"
-            );
-            read_export(input, take)
+            read_export(BufReader::with_capacity(1 << 20, file), take)
         }
     }
 }

@@ -20,7 +20,9 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
     if let Some(Err(error)) = part_of_a_home(role).map(|role| upgrade::enter(role, path)) {
         return crate::exit::report(&error);
     }
+    ebb_backup::use_workers(&["internal", "folder"]);
     let run = match role {
+        Role::Folder => run_folder,
         Role::Describe => {
             return crate::output::write(&ebb_release::describe())
                 .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
@@ -48,8 +50,13 @@ fn part_of_a_home(role: Role) -> Option<process::Role> {
         Role::Agent => Some(process::Role::Agent),
         Role::Endpoint => Some(process::Role::Endpoint),
         Role::Gateway => Some(process::Role::Gateway),
-        Role::Tunnel | Role::Reaper | Role::Fallback | Role::Describe | Role::Inspect => None,
+        Role::Tunnel | Role::Reaper | Role::Fallback | Role::Folder | Role::Describe | Role::Inspect => None,
     }
+}
+
+fn run_folder(url: &Path) -> ExitCode {
+    let served = crate::block_on(async { Ok(ebb_backup::serve_folder(&url.to_string_lossy()).await?) });
+    served.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
 fn run_orchestrator(home: &Path) -> ExitCode {

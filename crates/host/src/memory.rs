@@ -8,6 +8,7 @@
 //!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
 //!     marks/HASH/controller  a controller's mark
 //!     marks/HASH/copies      where the host's members share out its copy bandwidth
+//!     marks/HASH/store       the agent's `AWS_*` variables, for its pods
 //!     marks/HASH/ID.json     where a cluster's members listen
 //! ```
 //!
@@ -25,6 +26,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ebb_files::stamp::Origin;
+use ebb_protocol::backup::own_store_variables;
 use ebb_protocol::launch::DATA;
 use ebb_protocol::{ClusterId, MemberId};
 use ebb_storage::DISK_USAGE_FILE;
@@ -133,6 +135,13 @@ impl Memory {
         let marks = self.of_host(host_dir)?.join(format!("{cluster}-{member}"));
         create_private_dir(&marks)?;
         Ok(marks)
+    }
+
+    /// Passes this process's variables for backups' stores to the host's pods, running ones too. Returns the file.
+    pub fn share_store_variables(&self, host_dir: &Path) -> Result<PathBuf> {
+        let file = self.of_host(host_dir)?.join("store");
+        crate::files::write_json(&file, &own_store_variables())?;
+        Ok(file)
     }
 
     /// For a cluster whose data is being destroyed.

@@ -51,6 +51,7 @@ pub fn read_export(input: impl BufRead, mut take: impl FnMut(Item) -> Result<()>
             Some(Command::Echo(mark)) => {
                 is_whole &= keys_since_mark.take().is_some_and(|keys| mark == last_mark(keys).as_bytes());
             }
+            None if number == 1 => bail!("the input is empty, so whatever was to write it may have failed"),
             None => break,
         }
     }
@@ -179,8 +180,13 @@ mod tests {
     #[test]
     fn a_file_that_is_no_export_gets_the_cause() {
         let converted = FIRST.replace('\r', "");
-        let cases =
-            [(&converted[..], "line endings"), ("REDIS0011", "RDB"), ("*1\r\n$3\r\nDEL\r\n", "\"DEL\"")];
+        let cases = [
+            ("", "empty"),
+            ("\n", "empty"),
+            (&converted[..], "line endings"),
+            ("REDIS0011", "RDB"),
+            ("*1\r\n$3\r\nDEL\r\n", "\"DEL\""),
+        ];
         for (input, cause) in cases {
             assert!(read(input).1.contains(cause), "{input}");
         }

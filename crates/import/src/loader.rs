@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
+use ebb_check::{Connection, Dialler, Value as Reply, write_command};
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
-use redis::{Client, Connection, ConnectionLike, IntoConnectionInfo, TlsCertificates};
 use serde::Serialize;
 
-use crate::server::connect;
+use crate::server::TIMEOUT;
 use crate::{Deadline, Item, KEY_TOO_LONG, Value};
 
 const LANES: usize = 8;
@@ -18,6 +18,7 @@ const BATCH_KEYS: usize = 1024;
 const BATCH_BYTES: usize = 1 << 20;
 /// How long an import may go without loading a key. That outlasts a deletion of every pod.
 const PATIENCE: Duration = Duration::from_secs(60);
+
 const MOST_NAMED: usize = 1000;
 
 type Batch = Vec<(Vec<u8>, Value)>;
@@ -60,20 +61,17 @@ struct Lane {
 }
 
 struct Target {
-    client: Client,
+    dialler: Dialler,
     mode: Mode,
     report: Mutex<Report>,
     on_skip: fn(&Skipped),
 }
 
 impl Loader {
-    /// `url` is the cluster's over TLS, and `authority` the certificate that signs it, in PEM.
+    /// It connects over TLS as Ebb's own clients do, so gateways show it a certificate of `authority`.
     pub fn new(url: &str, authority: &str, mode: Mode, on_skip: fn(&Skipped)) -> Result<Self> {
-        let info = url.into_connection_info()?;
-        let login = info.redis_settings().clone().set_username("proxy").set_skip_set_lib_name();
-        let certificates = TlsCertificates { client_tls: None, root_cert: Some(authority.into()) };
-        let client = Client::build_with_tls(info.set_redis_settings(login), certificates)?;
-        let target = Arc::new(Target { client, mode, report: Mutex::default(), on_skip });
+        let dialler = Dialler::over_tls(url, authority)?;
+        let target = Arc::new(Target { dialler, mode, report: Mutex::default(), on_skip });
         let lane = |_| {
             let ((batches, queue), target) = (sync_channel(1), target.clone());
             Lane { batch: Vec::new(), bytes: 0, batches, thread: thread::spawn(move || target.load(queue)) }
@@ -155,30 +153,37 @@ impl Target {
         let connection = match connection {
             Some(connection) => connection,
             None => {
-                let connection = connection.insert(connect(&self.client)?);
-                redis::cmd("CLIENT").arg("NO-TIMEOUT").arg("ON").exec(connection)?;
+                let endpoint = &self.dialler.endpoint;
+                let connection = connection.insert(self.dialler.open(endpoint.address, TIMEOUT)?);
+                for words in [["AUTH", "proxy", &endpoint.password], ["CLIENT", "NO-TIMEOUT", "ON"]] {
+                    if let Reply::Error(error) = connection.call(&words)? {
+                        bail!(error);
+                    }
+                }
                 connection
             }
         };
-        let mut pipeline = redis::pipe();
+        let mut pipeline = Vec::new();
         for (key, Value { bytes, deadline }) in *keys {
-            let options = (
-                deadline.map(|deadline| match deadline {
-                    Deadline::UnixMillis(time) => ("PXAT", time),
-                    Deadline::Monotonic(end) => ("PX", (end - Instant::now()).as_millis() as u64 + 1),
-                }),
-                (self.mode == Mode::OnlyMissing).then_some("NX"),
-            );
-            pipeline.cmd("SET").arg(key).arg(bytes).arg(options);
+            let expiry = deadline.map(|deadline| match deadline {
+                Deadline::UnixMillis(time) => ("PXAT", time.to_string()),
+                Deadline::Monotonic(end) => ("PX", ((end - Instant::now()).as_millis() + 1).to_string()),
+            });
+            let mut words = vec![&b"SET"[..], key, bytes];
+            words.extend(expiry.iter().flat_map(|(unit, time)| [unit.as_bytes(), time.as_bytes()]));
+            words.extend((self.mode == Mode::OnlyMissing).then_some(&b"NX"[..]));
+            write_command(&words, &mut pipeline);
         }
-        for reply in connection.req_packed_commands(&pipeline.get_packed_pipeline(), 0, keys.len())? {
-            match reply {
-                redis::Value::Okay => self.report().loaded += 1,
-                redis::Value::Nil => self.report().already_there += 1,
-                redis::Value::ServerError(error) if error.code() == "ERR" => {
-                    self.skip(&keys[0].0, error.details().unwrap_or_default().into());
-                }
-                other => bail!(other.extract_error().err().context("the reply to SET is of no known kind")?),
+        connection.send_bytes(&pipeline)?;
+        while !keys.is_empty() {
+            match connection.receive()? {
+                Reply::Status(_) => self.report().loaded += 1,
+                Reply::Null => self.report().already_there += 1,
+                Reply::Error(error) => match error.strip_prefix("ERR ") {
+                    Some(reason) => self.skip(&keys[0].0, reason.into()),
+                    None => bail!(error),
+                },
+                _ => bail!("the reply to SET is of no known kind"),
             }
             *keys = &keys[1..];
         }

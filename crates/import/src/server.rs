@@ -11,7 +11,7 @@ use redis::{
 
 use crate::{Deadline, Item, VALUE_TOO_LONG, Value};
 
-const TIMEOUT: Duration = Duration::from_secs(40);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(40);
 /// Of the values that are asked for at once.
 const MOST_BYTES: usize = 16 << 20;
 
@@ -24,7 +24,7 @@ struct Primary {
     slots: Vec<String>,
 }
 
-pub(crate) fn connect(client: &Client) -> Result<Connection> {
+fn connect(client: &Client) -> Result<Connection> {
     let connection = client.get_connection_with_timeout(Duration::from_secs(10))?;
     connection.set_read_timeout(Some(TIMEOUT))?;
     connection.set_write_timeout(Some(TIMEOUT))?;

@@ -169,6 +169,7 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let disk = member.space.measure();
     let load = meter.take(store.throttle());
     core.store_mut().set_log_room(disk.room_for_a_log());
+    member.backups.note_disk(&mut core, disk);
     core.sync_cycle().note_waiting_logs(member.space.waiting_logs());
     core.heartbeat(Measured { disk, load, has_leader: member.control.has_heard_within(COMMITS_LAG_AFTER) })
 }

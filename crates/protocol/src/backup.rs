@@ -9,7 +9,7 @@
 //! The cut then has every write that was acknowledged or read before its instant, and none that was sent after it. A hold
 //! that is not released in time ends, and its cut is void.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
@@ -71,6 +71,14 @@ impl<'a> Location<'a> {
             && !rest.split('/').any(|part| matches!(part, "" | "." | ".."));
         is_sound.then_some(Self::S3 { bucket, prefix }).ok_or(FORMS)
     }
+}
+
+/// A pod's variable, which names the file with its agent's [`own_store_variables`].
+pub const STORE_VARIABLES_AT: &str = "EBB_STORE_VARIABLES";
+
+pub fn own_store_variables() -> BTreeMap<String, String> {
+    let all = std::env::vars_os().filter_map(|(name, it)| name.into_string().ok().zip(it.into_string().ok()));
+    all.filter(|(name, _)| name.starts_with("AWS_")).collect()
 }
 
 /// What a backup keeps of a key, or of a token of `ONCE`.

@@ -118,9 +118,26 @@ impl DiskSpace {
     /// How long each member's log may be. It is a part of what is left before writes are refused, so logs shorten as
     /// they take that up, however many there are.
     pub fn room_for_a_log(&self) -> u64 {
+        self.spare() / LOG_ROOM_PARTS
+    }
+
+    /// Which of a member's logs, given by their sizes, keep nothing for backups. The longest go first.
+    pub fn logs_without_room(&self, logs: impl IntoIterator<Item = (u64, ShardId)>) -> Vec<ShardId> {
+        let mut logs = Vec::from_iter(logs);
+        logs.sort_unstable();
+        let (room, mut kept) = ((self.spare() / 2).max(LAST_DISK_BYTES), 0);
+        let has_room = |(bytes, _): &(u64, _)| {
+            kept += bytes;
+            kept <= room
+        };
+        logs.into_iter().skip_while(has_room).map(|(_, shard)| shard).collect()
+    }
+
+    /// What is left before writes are refused.
+    fn spare(&self) -> u64 {
         let kept_free =
             LOG_RESERVE_BYTES.saturating_add(self.usage.largest_shard).saturating_add(self.usage.reserved);
-        self.free.saturating_sub(kept_free) / LOG_ROOM_PARTS
+        self.free.saturating_sub(kept_free)
     }
 
     /// What may still be added, beside the copies under way.
@@ -349,6 +366,13 @@ mod tests {
 
     fn holders(places: &[(usize, usize, u64)]) -> Vec<Holder> {
         places.iter().map(|&(zone, disk, weight)| Holder { zone, disk, weight, limit: u64::MAX }).collect()
+    }
+
+    #[test]
+    fn logs_that_are_kept_for_backups_leave_room_for_writes() {
+        let logs = [(60 << 20, ShardId(0)), (1 << 20, ShardId(1)), (30 << 20, ShardId(2))];
+        let dropped = |spare: u64| disk(spare << 20, Usage::default()).logs_without_room(logs);
+        assert_eq!([200, 100, 0].map(dropped), [vec![], vec![ShardId(0)], vec![ShardId(2), ShardId(0)]]);
     }
 
     #[test]

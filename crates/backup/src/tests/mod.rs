@@ -87,8 +87,10 @@ impl World {
         for shard in 0..shards {
             let slots = (shard * SLOTS / shards) as u16..((shard + 1) * SLOTS / shards) as u16;
             let recipe = Recipe::read(self.archive.clone(), source.clone(), vec![slots.clone()]).await?;
-            for chunk in recipe.chunks(&slots).await? {
-                for row in recipe.rows(&chunk, &slots).await? {
+            let chunks = recipe.chunks(&slots).await?;
+            let mut fetched = recipe.fetch(&chunks);
+            for (place, _) in chunks {
+                for row in recipe.select(place, fetched.next().await?, &slots) {
                     data.remove(&row.key);
                     data.extend(row.value.map(|value| (row.key, value)));
                 }

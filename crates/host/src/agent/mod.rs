@@ -83,6 +83,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     let agent = Arc::new(Agent {
         place: Place { ip: settings.ip, volume_root: dir.volumes(), fingerprint: place::fingerprint(&dir)? },
         ports: Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() },
+        store_variables: Memory::of_this_user().share_store_variables(&dir.0).ok(),
         news,
         upgrade: follower.usable.subscribe(),
         labelling: Semaphore::new(LABELS_AT_ONCE),

@@ -263,6 +263,7 @@ fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan, release: &Release) -> Res
         }
         None => operator_command(agent, dir, &plan.pod, &program)?,
     };
+    command.envs(agent.store_variables.iter().map(|file| (ebb_protocol::backup::STORE_VARIABLES_AT, file)));
     if agent.settings.url.is_some() {
         // This agent runs in the foreground, and its Ctrl-C is not for its pods.
         command.process_group(0);

@@ -1,5 +1,6 @@
 //! What all of an agent's tasks share.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use ebb_api::{Client, Home, Place, Upgrade};
@@ -28,6 +29,8 @@ pub(super) struct Agent {
     /// The latest whose programs this machine has.
     pub upgrade: watch::Receiver<Option<Upgrade>>,
     pub ports: Ports,
+    /// Without it, as when the memory is full, pods go by the variables that they inherit.
+    pub store_variables: Option<PathBuf>,
     pub client: Client,
     pub labelling: Semaphore,
     pub saving_pods: Semaphore,

@@ -5,23 +5,25 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_backup::wire::Keep;
+use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::store::Store;
 use ebb_protocol::{ShardId, Time};
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::sleep;
 
-use crate::member::Member;
+use super::Backups;
+use crate::member::{Core, Member};
 use crate::note;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-/// From then on, a shard that is short of room keeps nothing for a backup that is getting nowhere.
-const STALLED_AFTER: Duration = Duration::from_secs(30);
 /// The member may have missed the backup's end.
 const FORGOTTEN_AFTER: Duration = Duration::from_hours(6);
 
 #[derive(Default)]
 pub struct Keeping {
     by_url: BTreeMap<String, Need>,
+    /// Their logs would take the room that clients' writes need.
+    without_room: BTreeSet<ShardId>,
     is_tended: bool,
 }
 
@@ -29,7 +31,6 @@ pub struct Keeping {
 struct Need {
     backed_up: BTreeMap<ShardId, u64>,
     heard_at: Time,
-    advanced_at: Time,
 }
 
 /// Due before the first map, which lets logs go.
@@ -40,11 +41,9 @@ pub fn resume_keeping(member: &Rc<Member>) {
 }
 
 pub fn keep(member: &Rc<Member>, Keep { to, backed_up }: Keep) {
-    let (mut keeping, now) = (member.backups.keeping.borrow_mut(), member.now());
-    let advanced_at =
-        keeping.by_url.get(&to).filter(|it| it.backed_up == backed_up).map_or(now, |it| it.advanced_at);
-    keeping.by_url.insert(to, Need { backed_up, heard_at: now, advanced_at });
-    keeping.apply(member);
+    let mut keeping = member.backups.keeping.borrow_mut();
+    keeping.by_url.insert(to, Need { backed_up, heard_at: member.now() });
+    keeping.apply(&mut member.feed());
     if !std::mem::replace(&mut keeping.is_tended, true) {
         spawn_local(tend(member.clone()));
     }
@@ -53,20 +52,34 @@ pub fn keep(member: &Rc<Member>, Keep { to, backed_up }: Keep) {
 pub fn stop(member: &Member, url: &str) {
     let mut keeping = member.backups.keeping.borrow_mut();
     keeping.by_url.remove(url);
-    keeping.apply(member);
+    keeping.apply(&mut member.feed());
     member.backups.archives.borrow_mut().remove(url);
 }
 
+impl Backups {
+    /// Due at each heartbeat.
+    pub fn note_disk(&self, core: &mut Core, disk: DiskSpace) {
+        let mut keeping = self.keeping.borrow_mut();
+        if keeping.by_url.is_empty() || !core.is_survey_due() {
+            return;
+        }
+        let logs = core.store().shards().into_iter().map(|it| (core.store().usage(it).backlog_bytes, it));
+        let without_room = BTreeSet::from_iter(disk.logs_without_room(logs));
+        if without_room != keeping.without_room {
+            keeping.without_room = without_room;
+            keeping.apply(core);
+        }
+    }
+}
+
 impl Keeping {
-    fn apply(&mut self, member: &Member) {
-        let (mut core, now) = (member.feed(), member.now());
-        self.by_url.retain(|_, need| now < need.heard_at + FORGOTTEN_AFTER);
+    fn apply(&mut self, core: &mut Core) {
+        self.by_url.retain(|_, need| core.now() < need.heard_at + FORGOTTEN_AFTER);
         let least = |shard| {
-            let counts = |need: &&Need| now < need.advanced_at + STALLED_AFTER || core.room(shard).is_none();
             let ends = self
                 .by_url
                 .values()
-                .filter(counts)
+                .filter(|_| !self.without_room.contains(&shard))
                 .map(|need| need.backed_up.get(&shard).copied().unwrap_or(0));
             (shard, ends.min().unwrap_or(u64::MAX))
         };
@@ -81,7 +94,7 @@ async fn tend(member: Rc<Member>) {
     loop {
         let urls = {
             let mut keeping = member.backups.keeping.borrow_mut();
-            keeping.apply(&member);
+            keeping.apply(&mut member.feed());
             BTreeSet::from_iter(keeping.by_url.keys().cloned())
         };
         if noted.as_ref() != Some(&urls) {

@@ -10,7 +10,7 @@ use ebb_backup::{Error, Recipe, Result};
 use ebb_protocol::backup::{KeptLog, Restored, Row, Slots};
 use ebb_protocol::control::Room;
 use ebb_protocol::{EpochNumber, ShardId};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::sleep;
 
@@ -18,9 +18,6 @@ use super::background::{POLL, archive, failed, in_background};
 use crate::member::Member;
 
 const SHARDS_AT_ONCE: usize = 2;
-/// Fetched ahead. Those of the log are far smaller.
-const TABLE_CHUNKS: usize = 8;
-const LOG_CHUNKS: usize = 32;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const ENTRY_BYTES: usize = 256 << 10;
 
@@ -84,15 +81,13 @@ async fn restore(
     let total: u64 = chunks.iter().map(|(_, chunk)| chunk.bytes).sum();
     chunks.retain(|(place, _)| *place > reached);
     let mut left: u64 = chunks.iter().map(|(_, chunk)| chunk.bytes).sum();
-    let fetch = |chunk| {
+    let mut fetched = recipe.fetch(&chunks);
+    for (place, chunk) in chunks {
         let (recipe, slots) = (recipe.clone(), slots.clone());
-        in_background(async move { Ok((entries(recipe.rows(&chunk, &slots).await?), chunk)) })
-    };
-    let of_log =
-        chunks.split_off(chunks.partition_point(|(place, _)| matches!(place, Restored::Tables { .. })));
-    let ahead = |chunks, count| stream::iter(chunks).map(fetch).buffered(count);
-    let mut fetched = ahead(chunks, TABLE_CHUNKS).chain(ahead(of_log, LOG_CHUNKS));
-    while let Some((entries, (place, chunk))) = fetched.try_next().await? {
+        let unpack =
+            async move { Ok((entries(recipe.select(place, fetched.next().await?, &slots)), fetched)) };
+        let (entries, rest) = in_background(unpack).await?;
+        fetched = rest;
         for (number, rows) in entries.iter().enumerate() {
             log(member, term, rows, if number + 1 == entries.len() { place } else { reached }).await?;
         }

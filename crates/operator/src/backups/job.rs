@@ -11,6 +11,7 @@ use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::announcer::Announcer;
 use super::work::{Work, event, wanted, write, write_once};
 use crate::catch_up::{self, Waiter, Waiters};
 use crate::links::OrchestratorLink;
@@ -227,7 +228,7 @@ fn open_request(cluster: &Cluster, to: &str) -> Option<u64> {
 
 /// It is apart from the steps, so that the lag grows while one of them hangs.
 async fn report(mut link: OrchestratorLink, statuses: watch::Receiver<BackupStatus>) {
-    let (mut latest, mut since, mut announced) = (None, (Instant::now(), 0.0), (false, false));
+    let (mut latest, mut since, mut announcer) = (None, (Instant::now(), 0.0), Announcer::default());
     loop {
         sleep(REPORT_EVERY).await;
         let (mut status, snapshot) = (statuses.borrow().clone(), link.snapshots.borrow().clone());
@@ -244,16 +245,7 @@ async fn report(mut link: OrchestratorLink, statuses: watch::Receiver<BackupStat
         }
         status.lag_seconds = since.1 + since.0.elapsed().as_secs_f64();
         link.session.meter.note_backup(snapshot.cluster.name(), |it| it.backup = Some(status.clone()));
-        let warning = status.warning();
-        let is_well = status.latest.is_some() && status.lag_seconds < BACKUP_IS_LATE_AFTER.as_secs_f64();
-        let state = (warning.is_some(), status.gap);
-        if (warning.is_some() || is_well) && std::mem::replace(&mut announced, state) != state {
-            let event = match warning {
-                Some(warning) => event(true, if status.gap { "BackupGap" } else { "BackupLagging" }, warning),
-                None => {
-                    event(false, "BackupCaughtUp", format!("the backup to {} is current again", status.to))
-                }
-            };
+        if let Some(event) = announcer.news(&status) {
             write(&mut link, vec![event]).await;
         }
     }

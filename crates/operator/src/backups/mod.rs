@@ -1,5 +1,6 @@
 //! Runs a cluster's backups, one job for each place, and its restore.
 
+mod announcer;
 mod job;
 mod restore;
 mod work;
