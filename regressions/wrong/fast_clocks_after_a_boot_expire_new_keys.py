@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After a power cut, two machines of five boot with their clocks two hours fast, as with a hardware clock in local time. The others, the
 orchestrator and the client are right. The client writes keys with `EXAT` an hour from now.
 
-A key never expires early, so each write that got OK must read back. With --control one machine's clock is fast.
+A key never expires early, so each write that got OK must read back. With --control one machine's clock is fast, and with --all each is.
 """
 
 import struct
@@ -32,7 +31,7 @@ with Lab() as lab:
     lab.ebb("chaos", "down", *files)
     lab.ebb("chaos", "drop-marks", *members)
     boot.write_text(f"{uuid.uuid4()}\n")
-    for host in ["e-1"] if "--control" in sys.argv else ["d-1", "e-1"]:
+    for host in ["e-1"] if "--control" in sys.argv else files if "--all" in sys.argv else ["d-1", "e-1"]:
         os.pwrite(files[host], struct.pack("q", 7200), 0)
     lab.ebb("chaos", "heal")
     lab.converges(30)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If the time of day jumps by over 10 s on most machines, `status` warns, and EXAT goes by the earlier time (docs/clients.md, Expiry).
 
 Each shard has had keys with deadlines, and has none now. Its members are replaced. Then every machine's clock jumps an hour ahead,

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """When all of a shard's machines restart, only the outage and up to a minute before it don't count toward a key's life. While a shard
 can't take writes, a read of a key that has expired waits like a write (docs/clients.md, Expiry).
 
-Three zones lose power, and two come back. Keys of 10 s are read 80 s after the cluster has begun to serve reads again.
+Three zones lose power, two come back, and the third is forgotten. Keys of 10 s are read 80 s after the cluster has begun to serve reads again.
 --control restarts only Ebb, so that the kernels keep their boot ids.
 """
 
@@ -34,7 +33,9 @@ with Lab() as lab:
     if not CONTROL:
         lab.ebb("chaos", "drop-marks", "a", "b", "c")
         boot.write_text(f"{uuid.uuid4()}\n")
-    lab.ebb("chaos", "revive", *[zone for zone, _ in seats.most_common(2)])
+    *back, dead = [zone for zone, _ in seats.most_common()]
+    lab.ebb("chaos", "revive", *back)
+    assert lab.until(lambda: not lab.ebb("forget", f"{dead}-1", f"{dead}-2", check=False).returncode, 40, 1)
     assert set(client.insist([("EXISTS", f"{{{key}}}:none") for key in KEYS], time.monotonic() + 50)) == {0}
     lab.say("every shard serves reads again")
 

@@ -11,11 +11,12 @@
 //! The primary carries the others' readings forward on its own uptime, so a short jump of that seems shared by all. Hence a
 //! key goes only once two machines have themselves shown its time, and a record credits no other machine with such a jump.
 //!
-//! The time of day only translates Unix times in commands, by an offset in the record. That follows the middle one of the
-//! replicas' clocks, except through a large jump, which is reported. Until that has lasted for a day, or is undone, a
+//! The time of day only translates Unix times in commands, by an offset in the record. That follows the machines' clocks as
+//! [`time_of_day`] says, except through a large jump, which is reported. Until that has lasted for a day, or is undone, a
 //! Unix time is read by whichever of the two clocks gives the key longer.
 
 mod readings;
+mod time_of_day;
 
 use ebb_protocol::expiry::{Bounds, ClockRecord, Micros, Now, Uptime};
 use ebb_protocol::guard::Guard;
@@ -27,6 +28,7 @@ use ebb_protocol::{MemberId, ShardId, Time};
 pub use self::readings::MachineClock;
 pub(crate) use self::readings::{ClockMessage, Readings};
 use self::readings::{LASTS, Reading, micros};
+use self::time_of_day::{Offset, TimesOfDay};
 use crate::local::{Local, Output};
 use crate::message::Message;
 
@@ -35,10 +37,8 @@ const SECOND: Micros = 1_000_000;
 const BUSY_RECORD_GAP: Micros = SECOND;
 /// The same while any key has a deadline. A power cut adds this much to their lives at most, beyond its own length.
 const RECORD_GAP: Micros = 60 * SECOND;
-/// The offset stays as it is within this, so that `EXPIRETIME` gives back what `EXPIREAT` was given.
-const DRIFT_MILLIS: i64 = 1000;
-const LARGE_JUMP_MILLIS: i64 = 10_000;
-const JUMP_IS_DOUBTED_FOR: Micros = 24 * 3600 * SECOND;
+/// How many members beyond a shard are asked before its time of day goes forward.
+const OTHER_CLOCKS: usize = 8;
 
 /// Includes uncommitted entries, so it must not outlive the primary's log.
 #[derive(Default)]
@@ -47,10 +47,19 @@ pub(crate) struct ShardClock {
     record: Option<ClockRecord>,
     /// Of that record's entry, or 0 if it was committed before this primary served.
     pub index: u64,
+    /// Stands in for the record's, once too few of its machines are left. An epoch that takes no writes can log no other.
+    restart: Option<Restart>,
     latest: Micros,
     has_recorded: bool,
     /// How far the time of day has jumped, in milliseconds, while that is in doubt.
     pub jump: Option<i64>,
+}
+
+/// A time from which the present replicas count.
+struct Restart {
+    time: Micros,
+    uptimes: Vec<Uptime>,
+    missed_an_outage: bool,
 }
 
 /// The shard's clock as it was read for one request.
@@ -60,9 +69,9 @@ pub(crate) struct RequestTime {
     confirmed: Micros,
     /// How far `time`, which never goes back, is ahead of the machines' count.
     lead: Bounds,
-    offset_millis: i64,
-    /// Since when the machines' time has jumped, and by how many milliseconds.
-    jump: Option<(Micros, i64)>,
+    offset: Offset,
+    /// The last record has this offset, and names the replicas' machines as they run now.
+    is_record_current: bool,
     /// Otherwise a later primary could make more of the last record, and so cut a deadline short.
     follows_from_record: bool,
 }
@@ -73,8 +82,7 @@ impl RequestTime {
     }
 
     pub fn now(self) -> Now {
-        let step_back = self.jump.map_or(0, |(_, millis)| millis.min(0));
-        Now { millis: self.time as u64 / 1000, unix_offset_millis: self.offset_millis + step_back }
+        Now { millis: self.time as u64 / 1000, unix_offset_millis: self.offset.for_new_deadlines() }
     }
 }
 
@@ -114,57 +122,61 @@ impl ShardClock {
         if recorded().any(|it| reading(it).is_none() && readings.is_awaited(it, now) && is_up(it)) {
             return None;
         }
-        let unix_times = members().filter_map(|member| Some(readings.of(member, now)?.unix));
-        let own_unix = readings.of(local.me, now)?.unix.least;
-        let unix = agreed(Some(own_unix), unix_times).unwrap_or(own_unix);
+        let unix_times = Vec::from_iter(members().filter_map(|member| Some(readings.of(member, now)?.unix)));
+        let unix = TimesOfDay { own: readings.of(local.me, now)?.unix.least, replicas: unix_times };
         let Some(record) = &self.record else {
             return Some(RequestTime {
-                time: unix.max(0),
+                time: unix.start(other_clocks(local, replicas)?).max(0),
                 confirmed: 0,
                 lead: Bounds::default(),
-                offset_millis: 0,
-                jump: None,
+                offset: Offset::default(),
+                is_record_current: false,
                 follows_from_record: false,
             });
         };
 
+        let (start, uptimes) =
+            self.restart.as_ref().map_or((record.time, &record.uptimes), |it| (it.time, &it.uptimes));
         let counted_by = |then: &Uptime| {
             let reading = reading(then.member).filter(|it| it.kernel_boot == then.kernel_boot)?;
             Some(reading.uptime.plus(-then.micros))
         };
-        let counts = || record.uptimes.iter().filter_map(counted_by);
-        let own = record.uptimes.iter().find(|then| then.member == local.me).and_then(counted_by);
-        let by_time_of_day = unix - record.unix_offset_millis * 1000 - record.time;
+        let counts = || uptimes.iter().filter_map(counted_by);
+        let own = uptimes.iter().find(|then| then.member == local.me).and_then(counted_by);
+        let by_time_of_day = unix.reached_by_two() - record.unix_offset_millis * 1000 - start;
         let counted = agreed(own.map(|own| own.least), counts());
         let elapsed = counted.or_else(|| Some(counts().next()?.least.min(by_time_of_day)));
         let elapsed = if Guard::ExpiryGoesByUptime.holds() { elapsed } else { Some(by_time_of_day) };
-        let time = self.latest.max(record.time + elapsed.unwrap_or(0).max(0));
+        let time = self.latest.max(start + elapsed.unwrap_or(0).max(0));
         self.latest = time;
         let surely_counted = agreed(None, counts().map(|count| Bounds::exactly(count.least)));
         let lead_over =
-            |count: Option<Micros>| count.map_or(0, |it| (time - record.time - it).min(2 * micros(LASTS)));
+            |count: Option<Micros>| count.map_or(0, |it| (time - start - it).min(2 * micros(LASTS)));
         let shown_by =
             |then: &Uptime| Some(readings.shown_uptime(then.member, then.kernel_boot, now)? - then.micros);
-        let shown = agreed(None, record.uptimes.iter().filter_map(shown_by).map(Bounds::exactly));
+        let shown = agreed(None, uptimes.iter().filter_map(shown_by).map(Bounds::exactly));
         let is_guarded = Guard::TwoClocksAgree.holds() && Guard::ExpiryGoesByUptime.holds();
-        let shown = if is_guarded { shown.map_or(0, |shown| time.min(record.time + shown)) } else { time };
+        let shown = if is_guarded { shown.map_or(0, |shown| time.min(start + shown)) } else { time };
 
-        let skew_millis = (unix - time) / 1000 - record.unix_offset_millis;
-        let since = record.jumped_at.unwrap_or(time);
-        let is_in_doubt =
-            elapsed.is_some() && skew_millis.abs() > LARGE_JUMP_MILLIS && time - since < JUMP_IS_DOUBTED_FOR;
-        let correction = if is_in_doubt || skew_millis.abs() <= DRIFT_MILLIS { 0 } else { skew_millis };
-        Some(RequestTime {
+        let machines = members().map(|member| Some((member, readings.of(member, now)?.kernel_boot)));
+        let has_same_machines = machines.eq(uptimes.iter().map(|it| Some((it.member, it.kernel_boot))));
+        let missed_an_outage =
+            elapsed.is_none() || self.restart.as_ref().is_some_and(|it| it.missed_an_outage);
+        let offset = unix.offset(record, (time, missed_an_outage), || other_clocks(local, replicas))?;
+        let is_record_current = has_same_machines && self.restart.is_none() && offset.is_in(record);
+        let instant = RequestTime {
             time,
             confirmed: record.confirmed.max(shown),
             lead: Bounds { least: lead_over(counted), most: lead_over(surely_counted) },
-            offset_millis: record.unix_offset_millis + correction,
-            jump: is_in_doubt.then_some((since, skew_millis)),
-            follows_from_record: own == Some(Bounds::exactly(time - record.time))
-                && correction == 0
-                && is_in_doubt == record.jumped_at.is_some()
-                && members().eq(record.uptimes.iter().map(|then| then.member)),
-        })
+            offset,
+            is_record_current,
+            follows_from_record: is_record_current && own == Some(Bounds::exactly(time - start)),
+        };
+        if counted.is_none() && !has_same_machines {
+            let uptimes = self.uptimes_at(time, local, replicas, instant.lead);
+            self.restart = Some(Restart { time, uptimes, missed_an_outage });
+        }
+        Some(instant)
     }
 
     /// Whether an entry that gives a key a deadline must follow a new record.
@@ -184,14 +196,32 @@ impl ShardClock {
         instant: RequestTime,
     ) -> Effect {
         let time = instant.time.max(self.record.as_ref().map_or(0, |last| last.time + 1));
-        let (oldest, is_first) =
-            (oldest_reading(local, replicas), !std::mem::replace(&mut self.has_recorded, true));
+        let record = ClockRecord {
+            time,
+            confirmed: instant.confirmed,
+            unix_offset_millis: instant.offset.millis,
+            jumped_at: instant.offset.jump.map(|(since, _)| since),
+            uptimes: self.uptimes_at(time, local, replicas, instant.lead),
+        };
+        (self.index, self.restart, self.has_recorded) = (local.log(shard).last().index + 1, None, true);
+        self.record.insert(record).row()
+    }
+
+    /// The uptime at which each replica's machine is to vouch for `time`.
+    fn uptimes_at<S, R>(
+        &self,
+        time: Micros,
+        local: &Local<S, R>,
+        replicas: &[Replica],
+        lead: Bounds,
+    ) -> Vec<Uptime> {
+        let oldest = oldest_reading(local, replicas);
         let uptime = |&Replica { member, .. }: &Replica| {
             let Reading { kernel_boot, uptime, asked, .. } = local.readings.of(member, local.now)?;
             // No machine may stay ahead of the count by which this primary dates keys.
-            let level = instant.lead.least + if is_first { uptime.most } else { uptime.least };
+            let level = lead.least + if self.has_recorded { uptime.least } else { uptime.most };
             // The count may include a jump that came before this reading, and after an older one.
-            let anew = uptime.most + instant.lead.most + micros(asked.saturating_sub(oldest?));
+            let anew = uptime.most + lead.most + micros(asked.saturating_sub(oldest?));
             // Pairing anew loses a round trip, which would add up.
             let carried = self.record.as_ref().and_then(|last| {
                 let then =
@@ -202,31 +232,34 @@ impl ShardClock {
                 if member == local.me { level } else { level.max(carried.unwrap_or(anew).min(anew)) };
             Some(Uptime { member, kernel_boot, micros })
         };
-        let record = ClockRecord {
-            time,
-            confirmed: instant.confirmed,
-            unix_offset_millis: instant.offset_millis,
-            jumped_at: instant.jump.map(|(since, _)| since),
-            uptimes: replicas.iter().filter_map(uptime).collect(),
-        };
-        self.index = local.log(shard).last().index + 1;
-        self.record.insert(record).row()
+        replicas.iter().filter_map(uptime).collect()
     }
 
-    /// Keeps the clock going with no client. Due with each heartbeat. The row must go into the log's next entry.
+    /// Keeps the clock going with no client. This or [`Self::sweep`] is due with each heartbeat.
+    pub fn tick<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        replicas: &[Replica],
+    ) -> Option<RequestTime> {
+        self.record.as_ref()?;
+        let instant = self.read(local, replicas)?;
+        self.jump = instant.offset.jump.map(|(_, millis)| millis);
+        Some(instant)
+    }
+
+    /// A tick in an epoch that takes writes. The row must go into the log's next entry.
     pub fn sweep<S: Store, R>(
         &mut self,
         local: &mut Local<S, R>,
         (shard, replicas): (ShardId, &[Replica]),
     ) -> Option<Effect> {
-        let is_in_doubt = self.record.as_ref()?.jumped_at.is_some();
-        ask_for_readings(local, replicas.iter().map(|replica| replica.member));
-        let next_deadline = local.store.next_deadline(shard).or(is_in_doubt.then_some(u64::MAX));
-        self.jump.take_if(|_| next_deadline.is_none());
-        let (next_deadline, instant) = (next_deadline?, self.read(local, replicas)?);
-        self.jump = instant.jump.map(|(_, millis)| millis);
-        let gap = if next_deadline < instant.now().millis { BUSY_RECORD_GAP } else { RECORD_GAP };
-        (self.index <= local.committed(shard) && self.is_older_than(gap, instant))
+        let instant = self.tick(local, replicas)?;
+        let is_due = match local.store.next_deadline(shard) {
+            Some(next) if next < instant.now().millis => self.is_older_than(BUSY_RECORD_GAP, instant),
+            None if instant.offset.jump.is_none() => !instant.is_record_current,
+            _ => self.is_older_than(RECORD_GAP, instant),
+        };
+        (self.index <= local.committed(shard) && is_due)
             .then(|| self.record(local, (shard, replicas), instant))
     }
 }
@@ -243,6 +276,18 @@ fn ask_for_readings<S, R>(local: &mut Local<S, R>, members: impl Iterator<Item =
     for member in members {
         local.readings.due(member, local.now).into_iter().for_each(|member| ask(local, member));
     }
+}
+
+/// The times of day on some members beyond the shard. `None` while one may still answer.
+fn other_clocks<S, R>(local: &mut Local<S, R>, replicas: &[Replica]) -> Option<Vec<Bounds>> {
+    // Each member asks those that follow it, so that none is asked by all.
+    let up = local.routing.peers_after(local.me).filter(|peer| peer.up).map(|peer| peer.id);
+    let others = up.filter(|id| replicas.iter().all(|replica| replica.member != *id));
+    let others = Vec::from_iter(others.take(OTHER_CLOCKS));
+    ask_for_readings(local, others.iter().copied());
+    let unix = |id: &MemberId| Some(local.readings.of(*id, local.now)?.unix);
+    let is_awaited = |id: &MemberId| unix(id).is_none() && local.readings.is_awaited(*id, local.now);
+    (!others.iter().any(is_awaited)).then(|| others.iter().filter_map(unix).collect())
 }
 
 /// For a request that has met a key whose time seems to have come.

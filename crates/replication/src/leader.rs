@@ -353,7 +353,11 @@ impl Leader {
 
     /// Returns whether it added an entry.
     pub fn sweep_receipts<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) -> bool {
-        if self.serving_since.is_none() || self.stage != Stage::Active || !self.epoch.takes_writes() {
+        if self.serving_since.is_none() || self.stage != Stage::Active {
+            return false;
+        }
+        if !self.epoch.takes_writes() {
+            self.overlay.clock.tick(local, &self.epoch.replicas);
             return false;
         }
         let entry = (self.term.shard, local.log(self.term.shard).last().index + 1);

@@ -31,6 +31,12 @@ impl Routing {
         self.peers.get(&member)
     }
 
+    /// All the others, in a ring.
+    pub fn peers_after(&self, member: MemberId) -> impl Iterator<Item = &Peer> {
+        let ring = self.peers.range(member..).chain(self.peers.range(..member));
+        ring.map(|(_, peer)| peer).filter(move |peer| peer.id != member)
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = &Peer> {
         self.peers.values()
     }

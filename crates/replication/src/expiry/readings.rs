@@ -1,4 +1,4 @@
-//! What a member knows of other machines' clocks. It asks only those of the shards that have had deadlines.
+//! What a member knows of other machines' clocks. It asks only for shards that have had deadlines.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::timing;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A reading is carried forward on this machine's own clock, which could jump too.
 pub(super) const LASTS: Duration = Duration::from_secs(5);
-/// For a member that is no longer a replica.
+/// For a member that is no replica.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// About the year 20,000, so that no sum of times overflows.
 const LATEST: u128 = 1 << 59;

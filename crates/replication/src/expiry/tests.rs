@@ -1,5 +1,6 @@
 //! What takes longer than a simulated run.
 
+use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::{BootId, DiskId, Time};
 use ebb_storage::{MemoryDisk, MemoryStore};
 
@@ -10,34 +11,136 @@ const START: u64 = 20_000 * DAY;
 
 struct Primary(Local<MemoryStore, ()>, ShardClock);
 
+fn replicas(members: &[u32]) -> Vec<Replica> {
+    let replica = |id: &u32| Replica { member: MemberId(*id), boot: BootId(1), disk: DiskId(1), full: true };
+    members.iter().map(replica).collect()
+}
+
+/// When a machine booted, and how far ahead its time of day is. All times are in seconds.
+type Machine = (u64, i64);
+
 impl Primary {
-    fn new() -> Self {
+    fn blank() -> Self {
         let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
-        let mut primary = Self(Local::new(MemberId(0), BootId(1), store, Time::ZERO), ShardClock::default());
+        Self(Local::new(MemberId(0), BootId(1), store, Time::ZERO), ShardClock::default())
+    }
+
+    fn new() -> Self {
+        let mut primary = Self::blank();
         primary.log_at(0, [0; 3], 0);
         primary
     }
 
-    /// Every time of day is `ahead`. Returns the shard's age, its offset, and whether it doubts. All times are in seconds.
-    fn log_at(&mut self, now: u64, booted: [u64; 3], ahead: u64) -> (u64, i64, bool) {
+    /// Each member of the cluster answers, if it is asked.
+    fn read(&mut self, now: u64, members: &[u32], cluster: &[Machine]) -> RequestTime {
         let Self(local, clock) = self;
         local.now = Time::from_secs(now);
-        let replica = |id| Replica { member: MemberId(id), boot: BootId(1), disk: DiskId(1), full: true };
-        let replicas = [0, 1, 2].map(replica);
-        let machines = booted.map(|kernel_boot| MachineClock {
-            kernel_boot,
-            uptime: Time::from_secs(now - kernel_boot),
-            unix: Time::from_secs(START + now + ahead),
-        });
-        local.readings.set_own(machines[0], local.now);
-        assert!(clock.read(local, &replicas).is_none(), "old readings don't count");
-        for (Replica { member, boot, .. }, machine) in replicas.into_iter().zip(machines) {
-            local.readings.receive(member, boot, ClockMessage::Tell(boot, local.now, machine), local.now);
-        }
-        let instant = clock.read(local, &replicas).unwrap();
-        clock.record(local, (ShardId(0), &replicas), instant);
-        (instant.now().millis / 1000 - START, instant.now().unix_offset_millis / 1000, instant.jump.is_some())
+        let machines = Vec::from_iter((0..).map(MemberId).zip(cluster).map(|(id, &(kernel_boot, ahead))| {
+            let unix = Time::from_secs((START + now).strict_add_signed(ahead));
+            (id, MachineClock { kernel_boot, uptime: Time::from_secs(now - kernel_boot), unix })
+        }));
+        let peer = |id| Peer {
+            id: MemberId(id),
+            address: None,
+            boot: None,
+            up: id < cluster.len() as u32,
+            leaving: false,
+            given_up: false,
+            weighs_in: None,
+        };
+        let peers = (0..5).map(peer).collect();
+        local.routing.apply(&MapUpdate { peers, ..MapUpdate::default() });
+        local.readings.set_own(machines[0].1, local.now);
+        assert!(clock.read(local, &replicas(members)).is_none(), "old readings don't count");
+        let round = |_| {
+            for &(id, machine) in &machines {
+                local.readings.receive(
+                    id,
+                    BootId(1),
+                    ClockMessage::Tell(BootId(1), local.now, machine),
+                    local.now,
+                );
+            }
+            clock.read(local, &replicas(members))
+        };
+        [(); 2].map(round)[1].unwrap()
     }
+
+    /// Returns the shard's age, its offset, and whether it doubts.
+    fn log(&mut self, now: u64, cluster: &[Machine]) -> (u64, i64, bool) {
+        let instant = self.read(now, &[0, 1, 2], cluster);
+        self.1.record(&self.0, (ShardId(0), &replicas(&[0, 1, 2])), instant);
+        summary(instant)
+    }
+
+    fn log_at(&mut self, now: u64, booted: [u64; 3], ahead: i64) -> (u64, i64, bool) {
+        self.log(now, &booted.map(|booted| (booted, ahead)))
+    }
+}
+
+fn summary(instant: RequestTime) -> (u64, i64, bool) {
+    let Now { millis, unix_offset_millis } = instant.now();
+    (millis / 1000 - START, unix_offset_millis / 1000, instant.offset.jump.is_some())
+}
+
+#[test]
+fn after_a_power_cut_the_earliest_clock_that_could_be_right_counts() {
+    for fast in 0..0b11111 {
+        let cluster = [0, 1, 2, 3, 4].map(|id| (90, 7200 * (fast >> id & 1)));
+        let (mut primary, is_doubted) = (Primary::new(), (fast & 0b111_i64).count_ones() > 1);
+        assert_eq!(primary.log(100, &cluster), (0, 100, is_doubted), "{fast:b}");
+        assert_eq!(primary.log(100 + 2 * DAY, &cluster), (2 * DAY, 100, is_doubted), "{fast:b}");
+    }
+    assert_eq!(Primary::new().log(100, &[(90, -3600), (90, 0), (90, 0)]), (0, 100, false));
+}
+
+#[test]
+fn a_first_deadline_goes_by_most_of_the_cluster() {
+    for errors in [[7200, 7200, 0, 0, 0], [-7200, 0, 0, 0, 0], [0, 0, 0, -7200, -7200]] {
+        assert_eq!(Primary::blank().log(0, &errors.map(|ahead| (0, ahead))), (0, 0, false));
+    }
+}
+
+#[test]
+fn a_doubt_outlasts_a_power_cut() {
+    let mut primary = Primary::new();
+    assert_eq!(primary.log_at(10, [0; 3], 5000), (10, 0, true));
+    assert_eq!(primary.log_at(30, [20; 3], 5000), (10, 0, true));
+}
+
+#[test]
+fn two_clocks_take_the_time_of_day_back_but_only_all_take_it_forward() {
+    let mut primary = Primary::new();
+    assert_eq!(primary.log(10, &[(0, 0), (0, -1), (0, -1)]), (10, -1, false));
+    assert_eq!(primary.log(20, &[(0, 8), (0, 8), (0, -1)]), (20, -1, false));
+    assert_eq!(primary.log_at(30, [0; 3], 8), (30, 8, false));
+}
+
+#[test]
+fn one_clock_of_two_moves_nothing() {
+    for errors in [[-3600, 0], [0, -3600], [3600, 0], [0, 3600]] {
+        let instant = Primary::new().read(10, &[0, 1], &errors.map(|ahead| (0, ahead)));
+        assert_eq!(summary(instant), (10, 0, false));
+    }
+}
+
+#[test]
+fn time_runs_on_though_no_record_can_be_logged() {
+    let (mut primary, fast) = (Primary::new(), (90, 7200));
+    primary.read(100, &[0, 1], &[fast; 2]);
+    assert_eq!(summary(primary.read(180, &[0, 1], &[fast; 2])).0, 80);
+    assert_eq!(primary.log(200, &[fast, fast, (190, 0)]), (100, 100, true));
+}
+
+#[test]
+fn a_record_is_due_once_a_replica_restarts_or_is_replaced() {
+    let is_current = |members, booted: [u64; 4]| {
+        Primary::new().read(10, members, &booted.map(|booted| (booted, 0))).is_record_current
+    };
+    assert!(is_current(&[0, 1, 2], [0, 0, 0, 5]));
+    assert!(!is_current(&[0, 1, 2], [0, 0, 5, 0]));
+    assert!(!is_current(&[0, 1, 2], [0, 5, 5, 0]));
+    assert!(!is_current(&[0, 1, 3], [0; 4]));
 }
 
 #[test]

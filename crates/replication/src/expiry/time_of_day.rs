@@ -1,0 +1,103 @@
+//! Which time of day a shard goes by, when machines differ.
+//!
+//! Too early a time only lengthens lives, and too late a time ends them. So any two replicas take it back, but it goes forward
+//! only as far as every clock that could be right, also on members beyond the shard.
+
+use ebb_protocol::expiry::{Bounds, ClockRecord, Micros};
+
+use super::{SECOND, agreed};
+
+/// The offset stays as it is within these, so that `EXPIRETIME` gives back what `EXPIREAT` was given.
+const DRIFT: Micros = SECOND;
+const JITTER: Micros = SECOND / 100;
+const LARGE_JUMP: Micros = 10 * SECOND;
+const JUMP_IS_DOUBTED_FOR: Micros = 24 * 3600 * SECOND;
+
+/// What to add to a shard's time for Unix time.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Offset {
+    pub millis: i64,
+    /// Since when the replicas' clocks have been far from that, and by how many milliseconds.
+    pub jump: Option<(Micros, i64)>,
+}
+
+/// The times of day on a shard's machines.
+pub(super) struct TimesOfDay {
+    pub own: Micros,
+    pub replicas: Vec<Bounds>,
+}
+
+impl Offset {
+    /// By whichever clock gives a key longer.
+    pub fn for_new_deadlines(self) -> i64 {
+        self.millis + self.jump.map_or(0, |(_, millis)| millis.min(0))
+    }
+
+    pub fn is_in(self, record: &ClockRecord) -> bool {
+        self.millis == record.unix_offset_millis && self.jump.is_some() == record.jumped_at.is_some()
+    }
+}
+
+impl TimesOfDay {
+    pub fn reached_by_two(&self) -> Micros {
+        agreed(Some(self.own), self.replicas.iter().copied()).unwrap_or(self.own)
+    }
+
+    /// Where a shard's time begins: no later than most of the cluster's clocks.
+    pub fn start(&self, others: Vec<Bounds>) -> Micros {
+        let mut all = Vec::from_iter(self.replicas.iter().copied().chain(others).map(|it| it.most));
+        all.sort_unstable();
+        let (middle, replicas) = (all.get(all.len().saturating_sub(1) / 2), self.reached_by_two());
+        middle.copied().filter(|middle| *middle < replicas - JITTER).unwrap_or(replicas)
+    }
+
+    /// The offset at the shard's `time`, which may have missed an outage. `others` gives the clocks beyond the shard, or
+    /// `None` until they have answered.
+    pub fn offset(
+        &self,
+        record: &ClockRecord,
+        (time, missed_an_outage): (Micros, bool),
+        others: impl FnOnce() -> Option<Vec<Bounds>>,
+    ) -> Option<Offset> {
+        let expected = time + 1000 * record.unix_offset_millis;
+        let since = record.jumped_at.unwrap_or(time);
+        // A restart doesn't clear a doubt.
+        let is_explained = missed_an_outage && record.jumped_at.is_none();
+        let is_believed = |step: &Micros| step.abs() <= LARGE_JUMP || time - since >= JUMP_IS_DOUBTED_FOR;
+        let skew = self.skew(expected);
+        let least_step = |others: Vec<Bounds>| {
+            let steps = self.replicas.iter().copied().chain(others).map(|it| it.plus(-expected));
+            steps.filter(|step| step.most >= -DRIFT).map(|step| step.least).min().filter(|step| *step > DRIFT)
+        };
+        let step = if skew < 0 {
+            Some(skew).filter(is_believed)
+        } else if is_explained {
+            least_step(others()?)
+        } else if skew > DRIFT {
+            others().and_then(least_step).filter(is_believed)
+        } else {
+            None
+        };
+        let step = step.unwrap_or(0);
+        Some(Offset {
+            millis: record.unix_offset_millis + step.div_euclid(1000),
+            jump: ((skew - step).abs() > LARGE_JUMP && skew != 0).then_some((since, (skew - step) / 1000)),
+        })
+    }
+
+    /// How far two replicas are from `expected`, on the same side.
+    fn skew(&self, expected: Micros) -> Micros {
+        let lags = self
+            .replicas
+            .iter()
+            .copied()
+            .map(|it| Bounds { least: -it.most, most: -it.least }.plus(expected));
+        let sure_lag = agreed(None, lags.clone().map(|lag| Bounds::exactly(lag.least)));
+        match agreed(Some(expected - self.own), lags).filter(|_| sure_lag > Some(JITTER)) {
+            Some(lag) => -lag,
+            None => {
+                agreed(Some(self.own), self.replicas.iter().copied()).map_or(0, |it| (it - expected).max(0))
+            }
+        }
+    }
+}
