@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`ebb up --from-copy` lacks only what "was written or asked for after the copy was made" (docs/adoption.md), or must say so.
 
 A running home is copied folder by folder, as by `cp -a`. Midway, the hosts that are still to be copied are retired, so some shards

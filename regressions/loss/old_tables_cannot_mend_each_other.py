@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Bad blocks must not lose keys of which two sound copies are left, in an earlier release's tables either.
 
 02cd9fd writes three tables of one shard on each replica, and is stopped for the upgrade. One block of 4 KiB is zeroed on each replica, each in
@@ -61,6 +60,7 @@ with Lab() as lab:
         lab.show()
         done = lab.recovery(check=False)
         lab.say(f"ebb recover: exit {done.returncode}: {done.stdout}{done.stderr}")
+        lab.expect("older files on" in done.stdout, "the command says that a value may be out of date")
         lab.ebb("wait", "db", "--timeout", "15s", check=False)
     seen = read(keys)
     lab.figure = f"of the shard's {len(keys)} keys: {seen}"

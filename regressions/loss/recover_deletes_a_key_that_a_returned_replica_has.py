@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`ebb recover` must delete only keys that no replica can read (docs/runbook.md, Last resort).
 
 A member is away, and its replica is rebuilt elsewhere. The three present replicas flush. Two of them lose their data, and a block of the third's
@@ -43,6 +42,7 @@ with Lab() as lab:
         lab.show()
         done = lab.recovery(check=False)
         lab.say(f"ebb recover: exit {done.returncode}: {done.stdout}{done.stderr}")
+        lab.expect(f"older files on {away}" in done.stdout, "the command says that a value may be out of date")
         lab.ebb("wait", "db", "--timeout", "10s", check=False)
     seen = read()
     aside = [it.name for it in folders[away].parent.glob("set-aside/*")]

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`ebb recover` must delete only keys that no replica can read (docs/runbook.md, Damaged keys).
 
 One key's block, in a recent table of few keys, is bad on every replica. Two replicas also have bad blocks in the older table, whose keys

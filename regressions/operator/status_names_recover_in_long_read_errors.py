@@ -3,7 +3,7 @@
 
 strace injects EIO into each read of a table, and no byte changes. Once the errors end, the cluster must converge by itself.
 
---control has the errors on two of the three members. Needs strace.
+--flaky fails only every third read. --control has the errors on two of the three members. Needs strace.
 """
 
 from harness import *
@@ -24,7 +24,7 @@ with Lab() as lab:
         "-fqq",
         "-o/dev/null",
         "-etrace=read,pread64,preadv2",
-        "-einject=read,pread64,preadv2:error=EIO",
+        "-einject=read,pread64,preadv2:error=EIO" + (":when=1+3" if "--flaky" in sys.argv else ""),
     ]
     tracers = [
         subprocess.Popen([*strace, "-p", str(pid), *(f"-P{path}" for path in tables(name))])

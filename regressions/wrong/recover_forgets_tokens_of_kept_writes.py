@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A repeat of `ONCE` gets the first reply "after any fault" (docs/clients.md, Exactly once). It must never run again.
 
 A payment is made with a token. The block that has the slot's tokens goes bad beyond parity on one replica, and the two others lose

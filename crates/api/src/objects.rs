@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cluster, Host, Ledger, Moved, OperatorLease, OperatorState, Pod, Record, RecordKey, RequestRecord,
-    Rollout, RolloutTurn, Secret, Stage, Uid, Volume, member_name, split_member_name,
+    Rollout, RolloutTurn, Secret, Shown, Stage, Uid, Volume, member_name, split_member_name,
 };
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
@@ -41,6 +41,8 @@ pub struct Objects {
     pub rollouts: BTreeMap<String, Rollout>,
     /// By cluster name. It is apart from the cluster so that it voids no plan, and no watch has it.
     pub moved: BTreeMap<String, Moved>,
+    /// The most that each cluster's recovery may lose. No watch has it either.
+    pub shown: BTreeMap<String, Shown>,
     /// A host's watch has those for its folder and its labels, and other watches none.
     pub records: BTreeMap<RecordKey, RequestRecord>,
 }
@@ -64,6 +66,8 @@ pub enum Change {
     Rollout(String, Option<Box<Rollout>>),
     Moved(String, Option<Moved>),
     Request(RecordKey, Option<Box<RequestRecord>>),
+    /// Since format 2.
+    Shown(String, Option<Shown>),
 }
 
 impl Change {
@@ -79,6 +83,7 @@ impl Change {
                 | Tombstone(_, None)
                 | Rollout(_, None)
                 | Moved(_, None)
+                | Shown(_, None)
                 | Request(_, None)
         )
     }
@@ -110,6 +115,7 @@ impl Change {
             | Change::Lease(_)
             | Change::Rollout(..)
             | Change::Moved(..)
+            | Change::Shown(..)
             | Change::Request(..) => None,
         }
     }
@@ -133,6 +139,7 @@ impl Objects {
             Change::LongGone(cluster, members) => self.long_gone.entry(cluster).or_default().extend(members),
             Change::Address(name, address) => self.set_address(&name, address),
             Change::Lease(lease) => self.lease = lease,
+            Change::Shown(name, shown) => set(&mut self.shown, name, shown),
             Change::Moved(name, moved) => set(&mut self.moved, name, moved),
             Change::Request(key, record) => set(&mut self.records, key, record.map(|record| *record)),
             Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
@@ -156,6 +163,7 @@ impl Objects {
             Change::Rollout(name, _) => {
                 Change::Rollout(name.clone(), self.rollouts.get(name).cloned().map(Box::new))
             }
+            Change::Shown(name, _) => Change::Shown(name.clone(), self.shown.get(name).cloned()),
             Change::Moved(name, _) => Change::Moved(name.clone(), self.moved.get(name).copied()),
             Change::Request(key, _) => {
                 Change::Request(key.clone(), self.records.get(key).cloned().map(Box::new))

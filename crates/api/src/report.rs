@@ -327,6 +327,9 @@ pub struct RecoveryRequest {
 pub struct Shown {
     pub cluster: ClusterId,
     pub shards: Vec<ShownShard>,
+    /// It has only the shards of which `status` said that they lose nothing, and binds no others.
+    #[serde(default, rename = "isPartial", skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -340,6 +343,9 @@ pub struct ShownShard {
     /// Where it gives up the keys that no copy can read.
     #[serde(default)]
     pub lost: Ranks,
+    /// The members whose older values stand in for those keys.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeSet::is_empty")]
+    pub doubtful: std::collections::BTreeSet<ebb_protocol::MemberId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

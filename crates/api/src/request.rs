@@ -84,6 +84,11 @@ pub enum Request {
         cluster: String,
         moved: crate::Moved,
     },
+    /// From the orchestrator itself, before it shows what a recovery would lose.
+    NoteShown {
+        cluster: String,
+        shown: Option<crate::Shown>,
+    },
     /// From the orchestrator itself, for a call that no transaction of its own records.
     Audit {
         who: String,

@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ebb_api::{Client, Cluster, Command, Error, Filter, Login, Objects, RecoveryRequest};
+use ebb_api::words::count;
+use ebb_api::{Client, Cluster, Command, Error, Filter, Login, Objects, RecoveryRequest, Shown};
 use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_host::Setup;
 use ebb_host::host_dir::{HostDir, children};
@@ -175,20 +176,39 @@ impl Installation {
                  destroy it and apply its spec again"
             ));
         }
-        // The person has vouched that the original is stopped, whatever members it came to have.
-        let request =
-            RecoveryRequest { give_up: vec!["unknown".into()], switched_off: true, ..Default::default() };
         // It is refused until every member answers, and one with much data takes a while to start.
         let deadline = Instant::now() + PATIENCE;
-        while let Err(error) = client.recover(name, request.clone(), drop).await {
-            ensure!(
-                Instant::now() < deadline,
-                "this home runs, but {name} waits for `ebb recover {name}`: {error}"
-            );
+        loop {
+            match recover_if_whole(client, cluster).await {
+                Ok(0) => return Ok(format!("{name} goes on from the copy's data, in a new lineage")),
+                Ok(lacking) => bail!(
+                    "this home runs, but {name} waits for `ebb recover {name}`, which would start empty, or delete \
+                     keys of, {} that the copy lacks or can't read; see `ebb recover {name} --dry-run`",
+                    count(lacking, "shard")
+                ),
+                Err(error) => ensure!(
+                    Instant::now() < deadline,
+                    "this home runs, but {name} waits for `ebb recover {name}`: {error}"
+                ),
+            }
             sleep(50 * POLL).await;
         }
-        Ok(format!("{name} goes on from the copy's data, in a new lineage"))
     }
+}
+
+/// Returns how many shards the copy lacks, in whole or in part. Nobody has agreed to lose those.
+async fn recover_if_whole(client: &Client, cluster: &Cluster) -> ebb_api::Result<usize> {
+    // The person has vouched that the original is stopped, whatever members it came to have.
+    let request =
+        RecoveryRequest { give_up: vec!["unknown".into()], switched_off: true, ..Default::default() };
+    let found =
+        client.recover(cluster.name(), RecoveryRequest { dry_run: true, ..request.clone() }, drop).await?;
+    let shown = found.shown.unwrap_or(Shown { cluster: cluster.id, shards: Vec::new(), is_partial: false });
+    let lacking = shown.shards.iter().filter(|it| it.position.index == 0 || !it.lost.is_empty()).count();
+    if lacking == 0 {
+        client.recover(cluster.name(), RecoveryRequest { shown: Some(shown), ..request }, drop).await?;
+    }
+    Ok(lacking)
 }
 
 fn is_copied(folder: &Path) -> bool {

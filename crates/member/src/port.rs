@@ -119,7 +119,8 @@ impl Port {
             Channel::Survey => {
                 let has_leader = member.control.has_heard_within(8 * PULSE_INTERVAL);
                 let survey = Survey { has_leader, ..member.node.borrow().survey() };
-                let _ = member.endpoint.framed(peer.member, stream).1.send(&survey).await;
+                let (_reader, mut writer) = member.endpoint.framed(peer.member, stream);
+                let _ = (writer.send(&survey).await, writer.send(&survey.undated).await);
             }
             Channel::Revoke => drop(revocations::serve(&member, &self.revocations, peer, stream).await),
             _ => member.control.accept(peer, stream),

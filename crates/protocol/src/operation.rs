@@ -41,7 +41,7 @@ pub trait Keys {
     fn now(&mut self) -> Result<Now, ReadError>;
     /// The key's version. Two calls, on any primaries, give the same one only if no write of the key came between them.
     fn watch(&mut self, key: &[u8]) -> u64;
-    /// What was kept with a token of `ONCE`, if its window is still open.
+    /// What was kept with a token of `ONCE`, if its window is still open. It is empty if a recovery may have lost it.
     fn token(&mut self, token: &Token) -> Result<Option<Bytes>, ReadError>;
     /// Keeps a token, atomically with the operation's writes.
     fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), ReadError>;

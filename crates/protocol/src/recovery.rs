@@ -49,6 +49,9 @@ pub struct Survey {
     /// The default if its shards have never split.
     pub sharding: Sharding,
     pub copies: BTreeMap<ShardId, Held>,
+    /// See [`Store::has_undated_runs`]. It follows in a frame of its own, which release 0.4.0 neither sends nor reads.
+    #[serde(skip)]
+    pub undated: BTreeSet<ShardId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +81,8 @@ impl Survey {
         for shard in store.fragments().shards() {
             copies.entry(shard).or_insert_with(|| Held { full: false, ..copy(shard).1 });
         }
-        Self { disk: store.disk_id(), sharding: store.sharding(), copies, ..Self::default() }
+        let undated = copies.keys().copied().filter(|shard| store.has_undated_runs(*shard)).collect();
+        Self { disk: store.disk_id(), sharding: store.sharding(), copies, undated, ..Self::default() }
     }
 
     /// The copy that has the slots of `shard`, though the member may have missed the split that made it.
@@ -162,6 +166,15 @@ pub struct BestCopy {
 impl BestCopy {
     pub fn decision(&self) -> Decision {
         Decision { source: self.source, position: self.log.last() }
+    }
+
+    /// Whether the copy has the same history, but ends before this one's log begins.
+    pub fn has_left_behind(&self, copy: &Held) -> bool {
+        let last = copy.log.last();
+        copy.full
+            && last != Position::default()
+            && next_era(last.epoch) == next_era(self.log.last().epoch)
+            && catch_up_from(&copy.log, copy.committed, &self.log).is_none()
     }
 
     /// The holes that the source shares with every copy that can catch up with it, from any member's log or fragments.

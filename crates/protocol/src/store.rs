@@ -250,6 +250,10 @@ pub trait Store {
     fn layers(&mut self, _shard: ShardId, _from: &Place, _max_bytes: usize) -> Result<Vec<Layer>, ReadError> {
         Ok(Vec::new())
     }
+    /// Whether an earlier release wrote some of its files, whose layers can't say which entries they have.
+    fn has_undated_runs(&self, _shard: ShardId) -> bool {
+        false
+    }
     /// Keeps another replica's layer, and fills the hole once the layers leave out no entry.
     fn add_layer(&mut self, _shard: ShardId, _layer: Layer) {}
     /// The ranks at which [`Self::rows`] fails, as far as that has lasted for a few seconds. They may overlap.

@@ -22,6 +22,11 @@ pub struct Token {
 }
 
 impl Token {
+    /// Stands for all of the slot's that a recovery has given up.
+    pub fn of_a_loss(slot: u16) -> Self {
+        Self { slot, name: *b"tokens were lost" }
+    }
+
     pub fn from_key(key: &[u8]) -> Option<Self> {
         let (slot, name) = key.split_first_chunk()?;
         Some(Self { slot: u16::from_be_bytes(*slot), name: name.try_into().ok()? })

@@ -14,15 +14,18 @@
 //! A holder whose log was cut by damage may need fragments, which don't say what was committed. It takes them only along a
 //! *path* of logs that ends in the primary's, which proves that they are the primary's own entries.
 
+mod log_layers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Held, better_log, catch_up_from, logs_of, next_era, readable_log, rebuild};
-use ebb_protocol::store::{Place, ReadError, Store, SyncId};
+use ebb_protocol::store::{Layer, Place, ReadError, RowPage, Store, SyncId};
 use ebb_protocol::{EpochNumber, MemberId, Time};
 
+pub(crate) use self::log_layers::LogLayers;
 use crate::leader::Leader;
 use crate::local::{Local, Term};
 use crate::message::{Answer, Ask, BATCH_BYTES, Hole, Testimony};
@@ -121,6 +124,8 @@ pub(crate) struct Helping {
     heard: BTreeMap<MemberId, Held>,
     /// As far as the index, it is known to be that primary's history.
     path: Option<(Term, LogShape, u64)>,
+    /// For a salvage: the entries that the primary's log confirms, and all that its own log has.
+    pub logged: [Option<Box<LogLayers>>; 2],
 }
 
 impl Helping {
@@ -148,20 +153,22 @@ impl Helping {
                 local.seal(holder, term, None);
             }
         }
-        let mut in_hole = None;
+        let mut rest = None;
         if has_tree && (connects || next_era(last.epoch) == era) {
             let page = local.store.rows(shard, &hole.from, BATCH_BYTES);
             if matches!(page, Err(ReadError::Pending)) {
                 return;
             } else if let Ok(page) = page {
+                rest = (is_behind && hole.is_salvage).then(|| page.clone());
                 local.answer(primary, term, Answer::Rows(page));
                 if !is_behind {
                     return;
                 }
             } else {
                 let layers = local.store.layers(shard, &hole.from, BATCH_BYTES);
-                let rest = hole.is_salvage.then(|| local.store.rows_in_hole(shard, &hole.from, BATCH_BYTES));
-                let (Ok(layers), Ok(rest)) = (layers, rest.transpose()) else { return };
+                let in_hole =
+                    hole.is_salvage.then(|| local.store.rows_in_hole(shard, &hole.from, BATCH_BYTES));
+                let (Ok(layers), Ok(in_hole)) = (layers, in_hole.transpose()) else { return };
                 // Those that were read before it caught up aren't all that it has to give.
                 let are_old = layers.iter().any(|layer| layer.page.index < committed);
                 for layer in layers {
@@ -170,12 +177,24 @@ impl Helping {
                 if are_old {
                     return;
                 }
-                in_hole = rest;
+                rest = in_hole.flatten();
             }
         }
         // One that is about to catch up may have more to give.
         if hole.is_salvage && !(is_behind && connects) {
-            local.answer(primary, term, Answer::Rest { from: hole.from.clone(), page: in_hole.flatten() });
+            // It may have left before it heard that its last entries were committed.
+            if let Some(page) = rest.as_mut().filter(|_| is_behind && has_open_tail) {
+                let own = local.log(shard).clone();
+                let logged = LogLayers::read(&mut self.logged[1], local, (term, &own), &hole.from);
+                let Ok(layers) = logged else { return };
+                layers.into_iter().filter(|it| it.through > committed).for_each(|it| lay_over(page, it));
+            }
+            let logged = LogLayers::read(&mut self.logged[0], local, (term, &hole.log), &hole.from);
+            let Ok(layers) = logged else { return };
+            for layer in layers {
+                local.answer(primary, term, Answer::Layer(Box::new(layer)));
+            }
+            local.answer(primary, term, Answer::Rest { from: hole.from.clone(), page: rest });
         }
     }
 
@@ -242,6 +261,16 @@ impl Helping {
             ask_for_entries(local, source, term, era);
         }
     }
+}
+
+/// The page keeps its index, so that it passes for no newer than it is known to be.
+fn lay_over(page: &mut RowPage, layer: Layer) {
+    page.next = page.next.take().into_iter().chain(layer.page.next).min();
+    let mut rows = BTreeMap::from_iter(page.rows.drain(..));
+    layer.deleted.iter().for_each(|place| _ = rows.remove(place));
+    rows.extend(layer.page.rows);
+    page.rows
+        .extend(rows.into_iter().filter(|(place, _)| page.next.as_ref().is_none_or(|next| place < next)));
 }
 
 fn ask_for_entries<S: Store, R>(local: &mut Local<S, R>, source: MemberId, term: Term, era: EpochNumber) {

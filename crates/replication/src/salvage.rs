@@ -1,19 +1,21 @@
 //! Gives up the keys that no holder can read, when `ebb recover` has shown a person where they are.
 //!
 //! It happens before the recovery's epoch opens, while nothing is written. The primary mends its whole tree. Where nobody
-//! has the rows, it keeps each key that a lookup finds on any holder, and so never an older value in place of a lost one.
+//! has the rows, it keeps what [`remains`] of them in any holder's tree, log or fragments.
 //!
 //! A hole elsewhere may be readable again tomorrow, and its keys must not come back. So the result is installed at a
 //! position that no other log has. Every other holder then needs a copy, and sets its own aside. The coordinators give
 //! the shard no stand-ins meanwhile, so it takes no writes until two of those copies are in.
 //!
 //! Receipts may be among the rows that go. So the epoch's first entry, which shares a sync with the new tree, starts the
-//! receipts of those slots again.
+//! receipts of those slots again, and notes which slots may have lost tokens.
 //!
 //! A member keeps the permission only in memory. If it is lost, or more is unreadable than was shown, the epoch opens with
 //! the holes as they are, and the person decides again.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod remains;
+
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,14 +23,16 @@ use ebb_protocol::log::{Effect, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::slots::slot_of_rank;
-use ebb_protocol::store::{self, Place, Ranks, ReadError, RowPage, Store, end_rank};
+use ebb_protocol::store::{self, Layer, Place, Ranks, ReadError, RowPage, Store, end_rank};
 use ebb_protocol::{MemberId, Time};
 
+use self::remains::Remains;
 use crate::candidate::Candidate;
 use crate::local::{Local, Term};
-use crate::mending::Asking;
+use crate::mending::{Asking, LogLayers};
 use crate::message::BATCH_BYTES;
 use crate::receipts;
+use crate::tokens::Tokens;
 
 /// For the other holders' answers about one place. The shard serves nothing meanwhile.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -38,10 +42,12 @@ pub(crate) struct Salvage {
     permitted: Ranks,
     /// The epoch for which it is at work.
     pub term: Option<Term>,
+    /// At any time from the permission until the work began. The person counted on what they hold.
+    were_up: BTreeSet<MemberId>,
+    logged: Option<Box<LogLayers>>,
     asking: Asking,
     hole: Option<(Place, Time)>,
-    /// Of those who have given all that they can there.
-    rests: BTreeMap<MemberId, Option<RowPage>>,
+    remains: Remains,
     /// For the epoch's first entry, once rows have been given up.
     pub receipts: Vec<Effect>,
 }
@@ -52,16 +58,30 @@ impl Salvage {
             decision,
             permitted,
             term: None,
+            were_up: BTreeSet::new(),
+            logged: None,
             asking: Asking::default(),
             hole: None,
-            rests: BTreeMap::new(),
+            remains: Remains::default(),
             receipts: Vec::new(),
+        }
+    }
+
+    pub fn note_who_is_up<S, R>(&mut self, local: &Local<S, R>) {
+        if self.term.is_none() {
+            self.were_up.extend(local.routing.peers().filter(|it| it.up).map(|it| it.id));
         }
     }
 
     pub fn take_rest(&mut self, member: MemberId, from: &Place, page: Option<RowPage>) {
         if self.hole.as_ref().is_some_and(|(place, _)| place == from) {
-            self.rests.insert(member, page);
+            self.remains.rests.insert(member, page);
+        }
+    }
+
+    pub fn take_layer(&mut self, member: MemberId, layer: &Layer) {
+        if self.hole.as_ref().is_some_and(|(place, _)| *place == layer.page.from) {
+            self.remains.add_layer(member, layer.clone());
         }
     }
 
@@ -88,24 +108,25 @@ impl Salvage {
                 store::SalvageProgress::Ready(copy) => {
                     if local.store.set_aside(shard) {
                         local.store.install(shard, copy);
-                        self.receipts = self.slots().into_iter().map(receipts::restart).collect();
+                        let slots = self.slots();
+                        let tokens = Tokens::new(shard, local.routing.sharding(), local.now);
+                        self.receipts = tokens.rows_for_a_loss(&mut local.store, &self.permitted, local.now);
+                        self.receipts.extend(slots.into_iter().map(receipts::restart));
                     }
                     return true;
                 }
             };
             if self.hole.as_ref().is_none_or(|(place, _)| *place != from) {
-                (self.hole, self.rests) = (Some((from.clone(), local.now)), BTreeMap::new());
+                (self.hole, self.remains) = (Some((from.clone(), local.now)), Remains::default());
             }
-            let is_awaited = |member: &MemberId| {
-                let is_up = local.routing.peer(*member).is_some_and(|peer| peer.up);
-                is_up && *member != local.me && !self.rests.contains_key(member)
-            };
-            if candidate.testimonies.keys().any(is_awaited) {
+            let is_holder = |member: &&MemberId| record.names(**member) || record.former.contains(member);
+            let mut holders = self.were_up.iter().filter(is_holder).chain(candidate.testimonies.keys());
+            if holders.any(|member| *member != local.me && !self.remains.rests.contains_key(member)) {
                 self.asking.ask(local, term, record, &from, true);
                 return self.hole.as_ref().is_some_and(|(_, since)| local.since(*since) > PATIENCE);
             }
             let page = local.store.rows_in_hole(shard, &from, BATCH_BYTES).and_then(|own| match own {
-                Some(own) => Ok(self.what_is_left(local, term, &from, own)),
+                Some(own) => self.what_is_left(local, term, &own),
                 None => local.store.rows(shard, &from, BATCH_BYTES).map(Some),
             });
             let Ok(Some(page)) = page else { return !matches!(page, Err(ReadError::Pending)) };
@@ -120,20 +141,30 @@ impl Salvage {
 
     /// `None` if that would lose more than was permitted.
     fn what_is_left<S: Store, R>(
-        &self,
+        &mut self,
         local: &mut Local<S, R>,
-        term: Term,
-        from: &Place,
-        own: RowPage,
-    ) -> Option<RowPage> {
-        let pages = || self.rests.values().flatten().filter(|page| page.index == own.index).chain([&own]);
-        let next = pages().filter_map(|page| page.next.clone()).min();
-        let mut rows = BTreeMap::from_iter(pages().flat_map(|page| page.rows.iter().cloned()));
-        rows.retain(|place, _| next.as_ref().is_none_or(|next| place < next));
+        term @ Term { shard, .. }: Term,
+        own: &RowPage,
+    ) -> Result<Option<RowPage>, ReadError> {
+        let (layers, log) = (local.store.layers(shard, &own.from, BATCH_BYTES)?, local.log(shard).clone());
+        for layer in
+            layers.into_iter().chain(LogLayers::read(&mut self.logged, local, (term, &log), &own.from)?)
+        {
+            self.remains.add_layer(local.me, layer);
+        }
+        let mut is_pending = false;
+        let page = self.remains.page(local.me, own, |key| {
+            let found = local.store.value(shard, key);
+            is_pending |= found == Err(ReadError::Pending);
+            found == Ok(None)
+        });
+        if is_pending {
+            return Err(ReadError::Pending);
+        }
         // A store that has never split takes every shard to have all ranks.
-        let shard = local.routing.sharding().ranks(term.shard);
-        let ranks = from.0.max(shard.start)..next.as_ref().map_or(u64::MAX, end_rank).min(shard.end);
-        let page = RowPage { index: own.index, from: from.clone(), rows: rows.into_iter().collect(), next };
-        (ranks.is_empty() || self.permitted.cover(&ranks)).then_some(page)
+        let shard = local.routing.sharding().ranks(shard);
+        let ranks =
+            page.from.0.max(shard.start)..page.next.as_ref().map_or(u64::MAX, end_rank).min(shard.end);
+        Ok((ranks.is_empty() || self.permitted.cover(&ranks)).then_some(page))
     }
 }

@@ -199,6 +199,9 @@ impl<O: Operation> Shard<O> {
         if let Some(proposal) = record.proposed.as_ref().filter(|it| it.epoch.number > self.promised) {
             self.meet_proposal(local, &record, proposal);
         }
+        if record.proposed.is_none() {
+            self.helping.logged = Default::default();
+        }
         self.record = record;
         self.drop_if_unneeded(local);
         self.routing_changed(local);
@@ -415,6 +418,7 @@ impl<O: Operation> Shard<O> {
             }
             (_, Answer::Layer(layer)) => {
                 self.mending.asking.givers.insert(from);
+                self.salvage.iter_mut().for_each(|salvage| salvage.take_layer(from, &layer));
                 local.store.add_layer(self.id, *layer)
             }
             (_, Answer::Rest { from: place, page }) => {
@@ -580,6 +584,7 @@ impl<O: Operation> Shard<O> {
                 local.answer(primary, term, Answer::Sealed(testimony));
             }
         }
+        self.salvage.iter_mut().for_each(|salvage| salvage.note_who_is_up(local));
         if let Role::Candidate(candidate) = &mut self.role
             && candidate.advance(local)
             && self.salvage.as_mut().is_none_or(|salvage| salvage.advance(local, candidate, &self.record))

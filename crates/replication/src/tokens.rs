@@ -7,6 +7,9 @@
 //!
 //! The primary sweeps the shard's slots a few times in each window, and logs the deletion of the tokens that are older.
 //! A shard that is split off starts its time again from 0. The sweep finds its tokens dated in the future, and dates them anew.
+//!
+//! Once a recovery has given up some of a slot's tokens, an unknown one may be a repeat. So the slot gets a token that no
+//! client can name, and takes no new ones until that has lasted its window.
 
 mod clock;
 mod rows;
@@ -19,10 +22,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_protocol::backup::Row;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::Effect;
+use ebb_protocol::log::{Effect, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{first_rank, slot_of_rank};
-use ebb_protocol::store::{ReadError, Store};
+use ebb_protocol::store::{Ranks, ReadError, Store};
 use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, Time};
 use rustc_hash::FxHashMap;
@@ -98,8 +101,36 @@ impl Tokens {
         }
     }
 
-    /// The token's reply, unless its window is over.
+    /// See [`ebb_protocol::operation::Keys::token`].
     pub fn reply(&mut self, store: &mut impl Store, token: &Token) -> Result<Option<Bytes>, ReadError> {
+        match self.kept_reply(store, token)? {
+            None => self.kept_reply(store, &Token::of_a_loss(token.slot)),
+            reply => Ok(reply),
+        }
+    }
+
+    /// The rows that mark each slot whose tokens may have been among the `lost` ranks.
+    pub fn rows_for_a_loss(mut self, store: &mut impl Store, lost: &Ranks, now: Time) -> Vec<Effect> {
+        let is_lost = |ranks: Range<u64>| !lost.shared_with(&Ranks::from_iter(Some(ranks))).is_empty();
+        let blocked = store.set_blocking(true);
+        let sweep = self.load(store);
+        store.set_blocking(blocked);
+        let has_its_sweep =
+            receipt_rank(&Sweep::key(self.slots.start)).is_some_and(|it| !is_lost(it..it + 1));
+        if has_its_sweep && sweep.as_ref().is_ok_and(|it| it.pass == Pass::Unneeded) {
+            return Vec::new();
+        }
+        let served = sweep.map_or(Duration::ZERO, |it| it.served);
+        let kept = Kept { written: served + self.clock.at_most(now), reply: Bytes::new() };
+        let slots = self.slots.clone().filter(|slot| is_lost(Token::ranks(*slot)));
+        let mut rows = Vec::from_iter(slots.map(|slot| kept.row(&Token::of_a_loss(slot))));
+        let sweep = Sweep { served, cursor: first_rank(self.slots.start), pass: Pass::HasTokens };
+        rows.extend((!rows.is_empty()).then(|| self.row_of(sweep)));
+        rows
+    }
+
+    /// `None` once its window is over.
+    fn kept_reply(&mut self, store: &mut impl Store, token: &Token) -> Result<Option<Bytes>, ReadError> {
         let row = match self.pending.get(token).filter(|_| Guard::UncommittedTokensCount.holds()) {
             Some((_, row)) => row.clone(),
             None => store.receipt(self.shard, &token.key())?,

@@ -88,9 +88,9 @@ fn a_copy_that_the_record_no_longer_names_helps_to_mend() {
 
 /// Nothing that can be read says whether the counter has changed since member 3 left.
 #[test]
-#[ignore = "expected to fail"]
-fn a_key_is_mended_from_a_sound_tree_that_no_log_reaches() {
+fn a_recovery_keeps_a_key_from_a_sound_tree_that_no_log_reaches() {
     let mut cluster = sound_only_where_no_log_reaches();
+    cluster.salvage(&[1, 4, 6], Ranks::from_iter(Some(ranks_of(b"counter"))));
     assert_eq!(cluster.ask(1, Read), Some(Done(1)));
 }
 
@@ -121,12 +121,13 @@ fn a_copy_with_holes_replaces_no_sound_tree_that_no_log_reaches() {
     assert_eq!(cluster.store(3).get(SHARD, b"counter"), Ok(Some(vec![1].into())));
 }
 
-/// The counter is bad on all three, and the other key on all but member 3.
+/// The counter is bad on all three, and the other key on all but member 3. No log has either.
 fn bad_everywhere() -> Cluster {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);
     cluster.ask(1, Bulk(1));
     cluster.wait_seconds(1);
+    (1..=3).for_each(|member| cluster.store(member).overflow_log(SHARD));
     (1..=3).for_each(|member| damage(&mut cluster, member, b"counter"));
     (1..=2).for_each(|member| damage(&mut cluster, member, b"bulk"));
     cluster
@@ -156,6 +157,20 @@ fn a_recovery_gives_up_nothing_if_more_is_unreadable_than_was_shown() {
     damage(&mut cluster, 3, b"bulk");
     cluster.salvage(&[1, 2, 3], Ranks::from_iter(Some(ranks_of(b"counter"))));
     assert!([&b"counter"[..], b"bulk"].iter().all(|key| cluster.store(1).get(SHARD, key).is_err()));
+}
+
+#[test]
+fn a_recovery_waits_for_a_holder_that_goes_down_after_it_was_permitted() {
+    let (mut cluster, lost) = (bad_everywhere(), Ranks::from_iter(Some(0..u64::MAX)));
+    let decision = cluster.permit_salvage(1, lost);
+    cluster.cut_off.insert(3);
+    cluster.known_down.insert(3);
+    cluster.decide(&[1, 4, 5], decision);
+    cluster.known_down.clear();
+    cluster.reconnect_all();
+    cluster.wait_seconds(2);
+    assert!(cluster.activate());
+    assert_eq!(cluster.store(1).get(SHARD, b"bulk"), Ok(Some(vec![0].into())));
 }
 
 /// Request 1 has run.

@@ -101,9 +101,14 @@ fn a_recovery_gives_up_no_key_that_fragments_lead_to() {
 
 /// The counter's last write is in both fragments, but nothing says that the bad block has no key of the lost entry.
 #[test]
-#[ignore = "expected to fail"]
-fn a_key_is_mended_from_fragments_though_no_log_has_an_earlier_entry() {
+fn a_recovery_keeps_a_key_from_fragments_though_no_log_has_an_earlier_entry() {
+    let mut cluster = cut_after([3, 3]);
+    damage(&mut cluster, 1, b"counter");
+    cluster.salvage(&[1, 4, 5], FromIterator::from_iter(Some(0..u64::MAX)));
+    assert_eq!(cluster.ask(1, Read), Some(Done(9)));
+
     let mut cluster = recovered_from_member_1([3, 3], &[]);
     cluster.wait_seconds(4);
+    cluster.salvage(&[1, 4, 5], FromIterator::from_iter(Some(0..u64::MAX)));
     assert_eq!(cluster.ask(1, Read), Some(Done(9)));
 }

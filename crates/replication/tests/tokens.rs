@@ -37,6 +37,24 @@ fn a_repeat_waits_for_the_commit_of_the_first_and_finds_it_on_any_later_primary(
 }
 
 #[test]
+fn a_slot_whose_tokens_were_given_up_takes_no_unknown_one_for_a_window() {
+    let mut cluster = with_window(60);
+    cluster.wait_seconds(1);
+    for member in 1..=3 {
+        cluster.store(member).damage_ranks(SHARD, Token::ranks(0));
+        cluster.store(member).scrub();
+        cluster.store(member).overflow_log(SHARD);
+    }
+    cluster.salvage(&[1, 4, 5], FromIterator::from_iter(Some(Token::ranks(0))));
+    cluster.order_copy(4, 1);
+    cluster.wait_seconds(55);
+    assert!(cluster.change_epoch(&[4, 1, 5]));
+    assert_eq!([Named(0), Read].map(|op| cluster.ask(4, op)), [0, 1].map(|it| Some(Done(it))));
+    cluster.wait_seconds(20);
+    assert_eq!(cluster.ask(4, Named(1)), Some(Done(2)));
+}
+
+#[test]
 fn a_token_goes_soon_after_its_window_and_the_shard_then_writes_nothing_more() {
     let mut cluster = with_window(60);
     cluster.wait_seconds(30);

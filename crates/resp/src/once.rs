@@ -19,6 +19,9 @@ pub(crate) struct Once {
     digest: [u8; DIGEST_BYTES],
 }
 
+const MAY_BE_LOST: &str =
+    "ERR this token may have been used: a recovery gave up tokens of its slot within the onceWindow";
+
 impl Once {
     /// Tokens often come from an application's own users, who mustn't be able to make two alike.
     pub fn new(key: &[u8], token: &[u8]) -> Self {
@@ -42,6 +45,7 @@ impl Once {
                 keys.count_reply(kept.len())?;
                 kept
             }
+            Some(kept) if kept.is_empty() => return Ok(Reply::error(MAY_BE_LOST)),
             Some(_) => return Ok(Reply::error("ERR this token of ONCE was used with another command")),
             None => {
                 // A repeat may come on a connection of either version.

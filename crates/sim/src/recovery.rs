@@ -305,7 +305,7 @@ impl World {
         }
         self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
         self.take_stock();
-        self.check_salvage(plan.shards.iter().flat_map(|shard| shard.lost.ranges()));
+        self.check_salvage(&plan);
         info!("`ebb recover` shows {:?}", plan.rows());
         self.story.person.was_refused = false;
         self.call_leader(

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use ebb_orchestrator::recovery::Plan;
 use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Place, Ranks, ReplicaState, Store, end_rank};
@@ -111,10 +112,12 @@ impl World {
         }
     }
 
-    /// A decision that gives up these ranks is about to be sent.
-    pub fn check_salvage<'a>(&mut self, shown: impl Iterator<Item = &'a Range<u64>>) {
+    /// Its decision is about to be sent.
+    pub fn check_salvage(&mut self, plan: &Plan) {
         let lost = Ranks::from_iter(self.unreadable_from(0).iter().map(|it| it.start.0..end_rank(&it.end)));
-        let shown = Ranks::from_iter(shown.cloned());
+        let shown = Ranks::from_iter(plan.shards.iter().flat_map(|it| it.lost.ranges()).cloned());
+        let doubtful = plan.shards.iter().filter(|it| !it.doubtful.is_empty());
+        let doubtful = Ranks::from_iter(doubtful.flat_map(|it| it.lost.ranges()).cloned());
         if !shown.is_empty() {
             self.describe_damage();
         }
@@ -125,10 +128,13 @@ impl World {
                 "`ebb recover` gives up {ranks:?}, but only {lost:?} is unreadable"
             );
         }
-        let is_lost = |key: &Bytes| shown.cover(&(rank_of(key)..rank_of(key) + 1));
-        for (_, key) in self.clients.keys.iter().filter(|(_, key)| is_lost(key)) {
+        let has = |ranks: &Ranks, key: &Bytes| ranks.cover(&(rank_of(key)..rank_of(key) + 1));
+        for (_, key) in self.clients.keys.iter().filter(|(_, key)| has(&shown, key)) {
             info!("{key:?} is given up");
             self.checks.history.give_up(key);
+            if has(&doubtful, key) {
+                self.checks.history.allow_older_value(key);
+            }
         }
     }
 }

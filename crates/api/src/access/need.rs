@@ -92,6 +92,7 @@ impl Request {
             | Request::AdvanceUpgrade(_)
             | Request::NoteState { .. }
             | Request::NoteMoved { .. }
+            | Request::NoteShown { .. }
             | Request::Audit { .. }
             | Request::CheckRecords => Need::new(Controller, "control"),
         }

@@ -22,6 +22,7 @@ impl Director {
         mut needed: Vec<MemberSpec>,
     ) -> Result<(), Refusal> {
         rulings.iter().try_for_each(|ruling| map.check_ruling(ruling.shard, ruling.active))?;
+        let helpers = Vec::from_iter(needed.iter().map(|spec| spec.id));
         needed.retain(|spec| !map.may_vote(spec.id));
         if let Some(retired) = needed.first().map(|spec| spec.id) {
             self.proposer.push(Step::Reinstate(needed));
@@ -29,7 +30,9 @@ impl Director {
         }
         let (mut shards, mut permissions) = (Vec::new(), Vec::new());
         for Ruling { shard, active, decision, via, lost } in rulings {
-            let mut givers = decision.source.iter().chain(&via);
+            // A salvage awaits the holders that are up as it is permitted.
+            let mut givers =
+                decision.source.iter().chain(&via).chain(helpers.iter().filter(|_| !lost.is_empty()));
             if let Some(absent) = givers.find(|member| !self.facts.roster.is_up(**member)) {
                 return Err(Refusal::Waiting(format!("{} can't reach the coordinators", named(*absent))));
             }

@@ -363,6 +363,9 @@ impl Transaction<'_> {
         self.change(Change::Cluster(name.into(), None));
         self.change(Change::Secret(name.into(), None));
         self.change(Change::Moved(name.into(), None));
+        if self.objects().shown.contains_key(name) {
+            self.change(Change::Shown(name.into(), None));
+        }
         self.drop_emptied_hosts();
         destroyed
     }

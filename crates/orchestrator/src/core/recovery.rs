@@ -1,8 +1,8 @@
 //! What `ebb recover` asks of the store: that no folder goes which it needs, or whose copies it passes over.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_api::{Change, Cluster, Outcome, Record, Requests, Result, Stage, Volume, VolumeLabel};
+use ebb_api::{Change, Cluster, Outcome, Record, Requests, Result, Shown, Stage, Volume, VolumeLabel};
 use ebb_protocol::{Lineage, MemberId};
 
 use super::Transaction;
@@ -69,6 +69,22 @@ impl Transaction<'_> {
             self.change(Change::Tombstone(gone.metadata.uid, Some(gone)));
         }
         known
+    }
+
+    /// A dry run replaces what was shown before. A promise of `status` only adds to it.
+    pub(super) fn note_shown(&mut self, name: String, mut shown: Option<Shown>) -> Result<()> {
+        lookup::cluster(self.objects(), &name)?;
+        let before = self.objects().shown.get(&name);
+        if let Some((new, before)) = shown.as_mut().filter(|it| it.is_partial).zip(before) {
+            let mut shards = [&before.shards[..], &new.shards].concat();
+            shards.sort_by_key(|shard| (shard.position, !shard.has_holes));
+            let best = BTreeMap::from_iter(shards.into_iter().map(|shard| (shard.slots, shard)));
+            (new.shards, new.is_partial) = (best.into_values().collect(), before.is_partial);
+        }
+        if shown.as_ref() != before && ebb_protocol::format::is_finalized() {
+            self.change(Change::Shown(name, shown));
+        }
+        Ok(())
     }
 
     /// The operator may be able to reach only the old coordinators, so it isn't left to find this out.

@@ -51,6 +51,7 @@ impl Entry {
                 Change::Rollout(name, _) => format!("rollout/{name}"),
                 Change::Request(key, _) => format!("{RECORDS}{}", serde_json::json!(key)),
                 Change::Moved(name, _) => format!("moved/{name}"),
+                Change::Shown(name, _) => format!("shown/{name}"),
                 Change::Lease(_) => "lease".into(),
             },
         }

@@ -3,6 +3,7 @@
 //! starts another, since the members keep the time.
 
 mod plan;
+mod shown;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use ebb_net::lineage::Highest;
 use ebb_net::{Channel, Endpoint, FrameReader};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Refusal};
 use ebb_protocol::lease::Revoked;
-use ebb_protocol::recovery::SETTLE_WITHIN;
+use ebb_protocol::recovery::{SETTLE_WITHIN, Survey};
 use ebb_protocol::{Lineage, MemberId};
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
@@ -66,7 +67,7 @@ impl Service {
         };
         loop {
             match run.advance().await {
-                Ok(true) => return Ok(run.recovery),
+                Ok(true) => return Ok(run.finish().await),
                 Ok(false) => sleep(RETRY_PAUSE).await,
                 Err(error) => {
                     run.recovery.messages.push(error.to_string());
@@ -78,6 +79,17 @@ impl Service {
 }
 
 impl Run<'_> {
+    async fn finish(mut self) -> Recovery {
+        let Recovery { dry_run, shown, shards_at_risk, messages, .. } = &mut self.recovery;
+        if (*dry_run || !shards_at_risk.is_empty())
+            && let Err(error) = self.service.note_shown(self.name, shown.clone()).await
+            && shown.is_some()
+        {
+            messages.push(format!("a command from another home won't be held to this dry run: {error}"));
+        }
+        self.recovery
+    }
+
     /// Returns whether it has finished. If not, everything is to be asked again.
     async fn advance(&mut self) -> Result<bool> {
         let (name, observer) = (self.name, &self.service.observer);
@@ -152,7 +164,8 @@ impl Run<'_> {
                 Err(Error::refused("retired members have yet to start; run this again"))
             };
         }
-        self.shown.as_ref().map_or(Ok(()), |shown| plan.check_shown(shown))?;
+        let stored = self.service.feed.read().objects.shown.get(name).cloned();
+        self.shown.iter().chain(&stored).try_for_each(|shown| plan.check_shown(shown))?;
         if let Some(revoked) = plan.to_revoke(&self.given_up).filter(|_| has_leader) {
             let kept = revoke(&endpoint, &snapshot, &answers, &revoked).await;
             let left =
@@ -271,10 +284,10 @@ async fn survey(
             highest.compare(endpoint.clone(), (volume.member, volume.address?)).await.ok()?;
         }
         let (_, stream) = endpoint.dial(volume.member, volume.address?, Channel::Survey).await.ok()?;
-        Some((
-            volume.member,
-            Answer { survey: FrameReader::new(stream).next().await.ok()?, log: None, map: None },
-        ))
+        let mut frames = FrameReader::new(stream);
+        let survey: Survey = frames.next().await.ok()?;
+        let survey = Survey { undated: frames.next().await.unwrap_or_default(), ..survey };
+        Some((volume.member, Answer { survey, log: None, map: None }))
     };
     let folders = Vec::from_iter(snapshot.tombstones.iter().chain(snapshot.volumes.values()));
     let mut asks = Vec::new();

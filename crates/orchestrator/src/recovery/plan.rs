@@ -21,8 +21,9 @@ use ebb_protocol::log::Position;
 use ebb_protocol::map::{Replica, ShardRecord};
 use ebb_protocol::recovery::{BestCopy, Decision, Held, Impasse, Impasses, Ruling, Survey, best_copy};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::slots::slot_of_rank;
+use ebb_protocol::slots::{SLOTS, slot_of_rank};
 use ebb_protocol::store::Ranks;
+use ebb_protocol::token::Token;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 /// In `--give-up`, the members that a lost or old store can't name.
@@ -87,6 +88,8 @@ pub struct ShardPlan {
     pub best: BestCopy,
     /// Where it gives up the keys that no copy can read.
     pub lost: Ranks,
+    /// Those whose values stand in for such keys, though nothing shows that they are the last.
+    pub doubtful: BTreeSet<MemberId>,
     /// If the best copy has holes, the others that may fill them.
     helpers: Vec<MemberId>,
     impasse: Option<Impasse>,
@@ -146,9 +149,14 @@ impl<'a> Plan<'a> {
             let found = copies.iter().map(|(member, copy)| (*member, copy.log.last())).collect();
             let best = best_copy(&copies);
             let lost = best.unreadable(&copies, sharding.ranks(id));
-            let helpers =
-                copies.iter().filter(|(_, copy)| copy.full && best.has_holes).map(|it| it.0).collect();
-            let plan = ShardPlan { id, best, lost, helpers, impasse, found, is_whole: false };
+            let may_help = |copy: &Held| if copy.full { best.has_holes } else { !lost.is_empty() };
+            let helpers = copies.iter().filter(|(_, copy)| may_help(copy)).map(|it| it.0).collect();
+            let is_doubtful = |(member, copy): &&(MemberId, &Held)| {
+                !lost.is_empty()
+                    && (best.has_left_behind(copy) || answers[member].survey.undated.contains(&id))
+            };
+            let doubtful = copies.iter().filter(is_doubtful).map(|it| it.0).collect();
+            let plan = ShardPlan { id, best, lost, doubtful, helpers, impasse, found, is_whole: false };
             let record = latest.and_then(|map| map.records.get(usize::from(id.0)));
             ShardPlan { is_whole: record.is_some_and(|record| plan.has_witness(record, answers)), ..plan }
         }));
@@ -277,16 +285,19 @@ impl<'a> Plan<'a> {
             position: shard.best.log.last(),
             has_holes: shard.best.has_holes,
             lost: shard.lost.clone(),
+            doubtful: shard.doubtful.clone(),
         };
-        Shown { cluster: self.snapshot.cluster.id, shards: self.shards.iter().map(shown).collect() }
+        let shards = self.shards.iter().map(shown).collect();
+        Shown { cluster: self.snapshot.cluster.id, shards, is_partial: false }
     }
 
     /// What was shown of an earlier cluster of this name binds nothing.
     pub fn check_shown(&self, shown: &Shown) -> Result<()> {
         let by_slots = BTreeMap::from_iter(shown.shards.iter().map(|shard| (shard.slots, shard)));
         let is_covered = |shard: &&ShardPlan| {
-            by_slots.get(&self.slots(shard)).is_some_and(|then| {
-                then.active == shard.active()
+            by_slots.get(&self.slots(shard)).map_or(shown.is_partial, |then| {
+                (shown.is_partial || then.active == shard.active())
+                    && (shard.lost.is_empty() || then.doubtful == shard.doubtful)
                     && Decision { source: None, position: then.position }.is_reached_by(&shard.best.log)
                     && (then.has_holes || !shard.best.has_holes)
                     && shard.lost.ranges().iter().all(|ranks| then.lost.cover(ranks))
@@ -296,8 +307,10 @@ impl<'a> Plan<'a> {
         if worse == 0 || shown.cluster != self.snapshot.cluster.id {
             return Ok(());
         }
+        let (source, again) =
+            if shown.is_partial { ("`ebb status`", "") } else { ("the last dry run", " again") };
         Err(Error::refused(format!(
-            "{} may now lose more than the last dry run showed; run `ebb recover {} --dry-run` again",
+            "{} may now lose more than {source} showed; run `ebb recover {} --dry-run`{again}",
             count(worse, "shard"),
             self.snapshot.cluster.name()
         )))
@@ -392,6 +405,13 @@ impl<'a> Plan<'a> {
             } else if shard.best.has_holes {
                 outcome += "; that copy is damaged, and keys that no replica can read get an error";
             }
+            if !shard.doubtful.is_empty() {
+                outcome += &format!(
+                    "; but any that is in the older files on {} keeps its value from there, which may not be \
+                     its last acknowledged write",
+                    self.list(&shard.doubtful)
+                );
+            }
             let newer = Vec::from_iter(shard.newer());
             if !newer.is_empty() {
                 outcome +=
@@ -414,8 +434,17 @@ impl<'a> Plan<'a> {
         let about = |members: &BTreeSet<MemberId>, text: &dyn Fn(String) -> String| {
             (!members.is_empty()).then(|| text(self.list(members)))
         };
+        let lost = Ranks::from_iter(self.shards.iter().flat_map(|shard| shard.lost.ranges()).cloned());
+        let tokens = lost.shared_with(&(0..SLOTS as u16).map(Token::ranks).collect());
+        let unless_back = match lost.is_empty() {
+            true => "",
+            false => "; one that is back before the keys are deleted may give them its older values",
+        };
         let remarks = [
-            about(&left_out, &|names| format!("no copy counts on {names}, which gave no answer")),
+            about(&left_out, &|names| format!("no copy counts on {names}, which gave no answer{unless_back}")),
+            (!tokens.is_empty()).then(|| {
+                format!("in slots {}, ONCE may lose tokens, and then refuses all unknown ones for a onceWindow", slots_in(&tokens))
+            }),
             self.remark_on_unknown(),
             self.remark_on_mending(),
             about(&stopped, &|names| {

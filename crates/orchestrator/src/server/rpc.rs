@@ -118,7 +118,9 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             }
             json(delta)
         }
-        Query::Status { cluster } => json(warned(service.prompt_status(&cluster).await?)),
+        Query::Status { cluster } => {
+            json(warned(service.note_promises(service.prompt_status(&cluster).await?).await))
+        }
         Query::NextStatus { cluster, after, patience } => {
             json(service.next_status(&cluster, after, patience).await?)
         }

@@ -200,6 +200,32 @@ fn a_copy_that_is_lost_or_damaged_after_the_dry_run_is_not_covered_by_it() {
     assert!(!is_covered(&answers));
 }
 
+#[test]
+fn a_promise_of_status_outlasts_a_restart_and_binds_until_a_dry_run_shows_worse() {
+    let ((snapshot, mut answers), mut story) = (after_a_move(), Story::with_cluster());
+    let mut show = |answers: &Answers, is_partial| {
+        let shown = ebb_api::Shown { is_partial, ..Plan::new(&snapshot, answers, None).shown() };
+        story.send(Request::NoteShown { cluster: "db".into(), shown: Some(shown) }).unwrap();
+        story.restart();
+        Plan::new(&snapshot, answers, None).check_shown(&story.objects().shown["db"])
+    };
+    show(&answers, true).unwrap();
+    (1..=6).for_each(|id| wipe(&mut answers, id));
+    assert_fails(show(&answers, true), ErrorKind::Refused, "than `ebb status` showed");
+    show(&answers, false).unwrap();
+}
+
+#[test]
+fn older_values_stand_in_for_lost_ones_only_as_the_dry_run_said() {
+    let (snapshot, mut answers, impasses) = damaged_everywhere();
+    let all = answers.clone();
+    (1..=3).for_each(|id| wipe(&mut answers, id));
+    let [with, without] = [&all, &answers].map(|it| Plan::new(&snapshot, it, Some(impasses.clone())));
+    assert!(with.rows()[0].detail.contains("older files on db-1, db-2"), "{:?}", with.rows());
+    assert!(!without.rows()[0].detail.contains("older"));
+    assert!(with.check_shown(&without.shown()).is_err() && without.check_shown(&with.shown()).is_err());
+}
+
 /// The shard serves, but its three replicas have the same hole.
 fn damaged_everywhere() -> (Snapshot, Answers, Impasses) {
     let (snapshot, mut answers) = after_a_move();

@@ -28,7 +28,7 @@ pub const SHARD: ShardId = ShardId(0);
 pub enum Op {
     Read,
     Increment,
-    /// An increment with a token.
+    /// An increment with a token, which replies with 0 if that may have been lost.
     Named(u8),
     /// Writes this many bytes to another key, and leaves the counter alone.
     Bulk(usize),
@@ -75,7 +75,7 @@ impl Operation for Op {
         if let Op::Named(name) = *self {
             let token = Token { slot: 0, name: [name; 16] };
             if let Some(reply) = keys.token(&token)? {
-                return Ok(reply[0]);
+                return Ok(reply.first().map_or(0, |it| *it));
             }
             let reply = Op::Increment.run(keys)?;
             return keys.keep_token(&token, vec![reply].into()).map(|()| reply);
@@ -271,13 +271,23 @@ impl Cluster {
 
     /// As `ebb recover` does when it gives up keys.
     pub fn salvage(&mut self, members: &[u32], lost: Ranks) {
-        let position = self.state(members[0]).log.last();
-        let decision = Decision { source: Some(MemberId(members[0])), position };
-        self.node(members[0]).order(Order::Salvage { shard: SHARD, decision, lost });
+        let decision = self.permit_salvage(members[0], lost);
+        self.decide(members, decision);
+        assert!(self.activate());
+    }
+
+    pub fn permit_salvage(&mut self, source: u32, lost: Ranks) -> Decision {
+        self.publish();
+        let decision = Decision { source: Some(MemberId(source)), position: self.state(source).log.last() };
+        self.node(source).order(Order::Salvage { shard: SHARD, decision, lost });
+        self.run();
+        decision
+    }
+
+    pub fn decide(&mut self, members: &[u32], decision: Decision) {
         self.counter = next_era(self.counter);
         self.propose_with(members, Forced::From(decision));
         self.wait_seconds(2);
-        assert!(self.activate());
     }
 
     /// As `ebb recover` does, with the source that it would choose as the primary.

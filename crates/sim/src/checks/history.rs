@@ -40,7 +40,7 @@ pub struct History {
     before: Option<Box<History>>,
 }
 
-/// Such a key is absent, or written anew, or as new as it was ever shown. It never has an older value.
+/// Such a key is absent, or written anew, or as new as it was ever shown. It has no older value unannounced.
 #[derive(Clone, Copy)]
 struct Lost {
     count: u64,
@@ -110,6 +110,11 @@ impl History {
         let count = histories.map(|it| it.latest(key).0).find(|count| *count > 0).unwrap_or(0);
         let first_new_writer = self.open.keys().next().copied().unwrap_or(self.last_sent + 1);
         self.lost.entry(key.clone()).or_insert(Lost { count, first_new_writer });
+    }
+
+    /// The person was told that an older copy's value may stand in. It must still be the best that was left.
+    pub fn allow_older_value(&mut self, key: &Bytes) {
+        self.lost.entry(key.clone()).and_modify(|lost| lost.count = 0);
     }
 
     pub fn sent(&mut self, access: &Access, place: Place) {

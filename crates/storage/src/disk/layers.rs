@@ -19,10 +19,11 @@ impl Tree {
         let layer = |runs: &[Run]| {
             let (is_first, below) = (start == 0, start + runs.len());
             start = below + 1;
-            let through = if is_first { self.applied } else { runs.first()?.last_entry? };
-            // An earlier release's run doesn't know its last entry. A layer may claim fewer entries than it has.
+            let through = if is_first { self.applied } else { runs.first()?.last_entry.unwrap_or(0) };
+            // An earlier release's run doesn't know its last entry. A layer may claim fewer entries than it has, or none.
             let bound = |runs: &[Run]| runs.iter().rev().find_map(|run| run.last_entry);
-            let after = self.runs.get(..=below).map_or(0, |runs| bound(runs).unwrap_or(self.flushed));
+            let after =
+                self.runs.get(..=below).map_or(0, |runs| bound(runs).unwrap_or(self.flushed)).min(through);
             let mut sources = memtable_rows(if is_first { &self.memtables } else { &[] }, from.0);
             sources.extend(runs.iter().map(|run| run.rows_from(from.0, &from.1)));
             let mut deleted = Vec::new();
@@ -109,10 +110,11 @@ mod tests {
         [1, 2].into_iter().for_each(|old| assert_eq!(mended([old, 4]).unwrap(), ["4", "1", "2", "3", "4"]));
     }
 
-    /// Nothing stored says how one replica's old runs lie against another's.
+    /// Nothing stored says how one replica's old runs lie against another's, so only a salvage may use these rows.
     #[test]
-    #[ignore = "expected to fail"]
-    fn two_different_bad_runs_of_an_earlier_release_mend_each_other() {
-        assert!(mended([1, 2]).is_some());
+    fn the_rows_beneath_a_bad_run_of_an_earlier_release_are_given_as_of_no_entry() {
+        let beneath = layers_around(2).pop().unwrap();
+        assert_eq!((beneath.after, beneath.through, beneath.page.rows.len()), (0, 0, 2));
+        assert!(mended([1, 2]).is_none());
     }
 }

@@ -206,6 +206,10 @@ impl Store for DiskStore {
         full.is_some_and(|replica| replica.tree.runs.iter().any(|run| self.suspects.are_unreadable_in(run)))
     }
 
+    fn has_undated_runs(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|it| it.tree.runs.iter().any(|run| run.last_entry.is_none()))
+    }
+
     fn last_unreadable_entry(&self, shard: ShardId) -> u64 {
         self.replicas.get(&shard).map_or(0, |replica| self.suspects.last_entry(replica))
     }

@@ -56,11 +56,14 @@ impl Rechecked {
 
 struct Suspect {
     table: Weak<Table>,
+    /// From when every check has found the same `bad_ranks`.
     since: Instant,
     /// `None` while it is being checked.
     next_check: Option<Instant>,
-    /// As the last check found them, once they have lasted.
-    bad_ranks: Vec<Range<u64>>,
+    /// `None` until the first check.
+    bad_ranks: Option<Vec<Range<u64>>>,
+    has_lasted: bool,
+    had_io_error: bool,
     is_unreadable: bool,
 }
 
@@ -89,15 +92,18 @@ impl Suspects {
     }
 
     pub fn are_unreadable_in(&self, run: &Run) -> bool {
-        run.tables.iter().any(|table| self.0.get(&table.meta.number).is_some_and(|it| it.is_unreadable))
+        let may_pass = |it: &Suspect| it.is_unreadable || (it.had_io_error && !it.has_lasted);
+        run.tables.iter().any(|table| self.0.get(&table.meta.number).is_some_and(may_pass))
     }
 
     pub fn holes_in(&self, run: &Run) -> Vec<Range<u64>> {
         let mut holes = Vec::new();
         for (index, table) in run.tables.iter().enumerate() {
-            let Some(suspect) = self.0.get(&table.meta.number) else { continue };
+            let Some(suspect) = self.0.get(&table.meta.number).filter(|it| it.has_lasted) else { continue };
             let own = run.ranks_of(index);
-            holes.extend(suspect.bad_ranks.iter().map(|bad| bad.start.max(own.start)..bad.end.min(own.end)));
+            holes.extend(
+                suspect.bad_ranks.iter().flatten().map(|bad| bad.start.max(own.start)..bad.end.min(own.end)),
+            );
         }
         holes
     }
@@ -133,7 +139,8 @@ impl DiskStore {
     }
 
     pub(super) fn suspect(&mut self, bad: &BadTable) {
-        if self.suspects.0.contains_key(&bad.number) {
+        if let Some(suspect) = self.suspects.0.get_mut(&bad.number) {
+            suspect.had_io_error |= bad.is_io_error;
             return;
         }
         let is_it = |table: &&Arc<Table>| table.meta.number == bad.number;
@@ -144,7 +151,9 @@ impl DiskStore {
             table,
             since,
             next_check: Some(since + RECHECK_GAPS.0),
-            bad_ranks: Vec::new(),
+            bad_ranks: None,
+            has_lasted: false,
+            had_io_error: bad.is_io_error,
             is_unreadable: false,
         };
         self.suspects.0.insert(bad.number, suspect);
@@ -235,10 +244,14 @@ impl DiskStore {
             Rechecked::Bad { ranks, is_unreadable } => (ranks, is_unreadable),
         };
         if let Some(suspect) = self.suspects.0.get_mut(&number) {
+            // Errors that move about show a failing device or path, and no lost block.
+            if suspect.bad_ranks.replace(bad_ranks.clone()).is_some_and(|earlier| earlier != bad_ranks) {
+                suspect.since = Instant::now();
+            }
             let gap = (suspect.since.elapsed() / 4).clamp(RECHECK_GAPS.0, RECHECK_GAPS.1);
             suspect.next_check = Some(Instant::now() + gap);
             suspect.is_unreadable = is_unreadable;
-            suspect.bad_ranks = if suspect.since.elapsed() >= LASTING { bad_ranks } else { Vec::new() };
+            suspect.has_lasted = suspect.since.elapsed() >= LASTING;
         }
     }
 }

@@ -153,6 +153,22 @@ fn only_a_table_that_is_there_and_gives_nothing_is_unreadable() {
 }
 
 #[test]
+fn a_hole_counts_only_while_every_check_finds_the_same() {
+    let home = Home::in_memory();
+    drop(filled(&home, SHARD));
+    let (table, offset) = place_of(&home, 7);
+    spoil_table(&table, offset);
+    let mut running = home.open(LIMITS);
+    assert_eq!(unreadable(&mut running.store, |_| SHARD), [7]);
+    running.until(|store| !store.holes(SHARD).is_empty());
+
+    fs::remove_file(&table).unwrap();
+    fs::create_dir(&table).unwrap();
+    running.until(|store| store.is_unreadable(SHARD));
+    assert_eq!(running.store.holes(SHARD), []);
+}
+
+#[test]
 fn a_table_that_is_away_for_a_while_costs_nothing() {
     for is_away_at_the_start in [false, true] {
         let home = Home::in_memory();
