@@ -40,7 +40,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::guard::Guard;
-use ebb_protocol::{DiskId, Lineage, MemberId, Time};
+use ebb_protocol::{DiskId, ForgetId, Lineage, MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -81,7 +81,7 @@ pub enum Input {
         version: u64,
     },
     /// The members that a person has said are gone for good. Due with each [`Input::Directory`], if there can be any.
-    GivenUp(BTreeSet<MemberId>),
+    GivenUp(BTreeMap<MemberId, ForgetId>),
     /// This write and all before it are durable, and its mark is in place.
     Written(WriteId),
 }
@@ -119,7 +119,7 @@ pub struct Quorum<M: Machine> {
     /// As the host's directory last named them.
     named_voters: BTreeSet<MemberId>,
     listed: BTreeSet<MemberId>,
-    given_up: BTreeSet<MemberId>,
+    given_up: BTreeMap<MemberId, ForgetId>,
     has_grown: bool,
     disk: Option<DiskId>,
     version: u64,
@@ -175,7 +175,7 @@ impl<M: Machine> Quorum<M> {
             askers: BTreeMap::new(),
             named_voters: BTreeSet::new(),
             listed: BTreeSet::new(),
-            given_up: BTreeSet::new(),
+            given_up: BTreeMap::new(),
             has_grown: false,
             disk: None,
             version: 0,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::{DiskId, Lineage, MemberId};
+use ebb_protocol::{DiskId, ForgetId, Lineage, MemberId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -61,7 +61,12 @@ pub trait Machine: Default {
         false
     }
 
-    fn resume(&mut self, _lineage: Lineage, _given_up: &BTreeSet<MemberId>) {}
+    /// If so, that command no longer gives the member up.
+    fn has_returned_since(&self, _member: MemberId, _forget: ForgetId) -> bool {
+        false
+    }
+
+    fn resume(&mut self, _lineage: Lineage, _given_up: &BTreeMap<MemberId, ForgetId>) {}
 
     /// A sole voter doesn't wait for such a member before it seats the others.
     fn is_given_up(&self, _member: MemberId) -> bool {

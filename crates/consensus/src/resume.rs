@@ -50,7 +50,7 @@ impl<M: Machine> Quorum<M> {
     pub(crate) fn hear_claim(&mut self, claim: Lineage) {
         if claim > self.node.lineage && Guard::LineagesAreClaimed.holds() {
             self.survey.claimed = self.survey.claimed.max(claim);
-            self.barred.extend(&self.given_up);
+            self.barred.extend(self.given_up.keys());
         }
     }
 
@@ -89,7 +89,7 @@ impl<M: Machine> Quorum<M> {
             membership: self.rejoin.as_ref().map_or(&own.membership, Rejoin::membership),
             by_member: others.chain([(self.member, &own)]).collect(),
         };
-        if !logs.silent_voters().is_subset(&self.given_up) || logs.may_elect() {
+        if !logs.silent_voters().iter().all(|it| self.given_up.contains_key(it)) || logs.may_elect() {
             return;
         }
         if !logs.may_resume() {
@@ -105,8 +105,10 @@ impl<M: Machine> Quorum<M> {
         let respondent =
             |it: &LogSummary| Respondent { has_log: !it.is_empty(), disk: it.disk, version: it.version };
         let respondents = logs.by_member.iter().map(|(member, log)| (*member, respondent(log))).collect();
-        let mut awaited = &witnesses - &self.given_up;
-        awaited.retain(|member| !logs.by_member.contains_key(member));
+        let mut given_up = self.given_up.clone();
+        given_up.retain(|member, forget| !machine.has_returned_since(*member, *forget));
+        let mut awaited = &witnesses | &logs.silent_voters();
+        awaited.retain(|member| !logs.by_member.contains_key(member) && !given_up.contains_key(member));
         if !machine.may_resume(&respondents) {
             self.survey.obstacle = Some(Abstention::Unprovable).filter(|_| !witnesses.is_empty());
         } else if !awaited.is_empty() {
@@ -122,10 +124,8 @@ impl<M: Machine> Quorum<M> {
                 || !Guard::LineagesAreClaimed.holds()
             {
                 tracing::warn!(without = ?logs.silent_voters(), "the quorum restarts from this log");
-                return self.restart_in(now, claim, {
-                    let given_up = self.given_up.clone();
-                    move |machine, lineage| machine.resume(lineage, &given_up)
-                });
+                return self
+                    .restart_in(now, claim, move |machine, lineage| machine.resume(lineage, &given_up));
             }
         }
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.also_ask(witnesses.iter().copied()));

@@ -51,8 +51,12 @@ impl Machine for Sum {
         true
     }
 
-    fn resume(&mut self, _: Lineage, given_up: &BTreeSet<MemberId>) {
-        self.given_up.clone_from(given_up);
+    fn has_returned_since(&self, _: MemberId, forget: ForgetId) -> bool {
+        forget == SPENT
+    }
+
+    fn resume(&mut self, _: Lineage, given_up: &BTreeMap<MemberId, ForgetId>) {
+        self.given_up = given_up.keys().copied().collect();
     }
 
     fn is_given_up(&self, member: MemberId) -> bool {
@@ -109,7 +113,13 @@ impl Group {
     }
 
     fn give_up(&mut self, id: u32) {
-        self.nodes.values_mut().for_each(|node| node.handle(self.now, Input::GivenUp([MemberId(id)].into())));
+        self.give_up_by(id, ForgetId(2));
+    }
+
+    fn give_up_by(&mut self, id: u32, forget: ForgetId) {
+        for node in self.nodes.values_mut() {
+            node.handle(self.now, Input::GivenUp([(MemberId(id), forget)].into()));
+        }
     }
 
     fn is_led(&self) -> bool {
@@ -308,6 +318,23 @@ fn a_voter_is_waited_for_however_late_it_boots() {
     group.reboot(3);
     group.run();
     assert_eq!((group.leader().lineage(), group.leader().machine().total), (0, 141));
+}
+
+/// Every member has been back since.
+const SPENT: ForgetId = ForgetId(1);
+
+#[test]
+fn a_voter_that_has_been_back_must_be_given_up_again() {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    group.nodes.remove(&MemberId(3));
+    (1..=2).for_each(|id| group.reboot(id));
+    group.give_up_by(3, SPENT);
+    group.run_until(6000, Group::is_led);
+    assert!(!group.is_led());
+    group.give_up(3);
+    group.run();
+    assert!(group.is_led());
 }
 
 #[test]

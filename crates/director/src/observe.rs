@@ -115,7 +115,7 @@ impl Observer<'_> {
             clock_jump: self.view.roster.clock_jump(),
             proof_stretch: crate::proof::stretch(self.view),
             rest_limits: self.view.map.rest_limits.clone(),
-            given_up: self.view.map.given_up.clone(),
+            given_up: &self.view.map.given_up | &self.view.map.forgets.named,
             awaited_witnesses: self.view.map.awaited_witnesses.clone(),
             passed_over: self.view.map.passed_over.values().flatten().map(|it| it.member).collect(),
             weighed: weights.members().collect(),

@@ -123,14 +123,14 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
 
 /// The one command that gives up those of these members' hosts that are away.
 pub fn forget_command<'a>(members: impl Iterator<Item = &'a Member<'a>>) -> Option<String> {
-    let away = members.filter_map(|member| member.host).filter(|host| !host.ready && !host.forgotten);
+    let away = members.filter(|it| !it.is_given_up).filter_map(|it| it.host).filter(|host| !host.ready);
     let hosts = Vec::from_iter(BTreeSet::from_iter(away.map(|host| host.metadata.name.as_str())));
     (!hosts.is_empty()).then(|| format!("`ebb forget {}`", hosts.join(" ")))
 }
 
 /// The command that would bring these members back, if there is one.
 pub fn revive(world: &World, members: &[&Member]) -> Option<String> {
-    let on_known_hosts = members.iter().filter(|member| member.host.is_some_and(|host| !host.is_gone()));
+    let on_known_hosts = members.iter().filter(|member| member.host.is_some() && !member.is_given_up);
     let (attended, unattended): (Vec<&Member>, Vec<_>) =
         on_known_hosts.partition(|member| member.host_is_ready());
     if !unattended.is_empty() {

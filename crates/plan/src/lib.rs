@@ -23,6 +23,7 @@ pub mod coordinators;
 mod disks;
 mod draft;
 mod drain;
+mod forgets;
 mod freeing;
 pub mod gate;
 mod gateways;

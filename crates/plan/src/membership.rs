@@ -121,7 +121,7 @@ impl<'a> Membership<'a> {
     /// A leaver loses its weight as it is excluded, so none is marked while that would stop the others.
     fn loss_of_leases(&self, world: &World) -> Option<String> {
         let is_away = |id| world.members.get(&id).is_some_and(|it| it.in_maintenance || is_out(it));
-        let present = || world.members().filter(|it| !it.is_retired() && !it.host.is_some_and(Host::is_gone));
+        let present = || world.members().filter(|it| !it.is_retired() && !it.is_given_up);
         let before = || Weights::with_leavers(present().map(|it| (it.id, it.zone(), it.stage.is_some())));
         let joiners = self.joiners.iter().map(|new| (new.id, new.host.zone.as_str(), false));
         let after =

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ebb_api::words::{count, list};
-use ebb_api::{Harm, Host, Stage};
+use ebb_api::{Harm, Stage};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Abstention;
 
@@ -59,7 +59,7 @@ fn is_stopped(member: &&Member) -> bool {
 }
 
 fn is_gone(world: &World, member: &MemberId) -> bool {
-    world.members.get(member).and_then(|it| it.host).is_some_and(Host::is_gone)
+    world.members.get(member).is_some_and(|it| it.is_given_up)
 }
 
 /// So many coordinators were on hosts that a person has given up on that the rest can't elect a leader.
@@ -115,7 +115,7 @@ fn dead_end(world: &World, leaderless: &Leaderless) -> Option<String> {
 }
 
 fn recovery(world: &World, cause: String, loses_nothing: bool) -> Wait {
-    let may_return = |member: &&Member| member.host.is_some_and(|host| !host.is_gone());
+    let may_return = |member: &&Member| member.host.is_some() && !member.is_given_up;
     let holders = world.members().filter(|member| member.stage != Some(Stage::Verified));
     let late: Vec<&Member> = holders.filter(is_stopped).filter(may_return).collect();
     if !late.is_empty() {
@@ -154,7 +154,10 @@ fn absentees(world: &World, leaderless: &Leaderless) -> Wait {
     let text = if voters.is_empty() {
         "none of its members answers for the coordinators".into()
     } else if is_resuming {
-        format!("its coordinators ({names}) are about to go on without the hosts that were forgotten")
+        format!(
+            "its coordinators ({names}) are about to go on without the hosts that were forgotten; a host that has been \
+             back since must return, or be forgotten again"
+        )
     } else if awaited.is_empty() || sought.len() - stopped.len() < majority {
         format!("it needs {majority} of its coordinators ({names}) to answer")
     } else {

@@ -16,7 +16,7 @@ use crate::membership::{Cause, Membership};
 use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
-use crate::{drain, gate, quorum, rests, rollout, waits};
+use crate::{drain, forgets, gate, quorum, rests, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
@@ -29,7 +29,7 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     }
     let mut draft = Draft { state: world.state.clone(), writes: Vec::new() };
     rollout::undo_failures(&world, &mut draft);
-    draft.state.given_up = ids(world.members().filter(|it| it.host.is_some_and(|host| host.is_gone())));
+    forgets::note(&world, &mut draft.state);
     if !draft.writes.is_empty() || draft.state != *world.state {
         return Step::Write(draft.finish(&world));
     }
@@ -344,13 +344,8 @@ fn orders(
     if policy != seen.policy || seen.fence < lease {
         changes.push(Change::SetPolicy(policy));
     }
+    changes.extend(forgets::change(world, seen));
     changes.extend(request_note(world.snapshot, seen));
-    // By the coordinators' list, since an old store may lack some of a host's members.
-    let is_gone =
-        |spec: &&MemberSpec| world.snapshot.hosts.get(&spec.host).is_some_and(|host| host.is_gone());
-    let specs = seen.members.iter().map(|view| &view.spec);
-    let given_up = BTreeSet::from_iter(specs.filter(is_gone).map(|spec| spec.id));
-    changes.extend((given_up != seen.given_up).then_some(Change::GiveUp(given_up)));
     let differs =
         |member: &&Member| !member.is_retired() && member.view.is_none_or(|view| view.spec != member.spec());
     // A pending volume may be lost with the store, and then nothing must wait for it.

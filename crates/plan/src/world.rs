@@ -41,6 +41,8 @@ pub struct Member<'a> {
     /// The config that its next pod gets.
     pub assigned: Config,
     pub in_maintenance: bool,
+    /// Its host was forgotten, and it has not been back since.
+    pub is_given_up: bool,
     /// Its host is retiring, but a rollout has yet to come to its cluster.
     pub awaits_its_turn: bool,
     /// How long it has been up without taking the coordinators' log that it was sent. For ever if its disk has failed.
@@ -79,6 +81,7 @@ impl<'a> World<'a> {
                 standing: view.map(|view| view.standing).or(forgotten.then_some(Standing::Retired)),
                 assigned: assigned_config(snapshot, id),
                 in_maintenance: host.is_some_and(|host| host.in_maintenance(now)),
+                is_given_up: host.is_some_and(|host| cluster.state.forget_covering(id, host).is_some()),
                 stalled_for: host.and_then(Host::fault).map_or(stall.min(steady_for), |_| Duration::MAX),
                 crash_loop: pod
                     .filter(has_just_ended)

@@ -13,7 +13,7 @@ use crate::copy::InFlight;
 use crate::map::ShardRecord;
 use crate::read_back::ReadBackForecast;
 use crate::recovery::{Impasses, Ruling};
-use crate::{Lineage, MemberConfig, MemberId, ShardId};
+use crate::{ForgetId, Lineage, MemberConfig, MemberId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -104,6 +104,8 @@ pub enum Change {
     AwaitWitnesses(BTreeSet<MemberId>),
     /// Begins a round of [`Comparisons`].
     Compare(i64),
+    /// `GiveUp`, but each command counts for a member only until that member next registers. From format 2.
+    GiveUpUntilBack(BTreeMap<MemberId, ForgetId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +184,7 @@ pub struct Observation {
     pub proof_stretch: Duration,
     /// What is left of [`Change::LimitRests`].
     pub rest_limits: BTreeMap<MemberId, Duration>,
+    /// As the operator last named them. Some may have been back since.
     pub given_up: BTreeSet<MemberId>,
     /// See [`Change::AwaitWitnesses`].
     pub awaited_witnesses: BTreeSet<MemberId>,

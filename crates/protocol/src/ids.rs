@@ -39,6 +39,10 @@ identity!(
     DiskId(u64), "{:016x}"
 );
 identity!(
+    /// Tells one `ebb forget` of a host from another.
+    ForgetId(u64), "{}"
+);
+identity!(
     /// Counts from 0. [`Sharding`](crate::sharding::Sharding) says which slots each has.
     ShardId(u16), "{}"
 );

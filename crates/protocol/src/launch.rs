@@ -1,12 +1,12 @@
 //! What a member is given when it starts. Both files are JSON, readable by their owner only.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Lineage, MemberId};
+use crate::{ClusterId, ForgetId, Lineage, MemberId};
 
 pub const LAUNCH_FORMAT: u32 = 1;
 
@@ -66,8 +66,8 @@ pub struct Directory {
     #[serde(default)]
     pub lineage: Lineage,
     /// Their hosts are forgotten, so coordinators that have no leader needn't wait for them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub given_up: BTreeSet<MemberId>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub given_up: BTreeMap<MemberId, ForgetId>,
     /// Who may log in at a member's own port.
     #[serde(default)]
     pub users: crate::users::Users,

@@ -35,7 +35,7 @@ pub mod users;
 pub mod value;
 pub mod waits;
 
-pub use ids::{BootId, ClusterId, DiskId, EpochNumber, MemberId, ShardId, Time};
+pub use ids::{BootId, ClusterId, DiskId, EpochNumber, ForgetId, MemberId, ShardId, Time};
 pub use launch::{LogLevel, MemberConfig};
 pub use lineage::Lineage;
 

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::{Lineage, MemberId};
+use ebb_protocol::{ForgetId, Lineage, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
+use crate::{Config, Host};
 
 /// The part of a cluster that only the operator writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,8 +26,11 @@ pub struct OperatorState {
     /// The highest that the coordinators have had. The orchestrator never lets it fall.
     pub lineage: Lineage,
     /// The members of forgotten hosts. The other hosts pass this on, since the coordinators may have no leader to tell.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub given_up: BTreeSet<MemberId>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub given_up: BTreeMap<MemberId, ForgetId>,
+    /// Members that have been back since this command gave them up.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub returned: BTreeMap<MemberId, ForgetId>,
     /// The members to which every member gives weight in its lease. `ebb recover` can count only on these.
     pub weighed: BTreeSet<MemberId>,
     /// The number of shards as last observed, for requests that come while the database doesn't answer.
@@ -69,7 +72,8 @@ impl Default for OperatorState {
             presumed: false,
             coordinators: Vec::new(),
             lineage: 0,
-            given_up: BTreeSet::new(),
+            given_up: BTreeMap::new(),
+            returned: BTreeMap::new(),
             weighed: BTreeSet::new(),
             shards: 0,
             configs: BTreeMap::new(),
@@ -89,6 +93,12 @@ impl Default for OperatorState {
 }
 
 impl OperatorState {
+    /// The `ebb forget` that was given for the member's present absence, if one was.
+    pub fn forget_covering(&self, member: MemberId, host: &Host) -> Option<ForgetId> {
+        let id = host.forget_id.unwrap_or_default();
+        (host.is_gone() && self.returned.get(&member) != Some(&id)).then_some(id)
+    }
+
     /// What the latency under a config on trial is compared with.
     pub fn usual_micros(&self) -> Option<u64> {
         let running = self.operation.as_ref().filter(|operation| operation.finished_at.is_none());

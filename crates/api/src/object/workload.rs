@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use ebb_protocol::{ClusterId, MemberId, capacity::DiskReport};
+use ebb_protocol::{ClusterId, ForgetId, MemberId, capacity::DiskReport};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,9 @@ pub struct Host {
     pub cordoned: bool,
     /// Gone for good. The object stays until its last member has left through the ledger.
     pub forgotten: bool,
+    /// The latest command that said so, unless an earlier release took it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forget_id: Option<ForgetId>,
     pub maintenance_until: Option<Timestamp>,
     #[serde(default)]
     pub disk: Option<DiskReport>,
@@ -112,6 +115,7 @@ impl Host {
             retiring: false,
             cordoned: false,
             forgotten: false,
+            forget_id: None,
             maintenance_until: None,
             disk: None,
             contest: None,

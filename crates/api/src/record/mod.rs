@@ -9,7 +9,7 @@ mod migration;
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use ebb_protocol::{ClusterId, Lineage, MemberId};
+use ebb_protocol::{ClusterId, ForgetId, Lineage, MemberId};
 use jiff::Timestamp;
 pub use keepers::{KeeperSet, Keepers};
 pub use migration::{migrate_label, records_of_old_row};
@@ -119,18 +119,20 @@ pub struct HostRequests {
     pub retiring: bool,
     pub cordoned: bool,
     pub forgotten: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forget_id: Option<ForgetId>,
     pub maintenance_until: Option<Timestamp>,
 }
 
 impl HostRequests {
     pub fn of(host: &Host) -> HostRequests {
-        let Host { retiring, cordoned, forgotten, maintenance_until, .. } = *host;
-        HostRequests { retiring, cordoned, forgotten, maintenance_until }
+        let Host { retiring, cordoned, forgotten, forget_id, maintenance_until, .. } = *host;
+        HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until }
     }
 
     pub fn applied_to(&self, host: Host) -> Host {
-        let HostRequests { retiring, cordoned, forgotten, maintenance_until } = *self;
-        Host { retiring, cordoned, forgotten, maintenance_until, ..host }
+        let HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until } = *self;
+        Host { retiring, cordoned, forgotten, forget_id, maintenance_until, ..host }
     }
 }
 

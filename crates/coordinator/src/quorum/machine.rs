@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_consensus::{Machine, Residence, Respondent};
 use ebb_director::{ClusterMap, Command, Outcome};
-use ebb_protocol::{Lineage, MemberId};
+use ebb_protocol::{ForgetId, Lineage, MemberId};
 
 /// A new leader sends every member the whole map. Meanwhile it may be silent for one more tick for each
 /// so many shards.
@@ -50,7 +50,11 @@ impl Machine for Map {
         self.0.may_resume(&respondents.iter().map(|(member, it)| (*member, (it.disk, it.version))).collect())
     }
 
-    fn resume(&mut self, lineage: Lineage, given_up: &BTreeSet<MemberId>) {
+    fn has_returned_since(&self, member: MemberId, forget: ForgetId) -> bool {
+        self.0.has_returned_since(member, forget)
+    }
+
+    fn resume(&mut self, lineage: Lineage, given_up: &BTreeMap<MemberId, ForgetId>) {
         self.0.resume(lineage, given_up);
     }
 

@@ -49,6 +49,12 @@ impl ClusterMap {
                 Ok(())
             }
             Change::GiveUp(members) => {
+                self.forgets.named.clear();
+                self.give_up(members, outcome);
+                Ok(())
+            }
+            Change::GiveUpUntilBack(forgets) => {
+                let members = self.forgets.take(&forgets);
                 self.give_up(members, outcome);
                 Ok(())
             }
@@ -278,6 +284,7 @@ impl ClusterMap {
         for &member in members {
             self.members.remove(&member);
             self.proved.remove(&member);
+            self.forgets.remove(member);
             self.clear_passed_over(member, Vec::from_iter(self.passed_over.keys().copied()), outcome);
             self.forgotten.insert(member);
             outcome.members.insert(member);

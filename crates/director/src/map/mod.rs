@@ -2,6 +2,7 @@
 //! so every rule that safety rests on is checked again here, in log order.
 
 mod changes;
+mod forgets;
 pub(crate) mod member;
 mod noters;
 mod passed_over;
@@ -94,6 +95,7 @@ pub struct ClusterMap {
     /// `None` until a leader has named the first.
     pub(crate) noters: Option<noters::Noters>,
     pub(crate) comparisons: Comparisons,
+    pub(crate) forgets: forgets::Forgets,
 }
 
 /// A recovered shard that has yet to take a write.
@@ -164,6 +166,7 @@ impl ClusterMap {
     pub(crate) fn is_registered(&self, id: MemberId, start: Start) -> bool {
         self.member(id).is_ok_and(|it| it.start == Some(start) && !it.lost)
             && !self.switched_off.contains(&id)
+            && !self.forgets.is_open(id)
             && !self.awaits_word_of(id, start.disk)
     }
 
@@ -318,6 +321,9 @@ impl ClusterMap {
 
     fn register(&mut self, member: MemberId, start: Start) -> Result<(), Refusal> {
         self.switched_off.remove(&member);
+        if self.forgets.spend(member) {
+            self.given_up.remove(&member);
+        }
         self.take_word_of(member, start.disk);
         let member = self.member_mut(member)?;
         if member.start.is_none_or(|earlier| earlier.boot != start.boot) {

@@ -89,7 +89,7 @@ mod tests {
         decide(&mut map);
         let eras = [0, 1, 2].map(|era| map.epoch_floor + (era << 32));
         map.shards[0].record.proposed.as_mut().unwrap().epoch.number = eras[2];
-        map.resume(lineage::after(900 << 32, 0), &BTreeSet::new());
+        map.resume(lineage::after(900 << 32, 0), &[].into());
         assert_eq!(eras.map(|it| map.is_unheard_of(it)), [false; 3]);
         assert!(map.is_unheard_of(OTHER));
     }
@@ -98,7 +98,7 @@ mod tests {
     fn a_recovery_takes_no_resumption_in_its_log_for_a_rival() {
         let mut map = ClusterMap::default();
         let epochs = [16, 32].map(|count| {
-            map.resume(count << 32, &BTreeSet::new());
+            map.resume(count << 32, &[].into());
             map.epoch_floor
         });
         map.restart(32 << 32, Inventory { shards: 1, lineage: 900 << 32, ..Inventory::default() });

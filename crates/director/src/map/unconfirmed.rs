@@ -16,7 +16,7 @@ use ebb_protocol::control::Registration;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::Continued;
-use ebb_protocol::{DiskId, Lineage, MemberId, ShardId};
+use ebb_protocol::{DiskId, ForgetId, Lineage, MemberId, ShardId, format};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, shards};
@@ -33,6 +33,10 @@ pub(crate) struct Unconfirmed {
 impl ClusterMap {
     pub fn is_given_up(&self, member: MemberId) -> bool {
         self.given_up.contains(&member)
+    }
+
+    pub fn has_returned_since(&self, member: MemberId, forget: ForgetId) -> bool {
+        self.forgets.is_spent(member, forget)
     }
 
     /// Whoever may hold a shard, by this map or by a later one that admitted some of `listed`.
@@ -56,15 +60,18 @@ impl ClusterMap {
             && answers.values().all(|(_, version)| *version <= self.version)
     }
 
-    pub fn resume(&mut self, lineage: Lineage, given_up: &BTreeSet<MemberId>) {
-        self.given_up = self.member_ids().filter(|member| given_up.contains(member)).collect();
+    pub fn resume(&mut self, lineage: Lineage, given_up: &BTreeMap<MemberId, ForgetId>) {
+        let mut known = given_up.clone();
+        known.retain(|member, _| self.members.contains_key(member));
+        self.given_up =
+            if format::is_finalized() { self.forgets.take(&known) } else { known.into_keys().collect() };
         let (version, mut unheard, mut lost_versions) = (self.version, self.possible_holders(), Vec::new());
         if let Some(earlier) = self.unconfirmed.take() {
             // A disk that was emptied before an earlier restart still proves nothing.
             unheard.extend(earlier.unheard);
             lost_versions = earlier.lost_versions;
         }
-        unheard.retain(|member, _| !given_up.contains(member));
+        unheard.retain(|member, _| !given_up.contains_key(member));
         self.note_ancestors(0);
         self.leap(self.records().map(shards::latest_epoch).fold(lineage, u64::max));
         lost_versions.push(version + 1..self.version);

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_director::{ClusterMap, Command};
-use ebb_protocol::MemberId;
-use ebb_protocol::ShardId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
+use ebb_protocol::{ForgetId, MemberId, ShardId};
 
 use crate::support::{Cluster, MIB, millis, seconds};
 
@@ -104,6 +103,28 @@ fn two_disks_go_on_once_a_person_gives_up_the_third() {
     assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
     assert!(primary_has(&cluster, written));
     cluster.settle();
+}
+
+#[test]
+fn a_replica_that_has_been_back_must_be_given_up_again() {
+    let mut cluster = Cluster::new(&[1; 3], 1, MIB);
+    let all @ [first, second, third] = [1, 2, 3].map(MemberId);
+    let forget = |id| Change::GiveUpUntilBack([(third, ForgetId(id))].into());
+    cluster.kill(third);
+    cluster.run_for(seconds(10));
+    cluster.change(forget(1));
+    cluster.start(third);
+    cluster.settle();
+
+    all.into_iter().for_each(|member| cluster.kill(member));
+    [first, second].into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(10));
+    // As an operator does that never saw it return.
+    cluster.change(forget(1));
+    cluster.run_for(seconds(600));
+    assert!(!cluster.is_readable());
+    cluster.change(forget(2));
+    assert!(cluster.run_until(Cluster::is_readable) < seconds(10));
 }
 
 #[test]
@@ -344,7 +365,7 @@ fn keeps_a_write_whose_epoch_is_only_proposed() -> bool {
         cluster.member(member).map_version = 0;
     }
     cluster.member(old).disk = snapshot;
-    old_map.resume(ebb_protocol::lineage::after(0, 0), &[dead].into());
+    old_map.resume(ebb_protocol::lineage::after(0, 0), &[(dead, ForgetId(1))].into());
     cluster.change_leader();
     cluster.map = old_map;
     cluster.change_leader();
@@ -547,7 +568,7 @@ fn a_resumed_map_waits_for_every_member_that_is_not_given_up() {
     let late = zone_mates(&cluster, dead);
     cluster.ids().into_iter().for_each(|member| cluster.stop(member));
     cluster.change_leader();
-    cluster.map.resume(ebb_protocol::lineage::after(0, 0), &[dead].into());
+    cluster.map.resume(ebb_protocol::lineage::after(0, 0), &[(dead, ForgetId(1))].into());
     cluster.change_leader();
     cluster.ids().into_iter().filter(|it| !late.contains(it)).for_each(|member| cluster.start(member));
     for member in late.into_iter().filter(|it| *it != dead) {
@@ -564,7 +585,7 @@ fn a_machine_that_the_quorum_resumed_without_sets_its_copy_aside() {
     let others = Vec::from_iter(cluster.ids().into_iter().filter(|member| *member != late));
     others.iter().for_each(|member| cluster.stop(*member));
     cluster.change_leader();
-    cluster.map.resume(ebb_protocol::lineage::after(0, 0), &[late].into());
+    cluster.map.resume(ebb_protocol::lineage::after(0, 0), &[(late, ForgetId(1))].into());
     cluster.change_leader();
     others.iter().for_each(|member| cluster.start(*member));
     cluster.run_until(Cluster::is_whole);

@@ -7,7 +7,8 @@ use ebb_api::{
     PodSelection, Preview, Result, Subject, UpgradeCommand, Volume,
 };
 
-use ebb_protocol::{capacity::Claims, guard::Guard};
+use ebb_protocol::admin::Hindrance;
+use ebb_protocol::{ForgetId, capacity::Claims, guard::Guard};
 
 use super::Transaction;
 use super::observations::Observations;
@@ -275,7 +276,12 @@ impl Transaction<'_> {
             )));
         }
         let name = hosts.join(", ");
-        self.edit_hosts(hosts, |host| host.forgotten = true)?;
+        // By the clock, since a store that has gone back would count to the same number again.
+        let now = self.now.wall.as_millisecond().unsigned_abs();
+        self.edit_hosts(hosts, |host| {
+            let id = now.max(host.forget_id.unwrap_or_default().0 + 1);
+            (host.forgotten, host.forget_id) = (true, Some(ForgetId(id)));
+        })?;
         hosts.iter().for_each(|host| self.end_identity(host));
         self.restore_listed_volumes(Some(&name));
         let mut outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
@@ -304,9 +310,27 @@ impl Transaction<'_> {
             };
             if !members.is_empty() && lookup::cluster(self.objects(), &cluster).is_ok() {
                 self.keep_volumes(&cluster, &members, false)?;
+                let unproved =
+                    asker.observed.get(&cluster).filter(|seen| !seen.is_registering()).map(|seen| {
+                        let waiting = seen.blocked.iter().filter(|it| it.kind == Hindrance::Impasse);
+                        let for_these = waiting.filter(|it| !it.members.is_disjoint(&members));
+                        BTreeSet::from_iter(for_these.flat_map(|it| &it.shards))
+                    });
+                let unproved = match unproved {
+                    None => format!("no shard of {cluster} is proved current without {host}. They go on"),
+                    Some(shards) if shards.is_empty() => {
+                        format!(
+                            "no shard of {cluster} waits for {host} now. After a reboot, any that would go on"
+                        )
+                    }
+                    Some(shards) => format!(
+                        "these shards of {cluster} are not proved current without {host}: {}. They go on",
+                        ebb_api::words::list(shards.into_iter().map(ToString::to_string))
+                    ),
+                };
                 warnings.push(format!(
-                    "shards of {cluster} that wait for {host} go on from their other two replicas, which loses writes \
-                     if both disks are old copies; if the host returns, its volumes are set aside, not deleted"
+                    "{unproved} from their other replicas, which loses the latest writes only if those disks were put \
+                     back from snapshots; if the host returns, its volumes are set aside, not deleted"
                 ));
             }
         }

@@ -157,7 +157,7 @@ impl World {
     pub fn give_up_awaited_hosts(&mut self, snapshot: &Snapshot, advice: &str) -> bool {
         let is_gone = |name: &String| {
             self.hosts.iter().any(|(id, host)| host.is_destroyed && id.to_string() == *name)
-                && snapshot.hosts.get(name).is_some_and(|known| !known.forgotten)
+                && snapshot.hosts.get(name).is_some_and(|known| !is_given_up(snapshot, known))
         };
         let commands = advice.split("`ebb forget ").skip(1).filter_map(|rest| rest.split('`').next());
         let mut lists = commands.map(|hosts| Vec::from_iter(hosts.split(' ').map(String::from)));
@@ -206,11 +206,18 @@ impl World {
     fn correct_hosts(&mut self, snapshot: &Snapshot) {
         for (name, host) in &snapshot.hosts {
             let is_gone = self.hosts.iter().any(|(id, real)| real.is_destroyed && id.to_string() == *name);
-            if is_gone && !host.ready && !host.forgotten {
+            if is_gone && !host.ready && !is_given_up(snapshot, host) {
                 self.command(Command::Forget { hosts: vec![name.clone()] });
             } else if host.retiring && !host.forgotten {
                 self.command(Command::Retire { hosts: vec![name.clone()], undo: true });
             }
         }
     }
+}
+
+/// Forgotten, and none of its members has been back since.
+fn is_given_up(snapshot: &Snapshot, host: &ebb_api::Host) -> bool {
+    let mut members = snapshot.volumes.iter().filter(|(_, volume)| volume.host == host.metadata.name);
+    host.forgotten
+        && members.all(|(member, _)| snapshot.cluster.state.forget_covering(*member, host).is_some())
 }

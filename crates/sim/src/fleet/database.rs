@@ -144,6 +144,7 @@ impl ToyDatabase {
             Change::LimitRests(limits) => self.seen.rest_limits = limits,
             Change::AwaitWitnesses(members) => self.seen.awaited_witnesses = members,
             Change::GiveUp(members) => self.seen.given_up = members,
+            Change::GiveUpUntilBack(members) => self.seen.given_up = members.into_keys().collect(),
             Change::ProveAndRetire(members) => {
                 let proof = self.prove(&members)?;
                 for view in self.seen.members.iter_mut().filter(|view| members.contains(&view.spec.id)) {

@@ -1,0 +1,48 @@
+//! Passes each `ebb forget` on to the database, for as long as the absence lasts that it was given for.
+
+use std::collections::BTreeMap;
+
+use ebb_api::{Host, OperatorState};
+use ebb_protocol::admin::{Change, MemberView, Observation};
+use ebb_protocol::{ForgetId, MemberId, format};
+
+use crate::step::request_note;
+use crate::world::World;
+
+/// The coordinators notice a return too, but only if they had heard of the command by then.
+pub fn note(world: &World, state: &mut OperatorState) {
+    let members = || world.members().filter_map(|it| Some((it.id, it.host?, it.is_up())));
+    for (member, host, is_up) in members().chain(with_hosts(world, world.strays.iter().copied())) {
+        if host.forgotten && (is_up || host.ready && !host.unheard) {
+            state.returned.insert(member, host.forget_id.unwrap_or_default());
+        }
+    }
+    state.returned.retain(|member, _| !world.snapshot.destroyed.contains(member));
+    state.given_up = given_up(state, members());
+}
+
+/// By the coordinators' list, since an old store may lack some of a host's members.
+pub fn change(world: &World, seen: &Observation) -> Option<Change> {
+    let given_up = given_up(world.state, with_hosts(world, seen.members.iter()));
+    // They don't say which commands they have, and a new request may be another for the same members.
+    let may_be_new = !given_up.is_empty() && request_note(world.snapshot, seen).is_some();
+    (may_be_new || given_up.keys().ne(&seen.given_up)).then(|| match format::is_finalized() {
+        true => Change::GiveUpUntilBack(given_up),
+        false => Change::GiveUp(given_up.into_keys().collect()),
+    })
+}
+
+/// Each with whether it is up.
+fn with_hosts<'a>(
+    world: &'a World,
+    views: impl Iterator<Item = &'a MemberView>,
+) -> impl Iterator<Item = (MemberId, &'a Host, bool)> {
+    views.filter_map(|it| Some((it.spec.id, world.snapshot.hosts.get(&it.spec.host)?, it.up)))
+}
+
+fn given_up<'a>(
+    state: &OperatorState,
+    members: impl Iterator<Item = (MemberId, &'a Host, bool)>,
+) -> BTreeMap<MemberId, ForgetId> {
+    members.filter_map(|(member, host, _)| Some((member, state.forget_covering(member, host)?))).collect()
+}
