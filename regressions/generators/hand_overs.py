@@ -2,22 +2,31 @@
 # Expected to fail: the bug is open.
 """Hands busy stock clients over again and again, and counts what doubles, loses its order or fails.
 
-Each client has default settings, and is shared by workers that send lone writes, pipelines, transactions and scans. In Node.js and Rust
-one more sends a stream that never waits. Each round seals the clients' gateway, switches its host off, and then has
-`ebb rebalance` bring them back. The seed decides the rounds and the workers' pauses.
+Each library runs with its defaults, and without its name. Its workers send lone writes, pipelines, transactions, scans, and short
+bursts on one key, with and without `ONCE`. Where it can, it also sends a stream that never waits, and a write right behind a transaction.
+The rounds go through each cause of a move, with the clients busy or idle. The seed decides their order and the workers' pauses.
 
-SEED, ROUNDS, COPIES (of each client), CLIENTS and WAYS may be set. LINK, such as "delay 1ms rate 100mbit", slows every link.
+A wrong order or count fails it. Errors are only counted, as the moves of each kind of client that had any.
+
+SEED, ROUNDS, COPIES (of each client), CLIENTS, WAYS, CAUSES and STATES may be set, and more than 5 rounds need a longer TIMEOUT.
+LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
 With TLS=1 the clients use rediss://.
 """
 
-from harness import *
-from stock_clients import PROGRAMS
+import contextlib
+import itertools
 
+from harness import *
+from stock_clients import PROGRAMS, VARIANTS
+
+KINDS = PROGRAMS | VARIANTS
 SEED, ROUNDS, COPIES = (int(os.environ.get(*pair)) for pair in [("SEED", 1), ("ROUNDS", 5), ("COPIES", 1)])
-CLIENTS = os.environ.get("CLIENTS", ",".join(PROGRAMS)).split(",")
-WAYS = os.environ.get("WAYS", "lone,lone,lone,pipeline,pipeline,transaction,scan,stream")
-SCANNED = 1000
-mishaps, heard, hand_overs = [], {}, []
+CLIENTS = os.environ.get("CLIENTS", ",".join(KINDS)).split(",")
+WAYS = os.environ.get("WAYS", "lone,lone,lone,pipeline,pipeline,transaction,scan,stream,burst,once,mixed")
+CAUSES = os.environ.get("CAUSES", "maintenance,reboot,retirement,rebalance").split(",")
+STATES = os.environ.get("STATES", "busy,idle").split(",")
+SCANNED, LONGEST_CALL = 1000, 6
+mishaps, heard, hand_overs = [], {}, ["before any move"]
 
 
 def listen(kind, name, child):
@@ -25,9 +34,9 @@ def listen(kind, name, child):
     for line in child.stdout:
         report = json.loads(line)
         if "calls" in report:
-            mishaps.append({"kind": kind, "name": name, "hand_over": len(hand_overs), **report})
+            mishaps.append({"kind": kind, "name": name, "hand_over": len(hand_overs) - 1, **report})
             lab.say(f"{name} {json.dumps(report | {'calls': None})[:400]}")
-        else:
+        if not report.get("error"):
             heard[name, report["worker"]] = time.monotonic()
 
 
@@ -41,15 +50,23 @@ def all_go_on():
         raise RuntimeError(f"stuck: {[worker for worker, at in heard.items() if at < since]}")
 
 
-def hand_over(*words):
-    hand_overs.append(words[0])
-    lab.say(f"hand-over {len(hand_overs)}: ebb {' '.join(words)}")
-    lab.ebb(*words)
+@contextlib.contextmanager
+def moving(cause, state):
+    if state == "idle":
+        rest.touch()
+        time.sleep(LONGEST_CALL)
+    hand_overs.append(f"{state} in a {cause}")
+    lab.say(f"hand-over {len(hand_overs) - 1}: {hand_overs[-1]}")
+    yield
+    if state == "idle":
+        time.sleep(2 + 6 * choices.random())
+        rest.unlink()
+    all_go_on()
 
 
 with Lab() as lab:
-    signal.alarm(60 + 40 * ROUNDS)
-    choices, waits = random.Random(SEED), []
+    signal.alarm(60 + 60 * ROUNDS)
+    choices, rest = random.Random(SEED), lab.root / "rest"
     lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2")
     lab.create(members=4, coordinators=3)
     lab.url = lab.json("endpoint", "db")["url"]
@@ -60,46 +77,62 @@ with Lab() as lab:
             shell=True,
             check=True,
         )
+    elif "RATE" in os.environ:
+        shaping = f"tc qdisc add dev lo root handle 1: htb default 1 && tc class add dev lo classid 1:1 htb rate {os.environ['RATE']}"
+        subprocess.run(f"ip link set lo mtu 1500 && {shaping}", shell=True, check=True)
     url = lab.json("endpoint", "db", *["--tls"] * ("TLS" in os.environ))["url"]
     (authority := lab.root / "ca.pem").write_text(lab.ebb("ca").stdout)
-    os.environ |= {"SSL_CERT_FILE": str(authority), "NODE_EXTRA_CA_CERTS": str(authority)}
+    os.environ |= {"SSL_CERT_FILE": str(authority), "NODE_EXTRA_CA_CERTS": str(authority), "REST": str(rest)}
     for kind in CLIENTS:
         for name in (f"{kind}.{copy}" for copy in range(COPIES)):
-            words = [*PROGRAMS[kind], url, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
+            words = [*KINDS[kind], url, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
             lab.children.append(subprocess.Popen(words, stdout=subprocess.PIPE, text=True))
             threading.Thread(target=listen, args=(kind, name, lab.children[-1]), daemon=True).start()
     lab.expect(lab.until(lambda: len({name for name, _ in list(heard)}) == len(lab.children), 30), "all have begun")
     time.sleep(2)
-    for _ in range(ROUNDS):
+    rounds = list(itertools.product(CAUSES, STATES))
+    choices.shuffle(rounds)
+    for cause, state in itertools.islice(itertools.cycle(rounds), ROUNDS):
         time.sleep(choices.random())
-        host, is_retired, began = busiest_host(), choices.random() < 0.2, time.monotonic()
-        hand_over(*(["retire", host] if is_retired else ["maintenance", host, "--for", "10m"]))
-        lab.ebb("wait", "--hosts", host, "--timeout", "40s")
-        waits += [time.monotonic() - began] * (not is_retired)
-        lab.ebb("chaos", "down", host)
-        all_go_on()
-        lab.ebb("chaos", "revive", host)
-        lab.ebb(*(["retire", host, "--undo"] if is_retired else ["maintenance", host, "--for", "0s"]))
+        host = busiest_host()
+        leave, back = (
+            (["retire", host], ["retire", host, "--undo"])
+            if cause == "retirement"
+            else (["maintenance", host, "--for", "10m"], ["maintenance", host, "--for", "0s"])
+        )
+        is_switched_off = cause in ("reboot", "retirement")
+        # A rebalance moves only the clients that something else has displaced.
+        with moving("maintenance", "busy") if cause == "rebalance" else moving(cause, state):
+            lab.ebb(*leave)
+            lab.ebb("wait", "--hosts", host, "--timeout", "40s")
+            if is_switched_off:
+                lab.ebb("chaos", "down", host)
+        if is_switched_off:
+            lab.ebb("chaos", "revive", host)
+        lab.ebb(*back)
         lab.ebb("wait", "db", "--timeout", "40s")
         time.sleep(1.5)
-        if not is_retired:
-            hand_over("rebalance", "db")
-            time.sleep(3.5)
-            if not lab.until(lambda host=host: busiest_host() == host, 10):
-                raise RuntimeError(f"the clients have not come back to {host}")
-            all_go_on()
+        if cause != "retirement":
+            with moving("rebalance", state if cause == "rebalance" else "busy"):
+                lab.ebb("rebalance", "db")
+                time.sleep(3.5)
 
-    outcomes, reader = collections.defaultdict(set), Client(lab.url)
+    wrong, failed, reader = collections.defaultdict(set), {kind: set() for kind in CLIENTS}, Client(lab.url)
     for mishap in mishaps.copy():
-        calls = mishap["calls"]
+        calls, move = mishap["calls"], (mishap["name"], mishap["hand_over"])
         values = reader.insist([("GET", key) for key in calls], time.monotonic() + 10)
         is_doubled = any(int(value or 0) > calls[key] for key, value in zip(calls, values))
-        outcome = "doubled" if is_doubled else "failed" if mishap.get("error") else "reordered" if calls else "wrong"
-        outcomes[mishap["kind"], mishap["worker"].split(".")[0], outcome].add((mishap["name"], mishap["hand_over"]))
-    counts = {" ".join(what): len(cases) for what, cases in sorted(outcomes.items())}
+        if mishap.get("error"):
+            failed[mishap["kind"]].add(move)
+        if is_doubled or mishap.get("fell") or not mishap.get("error"):
+            outcome = "doubled" if is_doubled else "reordered" if calls else "miscounted"
+            wrong[mishap["kind"], mishap["worker"].split(".")[0], outcome, hand_overs[move[1]]].add(move)
+    for what, moves in sorted(wrong.items()):
+        lab.say(f"{', '.join(what)}: {len(moves)}")
+    count = (len(hand_overs) - 1) * COPIES
+    lab.say(f"moves with an error, of {count} each: { {kind: len(moves) for kind, moves in failed.items()} }")
     lab.figure = (
-        f"{len(hand_overs)} hand-overs of {COPIES} x {len(CLIENTS)} clients, safe to stop in {min(waits, default=0):.1f} to "
-        f"{max(waits, default=0):.1f} s: {counts or 'no mishap'}"
+        f"of {count * len(CLIENTS)} moves of a client, {len(set().union(*wrong.values()))} had a wrong order or count, "
+        f"and {sum(map(len, failed.values()))} an error"
     )
-    # valkey-glide gives up on a request after 250 ms.
-    lab.expect(all((kind, outcome) == ("valkey-glide", "failed") for kind, _, outcome in outcomes), "no client notices")
+    lab.expect(not wrong, "each write counts once and in its order, and each scan is whole")

@@ -1,6 +1,7 @@
 //! `busy_client URL NAME WAYS SEED SCANNED`: a default redis-rs client for `regressions/generators/hand_overs.py`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
@@ -46,13 +47,19 @@ async fn work(
         "pipeline" => (200, 200),
         "transaction" => (10, 200),
         "stream" => (1000, 200),
-        _ => (0, 200),
+        "burst" | "once" => (4, 200),
+        "scan" => (0, 200),
+        _ => return,
     };
+    let spread = if matches!(way, "burst" | "once") { 1 } else { 8 };
     let (mut era, mut calls, mut reported) = (0, BTreeMap::<String, u64>::new(), Instant::now());
     loop {
         tokio::time::sleep(Duration::from_millis(random.random_range(0..longest_pause))).await;
+        while std::env::var_os("REST").is_some_and(|file| Path::new(&file).exists()) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
         let keys = Vec::from_iter(
-            (0..size).map(|_| format!("{{{name}:{worker}}}:{era}:{}", random.random_range(0..8))),
+            (0..size).map(|_| format!("{{{name}:{worker}}}:{era}:{}", random.random_range(0..spread))),
         );
         let next = |key: &String| *calls.entry(key.clone()).and_modify(|count| *count += 1).or_insert(1);
         let wanted = if keys.is_empty() { vec![scanned] } else { keys.iter().map(next).collect() };
@@ -100,11 +107,25 @@ async fn call(client: &mut ClusterConnection, way: &str, keys: &[String]) -> Red
                 calls.push(tokio::spawn(async move { client.incr(key, 1).await }));
                 tokio::time::sleep(Duration::from_millis(4)).await;
             }
-            futures::future::join_all(calls)
-                .await
-                .into_iter()
-                .map(|call| call.expect("no call panics"))
-                .collect()
+            let replies = futures::future::try_join_all(calls).await.expect("no call panics");
+            let count = |reply: &RedisResult<u64>| reply.as_ref().ok().copied();
+            let mut last = BTreeMap::new();
+            // An error must not hide a disorder among the other calls.
+            match keys
+                .iter()
+                .zip(&replies)
+                .any(|(key, reply)| count(reply).is_some_and(|it| last.insert(key, it) >= Some(it)))
+            {
+                true => Ok(replies.iter().map(|reply| count(reply).unwrap_or(0)).collect()),
+                false => replies.into_iter().collect(),
+            }
+        }
+        _ if way == "once" => {
+            let mut pipeline = redis::pipe();
+            for key in keys {
+                pipeline.cmd("ONCE").arg(key).arg(rand::random::<u64>()).arg("INCR").arg(key);
+            }
+            pipeline.query_async(client).await
         }
         [key] => Ok(vec![client.incr(key, 1).await?]),
         _ => {

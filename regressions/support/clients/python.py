@@ -1,4 +1,4 @@
-"""python.py blocking|asyncio|glide URL NAME WAYS SEED SCANNED: a busy client for hand_overs.py."""
+"""python.py blocking|asyncio|glide[/nameless|/resp2] URL NAME WAYS SEED SCANNED: a busy client for hand_overs.py."""
 
 import asyncio
 import collections
@@ -14,12 +14,25 @@ import urllib.parse
 import redis
 import redis.asyncio
 
-kind, url, name, ways, seed, scanned = sys.argv[1:]
-SIZES = {"idle": 1, "lone": 1, "pipeline": 200, "transaction": 10, "scan": 0}
+setup, url, name, ways, seed, scanned = sys.argv[1:]
+kind, _, variant = setup.partition("/")
+SIZES = {"idle": 1, "lone": 1, "pipeline": 200, "transaction": 10, "scan": 0, "burst": 4, "once": 4}
 
 
 def sizes(keys):
     return [len(set(keys)), len(keys)]
+
+
+def once(key):
+    return ["ONCE", key, os.urandom(8).hex(), "INCR", key]
+
+
+def has_fall(keys, replies):
+    """A call that failed may or may not have counted, but the others on its key must still rise."""
+    counts = collections.defaultdict(list)
+    for key, reply in zip(keys, replies):
+        counts[key] += [reply] * isinstance(reply, int)
+    return any(earlier >= later for each in counts.values() for earlier, later in itertools.pairwise(each))
 
 
 async def settled(value):
@@ -28,15 +41,18 @@ async def settled(value):
 
 class RedisPy:
     async def connect(self):
-        self.client = await settled((redis if kind == "blocking" else redis.asyncio).RedisCluster.from_url(url))
+        options = {"": {}, "nameless": {"driver_info": None}, "resp2": {"protocol": 2}}[variant]
+        self.client = await settled(
+            (redis if kind == "blocking" else redis.asyncio).RedisCluster.from_url(url, **options)
+        )
 
     async def count(self, way, keys):
         if len(keys) == 1:
             return [await settled(self.client.incr(keys[0]))]
         pipeline = self.client.pipeline(transaction=way == "transaction" or None)
         for key in keys:
-            pipeline.incr(key)
-        return await settled(pipeline.execute())
+            pipeline.execute_command(*once(key)) if way == "once" else pipeline.incr(key)
+        return await settled(pipeline.execute(raise_on_error=False))
 
     async def scan(self):
         keys = self.client.scan_iter("scanned:*", 50)
@@ -58,8 +74,8 @@ class Glide:
             return [await self.client.incr(keys[0])]
         batch = self.glide.ClusterBatch(way == "transaction")
         for key in keys:
-            batch.incr(key)
-        return await self.client.exec(batch, True)
+            batch.custom_command(once(key)) if way == "once" else batch.incr(key)
+        return await self.client.exec(batch, False)
 
     async def scan(self):
         cursor, keys = self.glide.ClusterScanCursor(), []
@@ -80,15 +96,26 @@ async def work(client, way, worker):
         calls = collections.Counter()
         while True:
             await asyncio.sleep(choices.random() * (0.02 if way == "lone" else 0.2))
+            while os.path.exists(os.environ.get("REST", "")):
+                await asyncio.sleep(0.05)
+            spread, got = 1 if way in ("burst", "once") else 8, []
             prefix = f"{{{name}:{worker}}}" if way == "transaction" else f"{name}:{worker}"
-            keys, wanted = [f"{prefix}:{era}:{choices.randrange(8)}" for _ in range(SIZES[way])], []
+            keys, wanted = [f"{prefix}:{era}:{choices.randrange(spread)}" for _ in range(SIZES[way])], []
             for key in keys:
                 calls[key] += 1
                 wanted.append(calls[key])
             try:
                 got = await client.count(way, keys) if keys else sizes(await client.scan())
+                for reply in got:
+                    if isinstance(reply, Exception):
+                        raise reply
             except Exception as error:
-                report(worker=worker, error=f"{type(error).__name__}: {error}"[:200], calls=calls)
+                report(
+                    worker=worker,
+                    error=f"{type(error).__name__}: {error}"[:200],
+                    fell=has_fall(keys, got or []),
+                    calls=calls,
+                )
                 break
             if got != (wanted or [int(scanned)] * 2):
                 report(worker=worker, got=got[:8], wanted=wanted[:8], calls=calls)
