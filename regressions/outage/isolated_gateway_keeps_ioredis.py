@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A gateway that is isolated hands its clients over in 10 to 15 s (docs/clients.md).
 
 Default ioredis 6 and 5 and node-redis clients write through host e-1, which is then cut off from every other host, though not from

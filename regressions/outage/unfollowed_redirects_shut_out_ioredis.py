@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Clients of a healthy cluster are served, whatever a neighbour does at a sealed gateway (docs/clients.md).
 
 A probe that was given one gateway's address reads a key there twice a second, with ioredis's plain client on a new connection. That host is in

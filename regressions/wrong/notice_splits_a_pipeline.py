@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A pipeline of default redis-py keeps its order, or fails, if a hand-over's notice changes the map while it is split.
 
 Each client sends SET key 1, SET key 2. A `shared` one stands still between routing the two, while another thread goes on

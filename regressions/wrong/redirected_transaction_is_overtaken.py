@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A client that changes its gateway keeps each key's order, and "the commands behind a MOVED follow it, or wait until it has run"
 (docs/guarantees.md).
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The case of unrecognized_ioredis_is_overtaken holds if the second call is answered before the first is sent again."""
 
 import runpy

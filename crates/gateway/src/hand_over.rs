@@ -22,14 +22,12 @@ use crate::ranking::{Choice, Source};
 
 /// For other gateways' maps to follow this one's, and for those that are leaving with it to drop out of it.
 const TO_SPREAD_NEWS: Duration = Duration::from_millis(250);
-const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
+pub const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
 /// An idle client doesn't read its notice.
 const LONGEST_NOTICE: Duration = Duration::from_secs(2);
 const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);
 /// With the withdrawal, this is well within the five seconds that a seal may take.
 pub const GIVE_UP_AFTER: Duration = Duration::from_millis(3700);
-/// A scan that lasts longer keeps its connections for good.
-const LONGEST_SPREAD: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -124,7 +122,6 @@ pub struct Introduction {
 struct Progress {
     stage: Stage,
     next_map: Choice,
-    has_just_scanned: bool,
     /// When it was last introduced, and as what.
     introduced: (Time, Tie),
 }
@@ -140,8 +137,6 @@ pub struct HandOver {
     is_complete: bool,
     /// When a request could last have ended.
     last_busy: Time,
-    /// Under the last plan.
-    spared_a_pool: bool,
 }
 
 impl HandOver {
@@ -157,7 +152,6 @@ impl HandOver {
             clients: BTreeMap::new(),
             is_complete: false,
             last_busy: now,
-            spared_a_pool: false,
         }
     }
 
@@ -178,8 +172,7 @@ impl HandOver {
 
     /// Some clients load a new map only after several redirects, so a spread goes on for a while.
     pub fn may_end(&self, now: Time) -> bool {
-        let has_pools_to_close = self.spared_a_pool && now < self.begins + LONGEST_SPREAD;
-        self.is_complete && now >= self.begins + CUT_OFF_AFTER && !has_pools_to_close
+        self.is_complete && now >= self.begins + CUT_OFF_AFTER
     }
 
     pub fn plan(&self) -> Plan {
@@ -191,12 +184,8 @@ impl HandOver {
             to,
             detour,
             is_seal,
-            spares_pools: false,
         };
-        let of_client = |progress: &Progress| Order {
-            spares_pools: progress.has_just_scanned,
-            ..order(progress.stage, progress.next_map)
-        };
+        let of_client = |progress: &Progress| order(progress.stage, progress.next_map);
         Plan {
             orders: self.clients.iter().map(|(client, progress)| (*client, of_client(progress))).collect(),
             others: (is_seal && self.has_begun).then(|| order(Stage::Drain, Choice::default())),
@@ -209,7 +198,6 @@ impl HandOver {
         if is_beginning && !self.begin(&census, now) {
             return Vec::new();
         }
-        self.spared_a_pool = self.clients.values().any(|progress| progress.has_just_scanned);
         if self.purpose == Purpose::Spread {
             census.clients.retain(|client, tally| {
                 (is_beginning || self.clients.contains_key(client))
@@ -273,15 +261,7 @@ impl HandOver {
         let known =
             self.clients.get(&client).filter(|known| known.next_map == next_map).map(|it| it.introduced);
         let current = known.filter(|&(at, was)| was == tie && now < at + INTRODUCE_EVERY);
-        self.clients.insert(
-            client,
-            Progress {
-                stage,
-                next_map,
-                has_just_scanned: outstanding.has_just_scanned,
-                introduced: current.unwrap_or((now, tie)),
-            },
-        );
+        self.clients.insert(client, Progress { stage, next_map, introduced: current.unwrap_or((now, tie)) });
         let nodes = next_map.nodes().into_iter().chain([from]).filter(|_| current.is_none());
         let message = Message::Introduction { client, tie, successor: next_map.gateway };
         let letters = nodes.map(|to| Letter { from, to, message: message.clone() });

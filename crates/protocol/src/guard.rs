@@ -109,6 +109,7 @@ pub enum Guard {
     MainPortWaits,
     SecondStopIsRefused,
     LatePilotsAreRefused,
+    RedirectsNeedTickets,
     LeftWatchesAreReported,
     ShortEpochsCommitNothing,
     FirstEntryFirst,
@@ -128,7 +129,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 122] = [
+    pub const ALL: [Guard; 123] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -235,6 +236,7 @@ impl Guard {
         Guard::MainPortWaits,
         Guard::SecondStopIsRefused,
         Guard::LatePilotsAreRefused,
+        Guard::RedirectsNeedTickets,
         Guard::LeftWatchesAreReported,
         Guard::ShortEpochsCommitNothing,
         Guard::FirstEntryFirst,

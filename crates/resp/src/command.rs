@@ -60,15 +60,21 @@ pub(crate) enum Condition {
 
 impl Command {
     pub fn first_key(&self) -> Option<&Bytes> {
+        self.keys().next()
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         use Command::*;
+        let one = |key| std::slice::from_ref(key).iter().step_by(1);
         match self {
-            Get(key) | GetDel(key) | GetEx(key, _) | GetRange(key, ..) | StrLen(key) | Type(key) => Some(key),
+            Get(key) | GetDel(key) | GetEx(key, _) | GetRange(key, ..) | StrLen(key) | Type(key) => one(key),
             Set { key, .. } | SetRange(key, ..) | DelIfEq(key, _) | Add(key, _) | AddFloat(key, _) => {
-                Some(key)
+                one(key)
             }
-            Expire(key, ..) | Persist(key) | Ttl(key, _) => Some(key),
-            Del(keys) | Exists(keys) | MGet(keys) | MSet(keys) | MSetNx(keys) => keys.first(),
-            Answered(_) => None,
+            Expire(key, ..) | Persist(key) | Ttl(key, _) => one(key),
+            Del(keys) | Exists(keys) | MGet(keys) => keys.iter().step_by(1),
+            MSet(pairs) | MSetNx(pairs) => pairs.iter().step_by(2),
+            Answered(_) => [].iter().step_by(1),
         }
     }
 

@@ -163,6 +163,15 @@ impl Request {
         })
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.calls().iter().flat_map(|call| call.command.keys())
+    }
+
+    /// Redis lacks its command, so a library may not know its key, and send it to any primary.
+    pub fn may_go_to_any_node(&self) -> bool {
+        self.has_token() || self.calls().iter().any(|call| matches!(call.command, Command::DelIfEq(..)))
+    }
+
     pub fn first_key(&self) -> Option<&Bytes> {
         self.calls().iter().find_map(|call| call.command.first_key())
     }

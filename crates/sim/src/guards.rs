@@ -70,6 +70,7 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         | Guard::MainPortWaits
         | Guard::SecondStopIsRefused
         | Guard::LatePilotsAreRefused
+        | Guard::RedirectsNeedTickets
         | Guard::LeftWatchesAreReported => {
             return crate::connections::run(seed);
         }
@@ -179,6 +180,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::MainPortWaits
         | Guard::SecondStopIsRefused
         | Guard::LatePilotsAreRefused
+        | Guard::RedirectsNeedTickets
         | Guard::LeftWatchesAreReported => {
             unreachable!("connections run alone")
         }

@@ -141,7 +141,8 @@ impl<S> Connection<S> {
                 }
                 let is_behind_stopovers =
                     !may_stop_over && self.stopover.open.is_none() && Guard::MainPortWaits.holds();
-                let one_may_begin = !wait.is_past_pilots && moves.pilots.is_any_overdue(caller, now);
+                let one_may_begin = !wait.is_past_pilots
+                    && (moves.pilots.is_any_overdue(caller, now) || moves.pilots.is_any_late(caller));
                 if is_behind_stopovers && (one_may_begin || moves.stopovers.is_any_here(caller)) {
                     let number = *wait.asked_here.get_or_insert(moves.barriers.next_number());
                     if !moves.barriers.has_passed(caller, moves.myself, number, now) {

@@ -47,7 +47,6 @@ pub const TO_READ_REPLIES: Duration = Duration::from_millis(100);
 /// A sealed connection is closed after this long unused. Left open, it would hang once the machine is off.
 const KEPT_IDLE: Duration = Duration::from_secs(1);
 const MAY_STAND_STILL: Duration = Duration::from_secs(3);
-const KEPT_FOR_A_SCAN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
@@ -167,7 +166,8 @@ impl<S: Socket> Connection<S> {
             self.replies.open_scan = Some((page, now));
         }
         let mut departure = self.departure.take()?;
-        departure.has_sent_redirects |= departure.unpiloted > 0 && !self.is_readable && self.has_no_backlog();
+        departure.has_sent_redirects |=
+            departure.unpiloted > 0 && !self.is_readable && self.has_no_backlog() && !self.holds_redirects();
         if let Some(lifted_at) = departure.lifted_at {
             // The rest of a pipeline must not run ahead of the part that was sent away.
             let end = (self.last_read + self.pauses.closing_silence()).min(lifted_at + STREAM_AFTER);
@@ -430,9 +430,7 @@ impl<S> Connection<S> {
             may_be_overtaken: notified_at.is_some() && may_write,
             may_write,
             is_unsettled: !is_settled && !is_redirected,
-            is_lingering: self.is_scanning(now) || !(is_settled && is_redirected),
-            has_just_scanned: self.library.is_pooled
-                && self.replies.open_scan.is_some_and(|(_, at)| now < at + KEPT_FOR_A_SCAN),
+            is_lingering: self.is_scanning(now) || self.holds_redirects() || !(is_settled && is_redirected),
         }
     }
 
@@ -445,13 +443,14 @@ impl<S> Connection<S> {
             let is_unused = self.is_idle() && !self.is_readable && now >= self.last_heard() + kept;
             let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
             // A client that has moved may keep it for its standby, and would find it closed only in its next hand-over.
-            let is_spare = departure.is_redirected && !departure.order.is_seal
-                || departure.order.spares_pools && self.library.is_pooled;
+            let is_spare = departure.is_redirected && !departure.order.is_seal;
             // A busy client may only be standing still. It would resend on a closed connection, behind its later requests.
             let may_wake = self.is_its_clients_only()
                 && self.may_send_a_pilot(departure)
                 && self.last_read + MAY_STAND_STILL > departure.ordered_at;
-            departure.state == State::Sealed && is_due && is_unused && !is_spare && !may_wake
+            // So would a pipeline that has taken it from its pool, and is still being routed.
+            let may_be_taken = self.library.is_pooled && self.follows_redirects();
+            departure.state == State::Sealed && is_due && is_unused && !(is_spare || may_wake || may_be_taken)
         })
     }
 }

@@ -12,9 +12,11 @@ use ebb_resp::Request;
 use super::arrival::{Standing, digest};
 use super::departure::{Departure, STREAM_AFTER, State, WHOLE_SEND_BYTES};
 use super::orders::Stage;
+use super::redirecting::OVERTAKEN;
 use super::verdict::{Gate, redirect};
 use super::{Backend, Connection};
 use crate::block::SidePort;
+use crate::moves::DELIVER_WITHIN;
 
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
@@ -52,30 +54,41 @@ impl<S> Connection<S> {
         if request.is_scan() {
             return self.gate_scan(request);
         }
-        let may_wait = |this: &Self| now + TO_REPLY < since + this.current_library().longest_wait_in_a_move();
+        let may_wait = |this: &Self| now < this.end_of_wait(since);
         let is_being_sealed = self.departure.as_ref().is_some_and(|it| it.order.is_seal);
         match if is_being_sealed { Standing::Clear } else { self.standing(request, backend, now) } {
-            Standing::Pilot => Gate::Open,
+            Standing::Pilot => self.check_tickets(request, false, backend, now),
             Standing::Behind if may_wait(self) => Gate::Wait,
             // Only that makes it try for a map again.
             Standing::Unordered if self.stopovers_end(now).is_none() => Gate::Close,
             Standing::Behind | Standing::Overdue | Standing::Unordered => {
                 self.stop_waiting();
+                self.forfeit_ticket(request, backend, now);
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OUT_OF_TURN))
             }
             Standing::Clear => {
-                let Some(mut departure) = self.departure.take() else { return Gate::Open };
+                let Some(mut departure) = self.departure.take() else {
+                    return self.check_tickets(request, may_wait(self), backend, now);
+                };
                 let gate =
                     self.gate_out(&mut departure, request, (begins_a_send, may_wait(self)), backend, now);
-                if matches!(gate, Gate::SendAway(_)) && self.current_library().is_pooled {
+                if matches!(gate, Gate::SendAway(_) | Gate::Redirect(_)) && self.current_library().is_pooled {
                     self.send_notice(&mut departure, now);
                 }
                 self.departure = Some(departure);
                 self.send_held_notice();
-                gate
+                match gate {
+                    Gate::Open => self.check_tickets(request, may_wait(self), backend, now),
+                    gate => gate,
+                }
             }
         }
+    }
+
+    /// By when a request that came at `since` must be answered.
+    pub(super) fn end_of_wait(&self, since: Time) -> Time {
+        since + self.current_library().longest_wait_in_a_move() - TO_REPLY
     }
 
     fn gate_out(
@@ -126,6 +139,15 @@ impl<S> Connection<S> {
             return gate;
         }
         match departure.state {
+            // Its client has two primaries for now, and may have sent an earlier one to the other.
+            State::Following | State::Draining(_)
+                if departure.is_redirected
+                    && request.may_go_to_any_node()
+                    && !self.library.resends_in_any_order =>
+            {
+                backend.metrics().cluster_down += 1;
+                Gate::SendAway(Bytes::from_static(OVERTAKEN))
+            }
             State::Serving | State::Following | State::Draining(_) => Gate::Open,
             State::Sealed if self.is_loading_a_map(departure) => {
                 backend.metrics().cluster_down += 1;
@@ -136,22 +158,30 @@ impl<S> Connection<S> {
                 Gate::Refuse
             }
             State::Piloting | State::Sealed => {
-                if !self.is_late_pilot_expected(departure, request, backend) {
+                let is_unheard = departure.pilot.late.is_some()
+                    && (now >= self.last_read + DELIVER_WITHIN || departure.unpiloted > 0);
+                if !self.is_late_pilot_expected(departure, request, backend) && !is_unheard {
                     backend.metrics().cluster_down += u64::from(!may_wait);
                     return if may_wait { Gate::Wait } else { Gate::SendAway(Bytes::from_static(TOO_LATE)) };
                 }
                 departure.unpiloted += 1;
                 match departure.order.to.filter(|_| self.follows_redirects()) {
-                    Some(to) if self.is_redis_py() => self.redirect_redis_py(request, to, backend),
+                    Some(to) if self.is_redis_py() => self.redirect_redis_py(departure, request, to, backend),
                     // The rest of a pipeline must get the same redirect as its pilot.
-                    to => redirect(request, to.map(|to| departure.pilot.port_at(to)), backend),
+                    to => redirect(departure, to.map(|to| departure.pilot.port_at(to)), backend),
                 }
             }
         }
     }
 
     /// redis-py adds the node to its map, and must not then scan or count any key twice.
-    fn redirect_redis_py(&self, request: &Request, to: SocketAddr, backend: &mut impl Backend) -> Gate {
+    fn redirect_redis_py(
+        &self,
+        departure: &Departure,
+        request: &Request,
+        to: SocketAddr,
+        backend: &mut impl Backend,
+    ) -> Gate {
         let to = match (self.takes_notices(), backend.has_side_ports(to)) {
             // The notice that came first has it load the map with this node.
             (true, true) => {
@@ -161,7 +191,7 @@ impl<S> Connection<S> {
             (false, true) => Some(SidePort::UNLISTED.at(to)),
             (false, false) => return Gate::Close,
         };
-        redirect(request, to, backend)
+        redirect(departure, to, backend)
     }
 
     fn is_redis_py(&self) -> bool {

@@ -19,12 +19,14 @@ mod library;
 mod orders;
 mod pauses;
 mod piloting;
+mod redirecting;
 pub mod replies;
 mod requests;
 mod sends;
 mod stopover;
 mod succession;
 mod surroundings;
+mod ticket_check;
 mod transfer;
 mod verdict;
 mod waits;
@@ -49,11 +51,13 @@ use self::library::Library;
 pub use self::library::stops_over;
 pub use self::orders::{Order, Outstanding, Stage};
 use self::pauses::Pauses;
+use self::redirecting::Redirects;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
 use self::sends::Sends;
 use self::stopover::Stopover;
 pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
+use self::ticket_check::TicketCheck;
 use self::watching::Watching;
 use crate::block::SidePort;
 use crate::forward::{PATIENCE, Patience, Tag};
@@ -134,6 +138,8 @@ pub struct Connection<S> {
     last_run: Option<Tag>,
     deferred: Option<Box<Deferred>>,
     arrival: Arrival,
+    ticket_check: TicketCheck,
+    redirects: Option<Box<Redirects>>,
     stopover: Stopover,
     watching: Watching,
     departure: Option<Box<Departure>>,
@@ -184,6 +190,8 @@ impl<S> Connection<S> {
             last_run: None,
             deferred: None,
             arrival: Arrival::default(),
+            ticket_check: TicketCheck::default(),
+            redirects: None,
             stopover: Stopover::default(),
             watching: Watching::default(),
             departure: None,
@@ -274,6 +282,10 @@ impl<S> Connection<S> {
     }
 
     pub fn has_requests_to_start(&self) -> bool {
+        self.has_requests_to_parse() || self.has_tickets_to_apply_for()
+    }
+
+    fn has_requests_to_parse(&self) -> bool {
         let has_one = self.deferred.as_ref().map_or(!self.needs_bytes, |deferred| deferred.until.is_none());
         has_one && self.has_room() && !self.is_gathering() && !self.is_moving
     }

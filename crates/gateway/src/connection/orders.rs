@@ -27,8 +27,6 @@ pub struct Order {
     pub detour: Option<SocketAddr>,
     /// The gateway is being sealed, and so its machine may go off.
     pub is_seal: bool,
-    /// The next page of a scan may come over any connection of a pool, and isn't asked for again if that fails.
-    pub spares_pools: bool,
 }
 
 /// What a hand-over may still have to wait for, of one connection or of any among several.
@@ -44,7 +42,6 @@ pub struct Outstanding {
     pub is_unsettled: bool,
     /// It is still scanning or following a redirect, or it has had none and may not know that the gateway is going.
     pub is_lingering: bool,
-    pub has_just_scanned: bool,
 }
 
 impl Outstanding {
@@ -54,6 +51,5 @@ impl Outstanding {
         self.may_write |= other.may_write;
         self.is_unsettled |= other.is_unsettled;
         self.is_lingering |= other.is_lingering;
-        self.has_just_scanned |= other.has_just_scanned;
     }
 }

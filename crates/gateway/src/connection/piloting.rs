@@ -23,7 +23,7 @@ const TO_RESEND: Duration = Duration::from_millis(300);
 const TO_FOLLOW: Duration = Duration::from_secs(1);
 
 impl<S> Connection<S> {
-    /// After the cut-off, the first request that ioredis is sent away with is a pilot too, so that later calls wait for it.
+    /// After the cut-off, the first request that ioredis is sent away with is a pilot too, so that it makes a stopover.
     /// Returns whether the request needs none, or the successor knows of it.
     pub(super) fn is_late_pilot_expected(
         &self,
@@ -120,7 +120,7 @@ impl<S> Connection<S> {
         if is_alone || parsed == pilot.end || pilot.digests.len() >= LONGEST_PILOT {
             self.announce(departure, backend, now);
         }
-        Some(redirect(request, to, backend))
+        Some(redirect(departure, to, backend))
     }
 
     /// Due after requests have been parsed. A pilot's send may end with a command that has no keys.

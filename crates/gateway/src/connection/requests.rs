@@ -33,7 +33,7 @@ impl<S: Socket> Connection<S> {
         }
         let since = self.waits_since(now);
         let (mut steps, taken_before) = (0, self.taken);
-        while steps < most_steps && self.has_requests_to_start() && !self.awaits_admission() {
+        while steps < most_steps && self.has_requests_to_parse() && !self.awaits_admission() {
             let (before, viewer) = (self.input.len(), backend.viewer(&self.session));
             let begins_a_send =
                 before == self.last_read_bytes && self.session.is_at_rest() && self.deferred.is_none();
@@ -87,6 +87,10 @@ impl<S: Socket> Connection<S> {
                     Gate::Close => self.end(),
                     Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
                     // A client that followed a redirect would run its transaction with no watch.
+                    Gate::Redirect(target) => match request.aborted_reply() {
+                        Some(reply) => self.replies.push(reply),
+                        None => self.redirect(&request, target, backend, (came, now)),
+                    },
                     Gate::SendAway(reply) => self.replies.push(request.aborted_reply().unwrap_or(reply)),
                 },
             }
@@ -95,6 +99,7 @@ impl<S: Socket> Connection<S> {
             release(self.input.front());
         }
         self.end_pilot(backend, now);
+        self.apply_for_tickets(backend, now);
         self.library = self.current_library();
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
         self.is_in_a_pipeline = more_follows;

@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use ebb_protocol::operation::Operation;
-use ebb_resp::Request;
 
 use super::Backend;
+use super::departure::Departure;
+use super::redirecting::Target;
+use crate::hand_over::LONGEST_WITHDRAWAL;
+use crate::moves::DELIVER_WITHIN;
 
 const NO_SUCCESSOR: &[u8] =
     b"-UNCERTAIN not run: this gateway's host is retired or in maintenance, or its network is failing; `ebb endpoint` names another\r\n";
@@ -17,13 +19,20 @@ pub enum Gate {
     Refuse,
     Close,
     SendAway(Bytes),
+    Redirect(Target),
 }
 
-pub fn redirect(request: &Request, to: Option<SocketAddr>, backend: &mut impl Backend) -> Gate {
-    let Some(to) = to else {
+/// `to` is the order's detour, or a port of its successor.
+pub(super) fn redirect(departure: &Departure, to: Option<SocketAddr>, backend: &mut impl Backend) -> Gate {
+    let Departure { order, ordered_at, .. } = *departure;
+    let Some((node, gateway)) = to.zip(if to == order.detour { to } else { order.to }) else {
         backend.metrics().cluster_down += 1;
         return Gate::SendAway(Bytes::from_static(NO_SUCCESSOR));
     };
-    backend.metrics().moved += 1;
-    Gate::SendAway(format!("-MOVED {} {}:{}\r\n", request.slot(), to.ip(), to.port()).into())
+    // Maps change ahead of the order, and the successor counts back from when it gets the letter.
+    Gate::Redirect(Target {
+        gateway,
+        node,
+        since: ordered_at.saturating_sub(LONGEST_WITHDRAWAL + DELIVER_WITHIN),
+    })
 }

@@ -18,7 +18,9 @@ const NOTICE_IN_A_GREETING: Duration = Duration::from_millis(30);
 impl<S: Socket> Connection<S> {
     /// Ends the waits that are over. Returns when to look again.
     pub fn review_waits(&mut self, has_budget: bool, now: Time) -> Option<Time> {
+        self.review_ticket_check();
         let ends = [
+            self.review_redirects(now),
             self.greeting.review(&mut self.replies, now),
             self.review_gathering(now),
             self.review_hold(has_budget, now),

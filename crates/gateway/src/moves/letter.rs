@@ -1,12 +1,17 @@
 //! What gateways tell each other about clients that move between them. A letter may be lost, so each is repeated.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ebb_net::frame;
 use serde::{Deserialize, Serialize};
 
+use super::applications::Application;
 use super::watches::WatchReport;
 use crate::ranking::Source;
+
+/// Or a letter is given up.
+pub const DELIVER_WITHIN: Duration = Duration::from_secs(2);
 
 /// The connections that may be one client's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,6 +19,16 @@ pub struct Caller {
     pub source: Source,
     /// A hash of its name.
     pub library: u64,
+}
+
+impl Caller {
+    pub fn hash(self) -> u64 {
+        let address = match self.source {
+            Source::V4(address) => address.to_ipv6_mapped(),
+            Source::V6(address) => address,
+        };
+        xxhash_rust::xxh3::xxh3_64_with_seed(&address.octets(), self.library)
+    }
 }
 
 /// What a gateway still has to do with the clients at an address that belongs elsewhere.
@@ -78,6 +93,15 @@ pub enum Message {
     /// Answers a late pilot, which is redirected only then.
     PilotExpected {
         number: u64,
+    },
+    Apply {
+        number: u64,
+        application: Application,
+    },
+    /// Says of each request of that application whether it may be redirected.
+    Tickets {
+        number: u64,
+        issued: Vec<bool>,
     },
 }
 

@@ -3,13 +3,18 @@
 //! The rule is that **a request waits until the gateways from which its client may have come have ended what they had
 //! from that client**. Each gateway introduces the addresses that it serves and that belong elsewhere, so in a cluster
 //! whose clients are all where they belong, nothing is sent and nothing waits.
+//!
+//! A request that is redirected could still arrive behind later ones. It needs a [ticket](tickets), and is refused if it does.
 
+mod applications;
 mod barriers;
 mod in_use;
 mod letter;
 mod pilots;
 mod predecessors;
+mod recent_keys;
 mod stopovers;
+mod tickets;
 mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,15 +24,20 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
 
+use self::applications::Applications;
+pub(crate) use self::applications::{Answer, Application, Redirected};
 pub use self::barriers::Barrier;
 use self::barriers::Barriers;
 pub(crate) use self::in_use::InUse;
-pub use self::letter::{Caller, Letter, Message, Tie};
+pub use self::letter::{Caller, DELIVER_WITHIN, Letter, Message, Tie};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
 use self::predecessors::Predecessors;
 pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
+pub(crate) use self::recent_keys::{Footprint, RecentKeys};
 use self::stopovers::Stopovers;
+use self::tickets::Tickets;
+pub(crate) use self::tickets::{Admission, Entrant, Way};
 use self::watches::Watches;
 pub(crate) use self::watches::{Cleared, OpenWatch};
 use crate::ranking::{Ranking, Source};
@@ -48,6 +58,10 @@ pub struct Moves {
     pub(crate) predecessors: Predecessors,
     pub(crate) barriers: Barriers,
     pub(crate) pilots: Pilots,
+    pub(crate) applications: Applications,
+    pub(crate) tickets: Tickets,
+    /// For the next step.
+    answers: Vec<Letter>,
     pub(crate) stopovers: Stopovers,
     pub(crate) watches: Watches,
     /// The addresses with a connection in use, each with when it is next to be introduced.
@@ -76,6 +90,9 @@ impl Moves {
             predecessors: Predecessors::default(),
             barriers: Barriers::new(myself, first_number.into()),
             pilots: Pilots::new(first_number.into()),
+            applications: Applications::new(u64::from(first_number) << 24),
+            tickets: Tickets::new(is_a_hosts),
+            answers: Vec::new(),
             stopovers: Stopovers::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
             in_use: BTreeMap::new(),
@@ -226,6 +243,12 @@ impl Moves {
             Message::Pilot { caller, number, digests, is_sure, series, is_late } => {
                 self.pilots.expect((from, number), (caller, series), digests, (is_sure, is_late), now)
             }
+            Message::Apply { number, application } => {
+                let message =
+                    Message::Tickets { number, issued: self.tickets.issue(from, number, application, now) };
+                self.answers.push(Letter { from: self.myself, to: from, message });
+            }
+            Message::Tickets { number, issued } => self.applications.note_answer(number, issued),
             Message::PilotExpected { number } => self.pilots.note_expected(number),
             Message::PilotCame { number, has_ended } => self.pilots.note_report(number, has_ended, now),
             Message::PilotLost { caller, number, digests, series } => {
@@ -243,7 +266,10 @@ impl Moves {
 
     /// How soon the next step is due.
     pub fn next_step(&self, now: Time) -> Option<Duration> {
-        let is_busy = self.barriers.is_busy() || self.pilots.is_busy();
+        let is_busy = self.barriers.is_busy()
+            || self.pilots.is_busy()
+            || self.applications.is_busy()
+            || !self.answers.is_empty();
         is_busy.then_some(STEP).or(self
             .introduce_at
             .into_iter()
@@ -254,9 +280,10 @@ impl Moves {
 
     pub fn step(&mut self, now: Time) -> Errands {
         let Self { myself: from, ref ranking, .. } = *self;
-        let mut letters = Vec::new();
+        let mut letters = std::mem::take(&mut self.answers);
         let send = &mut |to, message| letters.push(Letter { from, to, message });
         self.pilots.step(send, now);
+        self.applications.step(send, now);
         let belongs_here = |caller: Caller| ranking.choose(caller.source).gateway == Some(from);
         self.barriers.step(
             belongs_here,

@@ -277,10 +277,14 @@ impl Pilots {
         self.overdue.retain(|_, pilot| now < pilot.until);
     }
 
-    /// Of those that no barrier covers: the late ones, and those from gateways that are done.
+    pub fn is_any_late(&self, caller: Caller) -> bool {
+        self.expected.values().any(|pilot| pilot.caller == caller && pilot.is_awaited() && pilot.is_late)
+    }
+
+    /// Of those that no barrier covers, since their gateways are done. Only its own keys wait for a late one.
     pub fn is_any_awaited(&self, caller: Caller, is_done: impl Fn(&SocketAddr) -> bool) -> bool {
         self.expected.iter().any(|((from, _), pilot)| {
-            pilot.caller == caller && pilot.is_awaited() && (pilot.is_late || is_done(from))
+            pilot.caller == caller && pilot.is_awaited() && !pilot.is_late && is_done(from)
         })
     }
 

@@ -17,14 +17,13 @@ use tracing::info;
 use super::Event;
 use super::contacts::Contacts;
 use crate::hand_over::{HandOver, Plan, Purpose};
-use crate::moves::{Errands, Letter};
+use crate::moves::{DELIVER_WITHIN, Errands, Letter};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Once it is sealed, only latecomers wait for a step.
 const SEALED_STEP: Duration = Duration::from_millis(50);
 /// A hand-over waits no longer for a gateway to take its first introductions.
 const INTRODUCE_WITHIN: Duration = Duration::from_millis(300);
-const DELIVER_WITHIN: Duration = Duration::from_secs(2);
 const MOST_REPLY_BYTES: u64 = 1 << 20;
 
 pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = ()> + use<> {

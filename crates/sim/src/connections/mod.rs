@@ -6,6 +6,7 @@
 
 mod client;
 mod gateway;
+mod latecomer;
 mod line;
 mod watcher;
 mod wire;
@@ -20,6 +21,7 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
 use self::client::{Client, Crowd};
 use self::gateway::{Gateway, Store};
+use self::latecomer::Latecomer;
 use self::watcher::Watcher;
 use crate::environment::millis;
 use crate::verdict::{self, require};
@@ -60,7 +62,8 @@ fn play(random: &mut Random) -> Summary {
         .map(|it| asked + millis(random.random_range(0..if it == OLD && hands_over { 1 } else { 200 })));
     let mut watcher = random.random_bool(0.2).then(Watcher::new);
     let mut post = Vec::<Letter>::new();
-    while now < last_call || clients.iter().any(Client::is_busy) {
+    let mut latecomer = None;
+    while now < last_call || clients.iter().any(Client::is_busy) || latecomer.iter().any(Latecomer::is_busy) {
         now += millis(1);
         crate::trace::enter(now, None);
         require!(Convergence, now < end, "a client is stuck");
@@ -74,6 +77,7 @@ fn play(random: &mut Random) -> Summary {
             .iter_mut()
             .for_each(|client| client.step(&mut gateways, mapped, now < last_call, random, now));
         watcher.iter_mut().for_each(|it| it.step(&mut gateways, mapped, random, now));
+        latecomer.iter_mut().for_each(|it| it.step(random, now));
         gateways[NEW].step(&mut store, outage.contains(&now), now);
         for (number, gateway) in gateways.iter_mut().enumerate() {
             if now == hears_at[number] {
@@ -103,6 +107,7 @@ fn play(random: &mut Random) -> Summary {
             if purpose == Purpose::Seal {
                 clients.iter_mut().for_each(|client| client.lose(OLD));
                 watcher.iter_mut().for_each(|it| it.lose(OLD));
+                latecomer = Some(Latecomer::new(&mut gateways, random, now));
             } else {
                 gateways[OLD].census(&Default::default(), now);
                 gateways[OLD].moves.borrow_mut().set_handing_over(false, now);

@@ -1,0 +1,141 @@
+//! Holds each `MOVED` back until its request has a [ticket](crate::moves), and refuses a request that gets none.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::operation::Operation;
+use ebb_protocol::{Time, format};
+use ebb_resp::Request;
+
+use super::arrival::digest;
+use super::{Backend, Connection};
+use crate::block::SidePort;
+use crate::forward::Tag;
+use crate::moves::{Answer, Application, DELIVER_WITHIN, Footprint, Redirected};
+
+pub const OVERTAKEN: &[u8] =
+    b"-UNCERTAIN not run, though later requests may have: this client is changing its gateway\r\n";
+/// For a ticket, out of the time that is kept for a reply to reach its client.
+const LEAST_WAIT: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+/// A client that sends here this long after a refusal has read that, and no notice has moved it.
+const STAYS_AFTER: Duration = Duration::from_millis(500);
+
+/// Where a request is redirected to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Target {
+    pub gateway: SocketAddr,
+    /// One of its ports.
+    pub node: SocketAddr,
+    /// No later request of the client can have run there before then.
+    pub since: Time,
+}
+
+struct Held {
+    tag: Tag,
+    slot: u16,
+    target: Target,
+    is_write: bool,
+    deadline: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Redirects {
+    unasked: VecDeque<(Held, Redirected)>,
+    /// One application is open at a time, so that tickets are issued in order.
+    asked: Option<(Vec<Held>, Answer)>,
+    first_refused_at: Option<Time>,
+}
+
+fn moved(slot: u16, node: SocketAddr) -> Bytes {
+    format!("-MOVED {slot} {}:{}\r\n", node.ip(), node.port()).into()
+}
+
+impl<S> Connection<S> {
+    pub(super) fn redirect(
+        &mut self,
+        request: &Request,
+        target: Target,
+        backend: &mut impl Backend,
+        (came, now): (Time, Time),
+    ) {
+        backend.metrics().moved += 1;
+        let footprint = Footprint::of(request, self.caller(backend.source()).hash());
+        // Release 0.4.0 issues no tickets.
+        if footprint.keys.is_empty() || !format::is_finalized() || !Guard::RedirectsNeedTickets.holds() {
+            return self.replies.push(moved(request.slot(), target.node));
+        }
+        let held = Held {
+            tag: self.replies.reserve(size_of_val(&footprint.keys[..]), false, came),
+            slot: request.slot(),
+            target,
+            is_write: footprint.is_write,
+            deadline: self.end_of_wait(came).clamp(now + LEAST_WAIT, now + 2 * DELIVER_WITHIN),
+        };
+        let redirects = self.redirects.get_or_insert_default();
+        redirects.unasked.push_back((held, Redirected { digest: digest(request), footprint }));
+    }
+
+    pub(super) fn holds_redirects(&self) -> bool {
+        self.redirects.as_ref().is_some_and(|it| it.asked.is_some() || !it.unasked.is_empty())
+    }
+
+    pub(super) fn has_tickets_to_apply_for(&self) -> bool {
+        self.redirects.as_ref().is_some_and(|it| it.asked.is_none() && !it.unasked.is_empty())
+    }
+
+    /// For how long it has gone on sending here since its first refusal in this move.
+    fn has_stayed_for(&self, since: Time) -> Option<Duration> {
+        self.last_read.checked_sub(self.redirects.as_ref()?.first_refused_at.filter(|at| *at >= since)?)
+    }
+
+    /// Due after requests have been parsed.
+    pub(super) fn apply_for_tickets(&mut self, backend: &mut impl Backend, now: Time) {
+        let next = self.redirects.as_ref().filter(|it| it.asked.is_none()).and_then(|it| it.unasked.front());
+        let Some(&(Held { target: Target { gateway, node, since }, .. }, _)) = next else { return };
+        let mut application = Application {
+            caller: self.caller(backend.source()),
+            connection: self.session.id(),
+            age: now.saturating_sub(since),
+            is_for_a_stopover: self.current_library().stops_over && node == SidePort::UNLISTED.at(gateway),
+            must_move: self.has_stayed_for(since) >= Some(STAYS_AFTER),
+            requests: Vec::new(),
+        };
+        let Redirects { unasked, asked, .. } = &mut **self.redirects.get_or_insert_default();
+        let held;
+        (held, application.requests) =
+            std::iter::from_fn(|| unasked.pop_front_if(|(it, _)| it.target.gateway == gateway)).unzip();
+        *asked = Some((held, backend.moves(|moves, now| moves.applications.make(gateway, application, now))));
+    }
+
+    /// Returns when to look again.
+    pub(super) fn review_redirects(&mut self, now: Time) -> Option<Time> {
+        let asked = &mut self.redirects.as_mut()?.asked;
+        let Some((held, answer)) = asked.take_if(|(held, it)| it.get().is_some() || now >= held[0].deadline)
+        else {
+            return asked.as_ref().map(|_| now + LOOK_EVERY);
+        };
+        for (place, Held { tag, slot, target, is_write, .. }) in held.into_iter().enumerate() {
+            let may_go = match answer.get() {
+                Some(issued) => issued.get(place) == Some(&true),
+                // This gateway may be cut off, and must not keep its clients for ever.
+                None => {
+                    !is_write
+                        || self.has_stayed_for(target.since).is_some()
+                            && self.replies.open() == 1
+                            && place == 0
+                }
+            };
+            if !may_go {
+                let refused_at = &mut self.redirects.get_or_insert_default().first_refused_at;
+                *refused_at = refused_at.filter(|at| *at >= target.since).or(Some(now));
+            }
+            self.replies
+                .fill(tag, if may_go { moved(slot, target.node) } else { Bytes::from_static(OVERTAKEN) });
+        }
+        None
+    }
+}

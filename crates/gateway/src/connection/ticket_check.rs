@@ -1,0 +1,97 @@
+//! The last check before a request starts, against the [tickets](crate::moves) that this gateway has issued.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ebb_protocol::Time;
+use ebb_resp::Request;
+
+use super::arrival::digest;
+use super::redirecting::OVERTAKEN;
+use super::verdict::Gate;
+use super::{Backend, Connection};
+use crate::forward::Tag;
+use crate::moves::{Admission, Entrant, Footprint, RecentKeys, Way};
+
+#[derive(Default)]
+pub(super) struct TicketCheck {
+    /// With one moment by their clock, and by the connection's.
+    recent: Option<(Arc<RecentKeys>, Time, Time)>,
+    /// Kept until the requests that had tickets have ended, with the last of them once that is known.
+    run: Option<(Arc<()>, Option<Tag>)>,
+}
+
+impl<S> Connection<S> {
+    pub(super) fn check_tickets(
+        &mut self,
+        request: &Request,
+        may_wait: bool,
+        backend: &mut impl Backend,
+        now: Time,
+    ) -> Gate {
+        if !self.follows_redirects() {
+            return Gate::Open;
+        }
+        let caller = self.caller(backend.source()).hash();
+        let (recent, theirs, ours) = (self.ticket_check.recent).get_or_insert_with(|| {
+            backend.moves(|moves, theirs| (moves.tickets.recent.clone(), theirs, now))
+        });
+        if !recent.may_have_tickets(caller) {
+            recent.note(request, caller, *theirs + now.saturating_sub(*ours));
+            // One that was issued meanwhile may have missed the note.
+            if !recent.may_have_tickets(caller) {
+                return Gate::Open;
+            }
+        }
+        let run = self.ticket_check.run.as_ref().map(|(run, _)| run.clone()).unwrap_or_default();
+        let entrant = Entrant { may_wait, ..self.entrant(request, caller, &run, now) };
+        let admission = backend.moves(|moves, now| {
+            let admission = moves.tickets.admit(&entrant, now);
+            if admission == Admission::Free {
+                moves.tickets.recent.note(request, caller, now);
+            }
+            admission
+        });
+        match admission {
+            Admission::Free => Gate::Open,
+            Admission::Ticketed => {
+                self.ticket_check.run = Some((run, None));
+                Gate::Open
+            }
+            Admission::Wait => Gate::Wait,
+            Admission::Overtaken => {
+                backend.metrics().cluster_down += 1;
+                Gate::SendAway(Bytes::from_static(OVERTAKEN))
+            }
+        }
+    }
+
+    /// For a redirected request that is refused on other grounds, so that its next try isn't.
+    pub(super) fn forfeit_ticket(&self, request: &Request, backend: &mut impl Backend, now: Time) {
+        let run = Arc::default();
+        let entrant = self.entrant(request, self.caller(backend.source()).hash(), &run, now);
+        backend.moves(|moves, now| moves.tickets.refuse(&entrant, now));
+    }
+
+    fn entrant<'a>(&self, request: &Request, caller: u64, run: &'a Arc<()>, now: Time) -> Entrant<'a> {
+        let way = if self.may_be_stopping_over() {
+            Way::Stopover { has_been_here: self.stopover.came_from_the_main_port }
+        } else if self.current_library().is_pooled {
+            Way::Pooled
+        } else if self.is_a_cluster_library() && self.may_have_its_pilot_mistaken() {
+            Way::Doubtful
+        } else {
+            Way::Plain
+        };
+        let (footprint, age) = (Footprint::of(request, caller), now.saturating_sub(self.last_read));
+        Entrant { caller, digest: digest(request), footprint, age, run, may_wait: false, way }
+    }
+
+    pub(super) fn review_ticket_check(&mut self) {
+        let Self { ticket_check, replies, last_run, .. } = self;
+        ticket_check.run.take_if(|(_, last)| {
+            *last = last.or(*last_run);
+            last.is_none_or(|tag| !replies.awaits(tag))
+        });
+    }
+}

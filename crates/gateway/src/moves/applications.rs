@@ -1,0 +1,82 @@
+//! How a gateway gets [tickets](super::tickets) for the requests that it is about to redirect.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use serde::{Deserialize, Serialize};
+
+use super::barriers::REPEAT_EVERY;
+use super::letter::{Caller, Message};
+use super::recent_keys::Footprint;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redirected {
+    pub digest: u64,
+    pub footprint: Footprint,
+}
+
+/// For requests of one connection, in their order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub caller: Caller,
+    pub connection: u64,
+    /// Of the move.
+    pub age: Duration,
+    pub is_for_a_stopover: bool,
+    /// Refusals haven't moved its client. So a request that can't run gets a void ticket, and is refused after its redirect.
+    pub must_move: bool,
+    pub requests: Vec<Redirected>,
+}
+
+/// Which of the requests have tickets. An application is repeated for as long as its connection keeps this.
+pub type Answer = Arc<OnceLock<Vec<bool>>>;
+
+struct Open {
+    to: SocketAddr,
+    application: Application,
+    answer: Answer,
+    made_at: Time,
+    send_at: Time,
+}
+
+pub struct Applications {
+    last_number: u64,
+    open: BTreeMap<u64, Open>,
+}
+
+impl Applications {
+    pub fn new(first_number: u64) -> Self {
+        Self { last_number: first_number, open: BTreeMap::new() }
+    }
+
+    pub fn make(&mut self, to: SocketAddr, application: Application, now: Time) -> Answer {
+        self.last_number += 1;
+        let open = Open { to, application, answer: Answer::default(), made_at: now, send_at: now };
+        self.open.entry(self.last_number).or_insert(open).answer.clone()
+    }
+
+    pub fn note_answer(&mut self, number: u64, issued: Vec<bool>) {
+        if let Some(open) = self.open.remove(&number) {
+            open.answer.get_or_init(|| issued);
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn step(&mut self, send: &mut impl FnMut(SocketAddr, Message), now: Time) {
+        self.open.retain(|_, open| Arc::strong_count(&open.answer) > 1);
+        for (&number, open) in self.open.iter_mut().filter(|(_, open)| now >= open.send_at) {
+            open.send_at = now + REPEAT_EVERY;
+            let age = open.application.age + (now - open.made_at);
+            send(
+                open.to,
+                Message::Apply { number, application: Application { age, ..open.application.clone() } },
+            );
+        }
+    }
+}

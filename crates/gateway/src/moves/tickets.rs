@@ -1,0 +1,284 @@
+//! The requests that other gateways redirect to this one.
+//!
+//! **A redirected request runs only if nothing else from its caller has run on its keys here since the move began.** So its
+//! gateway first [applies](super::applications) for a *ticket*, which is refused if something has. A later request on those keys
+//! waits a while for the ticket's, and then voids it. The wait decides who gets an error, and never the order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use super::applications::{Application, Redirected};
+use super::recent_keys::{Footprint, RecentKeys};
+
+const AWAITED_FOR: Duration = Duration::from_secs(1);
+/// A client that stands still for longer has lost its connections anyway.
+const KEPT_FOR: Duration = Duration::from_secs(600);
+/// If an equal call may have used a ticket, the real one is refused for this long.
+const DOUBTED_FOR: Duration = Duration::from_secs(4);
+/// The first call that a void ticket refuses may be an equal one too.
+const REFUSES_FOR: Duration = Duration::from_millis(500);
+/// Longer than an application is repeated.
+const ANSWERS_KEPT_FOR: Duration = Duration::from_secs(10);
+/// Of all tickets.
+const MOST_KEYS: usize = 1 << 17;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It has no ticket, and overtakes none that is valid.
+    Free,
+    Ticketed,
+    Wait,
+    Overtaken,
+}
+
+/// A request that is about to start.
+pub struct Entrant<'a> {
+    pub caller: u64,
+    pub digest: u64,
+    pub footprint: Footprint,
+    /// How long ago it had already been read.
+    pub age: Duration,
+    /// Its connection keeps this until the requests that it has started on tickets have ended.
+    pub run: &'a Arc<()>,
+    pub may_wait: bool,
+    pub way: Way,
+}
+
+impl Entrant<'_> {
+    fn owns(&self, run: &Weak<()>) -> bool {
+        run.as_ptr() == Arc::as_ptr(self.run)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    /// Only a redirect leads there, and the client says whether it has been at the main port.
+    Stopover {
+        has_been_here: bool,
+    },
+    /// A new call with the same words could pass for the redirected one.
+    Doubtful,
+    /// So it could in a pipeline, which would then go on past its tickets.
+    Pooled,
+    Plain,
+}
+
+enum State {
+    Awaited,
+    Running(Weak<()>),
+    Void,
+}
+
+struct Ticket {
+    caller: u64,
+    /// The connection that was redirected.
+    origin: (SocketAddr, u64),
+    request: Redirected,
+    is_for_a_stopover: bool,
+    /// Of a stopover's: its keys had been used, perhaps only by a neighbour.
+    is_contested: bool,
+    /// It turns void once it has run.
+    is_in_doubt: bool,
+    issued_at: Time,
+    until: Time,
+    state: State,
+}
+
+pub struct Tickets {
+    pub recent: Arc<RecentKeys>,
+    last_number: u64,
+    all: BTreeMap<u64, Ticket>,
+    /// Each of these pairs something with a ticket's number. A void ticket has no keys here, and a running one no digest.
+    by_digest: BTreeSet<(u64, u64)>,
+    by_key: BTreeSet<(u64, u64)>,
+    void_by_digest: BTreeSet<(u64, u64)>,
+    by_end: BTreeSet<(Time, u64)>,
+    answers: BTreeMap<(SocketAddr, u64), (Vec<bool>, Time)>,
+}
+
+fn numbers(index: &BTreeSet<(u64, u64)>, of: u64) -> impl Iterator<Item = u64> {
+    index.range((of, 0)..=(of, u64::MAX)).map(|(_, number)| *number)
+}
+
+impl Tickets {
+    pub fn new(is_a_hosts: bool) -> Self {
+        let (all, by_digest, by_key, void_by_digest, by_end, answers) = Default::default();
+        Self {
+            recent: RecentKeys::new(is_a_hosts).into(),
+            last_number: 0,
+            all,
+            by_digest,
+            by_key,
+            void_by_digest,
+            by_end,
+            answers,
+        }
+    }
+
+    /// Returns which of its requests may be redirected.
+    pub fn issue(&mut self, from: SocketAddr, number: u64, application: Application, now: Time) -> Vec<bool> {
+        self.expire(now);
+        self.answers.retain(|_, (_, at)| now < *at + ANSWERS_KEPT_FOR);
+        if let Some((answer, _)) = self.answers.get(&(from, number)) {
+            return answer.clone();
+        }
+        let Application { caller, connection, age, is_for_a_stopover, must_move, requests } = application;
+        let (caller, recent) = (caller.hash(), self.recent.clone());
+        // A request that is noted from now on waits for the lock.
+        recent.tickets(caller).fetch_add(1, SeqCst);
+        let answer = Vec::from_iter(requests.into_iter().map(|request| {
+            let is_contested = recent.conflicts(&request.footprint, caller, now.saturating_sub(age));
+            let is_void = is_contested && !is_for_a_stopover;
+            if is_void && !must_move || !self.make_room(now) {
+                return false;
+            }
+            self.last_number += 1;
+            let ticket = Ticket {
+                caller,
+                origin: (from, connection),
+                request,
+                is_for_a_stopover,
+                is_contested,
+                is_in_doubt: false,
+                issued_at: now,
+                until: now + KEPT_FOR,
+                state: if is_void { State::Void } else { State::Awaited },
+            };
+            recent.tickets(caller).fetch_add(1, SeqCst);
+            self.all.insert(self.last_number, ticket);
+            self.index(self.last_number, true);
+            true
+        }));
+        recent.tickets(caller).fetch_sub(1, SeqCst);
+        self.answers.insert((from, number), (answer.clone(), now));
+        answer
+    }
+
+    /// Clients that follow no redirects must not keep the others from moving.
+    fn make_room(&mut self, now: Time) -> bool {
+        while self.by_key.len().max(self.all.len()) >= MOST_KEYS {
+            match self.all.first_key_value() {
+                Some((&oldest, ticket)) if now >= ticket.issued_at + KEPT_FOR / 10 => self.remove(oldest),
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    pub fn admit(&mut self, entrant: &Entrant, now: Time) -> Admission {
+        self.expire(now);
+        let own = self.find(&self.by_digest, entrant, now);
+        let mut ahead = BTreeSet::new();
+        for &key in &entrant.footprint.keys {
+            ahead.extend(numbers(&self.by_key, key).take_while(|it| own.is_none_or(|own| *it < own)));
+        }
+        // Two connections to the old gateway had no order there either.
+        ahead.retain(|it| {
+            let other = &self.all[it];
+            own.is_none_or(|own| self.all[&own].origin == other.origin)
+                && (entrant.footprint.is_write || other.request.footprint.is_write)
+        });
+        let holds_it_up = |number: &u64| match &self.all[number] {
+            Ticket { state: State::Running(run), .. } => !entrant.owns(run) && run.strong_count() > 0,
+            // If it was sent again out of turn, the earlier one may be behind it on this connection.
+            Ticket { issued_at, .. } => own.is_none() && now < *issued_at + AWAITED_FOR,
+        };
+        if entrant.may_wait && ahead.iter().any(holds_it_up) {
+            return Admission::Wait;
+        } else if ahead.iter().any(|it| matches!(self.all[it].state, State::Running(_)) && holds_it_up(it)) {
+            return Admission::Overtaken;
+        }
+        for number in ahead {
+            let Ticket { state, is_in_doubt, request, .. } = &self.all[&number];
+            let goes_on = |run| own.is_none() && entrant.way == Way::Pooled && entrant.owns(run);
+            match state {
+                State::Running(run) if !(request.footprint.is_write && (*is_in_doubt || goes_on(run))) => {
+                    self.remove(number)
+                }
+                _ => self.change(number, |ticket| ticket.state = State::Void),
+            }
+        }
+        match own {
+            Some(own)
+                if self.all[&own].is_contested && entrant.way != (Way::Stopover { has_been_here: false }) =>
+            {
+                self.remove(own);
+                Admission::Overtaken
+            }
+            Some(own) => {
+                self.change(own, |ticket| {
+                    (ticket.state, ticket.until) =
+                        (State::Running(Arc::downgrade(entrant.run)), now + DOUBTED_FOR);
+                    ticket.is_in_doubt = entrant.way == Way::Doubtful;
+                });
+                Admission::Ticketed
+            }
+            None if self.refuse(entrant, now) => Admission::Overtaken,
+            None => Admission::Free,
+        }
+    }
+
+    /// Uses up the ticket of a request that doesn't run. Returns whether it had one.
+    pub fn refuse(&mut self, entrant: &Entrant, now: Time) -> bool {
+        let found = self
+            .find(&self.by_digest, entrant, now)
+            .or_else(|| self.find(&self.void_by_digest, entrant, now));
+        let Some(number) = found else { return false };
+        if self.all[&number].is_for_a_stopover {
+            self.remove(number);
+        } else if self.all[&number].until > now + REFUSES_FOR {
+            let equal = Vec::from_iter(numbers(&self.void_by_digest, entrant.digest ^ entrant.caller));
+            for number in equal.into_iter().chain([number]) {
+                self.change(number, |ticket| (ticket.state, ticket.until) = (State::Void, now + REFUSES_FOR));
+            }
+        }
+        true
+    }
+
+    fn find(&self, index: &BTreeSet<(u64, u64)>, entrant: &Entrant, now: Time) -> Option<u64> {
+        numbers(index, entrant.digest ^ entrant.caller).find(|number| {
+            let Ticket { is_for_a_stopover, issued_at, .. } = self.all[number];
+            is_for_a_stopover == matches!(entrant.way, Way::Stopover { .. }) && issued_at + entrant.age <= now
+        })
+    }
+
+    fn expire(&mut self, now: Time) {
+        while let Some(&(_, number)) = self.by_end.first().filter(|(until, _)| *until <= now) {
+            self.remove(number);
+        }
+    }
+
+    fn change(&mut self, number: u64, change: impl FnOnce(&mut Ticket)) {
+        self.index(number, false);
+        self.all.entry(number).and_modify(change);
+        self.index(number, true);
+    }
+
+    fn remove(&mut self, number: u64) {
+        self.index(number, false);
+        self.recent.tickets(self.all[&number].caller).fetch_sub(1, SeqCst);
+        self.all.remove(&number);
+    }
+
+    fn index(&mut self, number: u64, is_in: bool) {
+        fn set<T: Ord>(index: &mut BTreeSet<T>, entry: T, is_in: bool) {
+            let _ = if is_in { index.insert(entry) } else { index.remove(&entry) };
+        }
+        let Ticket { caller, request, until, state, .. } = &self.all[&number];
+        set(&mut self.by_end, (*until, number), is_in);
+        match state {
+            State::Void => return set(&mut self.void_by_digest, (request.digest ^ caller, number), is_in),
+            State::Awaited => set(&mut self.by_digest, (request.digest ^ caller, number), is_in),
+            State::Running(_) => {}
+        }
+        request.footprint.keys.iter().for_each(|key| set(&mut self.by_key, (*key, number), is_in));
+    }
+}
+
+#[cfg(test)]
+mod tests;

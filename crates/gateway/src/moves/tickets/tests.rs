@@ -1,0 +1,98 @@
+use ebb_resp::Request;
+
+use super::Admission::*;
+use super::*;
+use crate::moves::Caller;
+
+const CALLER: Caller = Caller { source: std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), library: 1 };
+
+/// A `SET` of a key, and its digest.
+type Set = (&'static str, u64);
+
+struct Successor {
+    tickets: Tickets,
+    run: Arc<()>,
+    now: Time,
+}
+
+fn request(key: &'static str) -> Request {
+    Request::set(key.into(), "value".into())
+}
+
+fn footprint(key: &'static str) -> Footprint {
+    Footprint::of(&request(key), CALLER.hash())
+}
+
+impl Successor {
+    fn new() -> Self {
+        Self { tickets: Tickets::new(true), run: Arc::default(), now: Time::from_secs(100) }
+    }
+
+    fn issue(&mut self, number: u64, must_move: bool, sets: &[Set]) -> Vec<bool> {
+        let application = Application {
+            caller: CALLER,
+            connection: 1,
+            age: Duration::from_secs(5),
+            is_for_a_stopover: false,
+            must_move,
+            requests: sets
+                .iter()
+                .map(|&(key, digest)| Redirected { digest, footprint: footprint(key) })
+                .collect(),
+        };
+        self.tickets.issue(([10, 0, 0, 1], 1).into(), number, application, self.now)
+    }
+
+    fn admit(&mut self, (key, digest): Set, way: Way) -> Admission {
+        let (caller, footprint, run) = (CALLER.hash(), footprint(key), &self.run);
+        let entrant = Entrant { caller, digest, footprint, age: Duration::ZERO, run, may_wait: true, way };
+        self.tickets.admit(&entrant, self.now)
+    }
+}
+
+#[test]
+fn a_key_that_was_used_since_the_move_began_gets_no_valid_ticket() {
+    let mut it = Successor::new();
+    it.tickets.recent.note(&request("before"), CALLER.hash(), Time::from_secs(94));
+    it.tickets.recent.note(&request("since"), CALLER.hash(), Time::from_secs(96));
+    it.tickets.recent.note(&request("another's"), Caller { library: 2, ..CALLER }.hash(), it.now);
+    assert_eq!(it.issue(1, false, &[("before", 1), ("since", 2), ("another's", 3)]), [true, false, true]);
+    assert_eq!(it.issue(2, true, &[("since", 2)]), [true]);
+    assert_eq!([("before", 1), ("since", 2)].map(|set| it.admit(set, Way::Plain)), [Ticketed, Overtaken]);
+    it.now += REFUSES_FOR;
+    assert_eq!(it.admit(("since", 2), Way::Plain), Free);
+}
+
+#[test]
+fn a_later_write_waits_for_a_ticket_and_then_voids_it() {
+    let mut it = Successor::new();
+    it.issue(1, false, &[("key", 1)]);
+    assert_eq!([("other", 3), ("key", 2)].map(|set| it.admit(set, Way::Plain)), [Free, Wait]);
+    it.now += AWAITED_FOR;
+    assert_eq!(it.admit(("key", 2), Way::Plain), Free);
+    assert_eq!(it.issue(1, false, &[("key", 1)]), [true], "a repeated letter issues nothing");
+    assert_eq!(it.admit(("key", 1), Way::Plain), Overtaken);
+}
+
+#[test]
+fn requests_that_are_sent_again_keep_their_turns_on_any_connection() {
+    let mut it = Successor::new();
+    it.issue(1, false, &[("key", 1), ("key", 2), ("key", 3)]);
+    assert_eq!(it.admit(("key", 2), Way::Plain), Ticketed);
+    let first_connection = std::mem::take(&mut it.run);
+    assert_eq!(it.admit(("key", 3), Way::Plain), Wait);
+    drop(first_connection);
+    assert_eq!([("key", 3), ("key", 1)].map(|set| it.admit(set, Way::Plain)), [Ticketed, Overtaken]);
+}
+
+#[test]
+fn the_real_request_is_refused_if_an_equal_one_may_have_used_its_ticket() {
+    for way in [Way::Doubtful, Way::Pooled] {
+        let mut it = Successor::new();
+        it.issue(1, false, &[("key", 1)]);
+        assert_eq!([1, 2, 1].map(|digest| it.admit(("key", digest), way)), [Ticketed, Free, Overtaken]);
+        it.now += DOUBTED_FOR;
+        assert_eq!(it.admit(("key", 1), way), Free);
+        assert!(!it.tickets.recent.may_have_tickets(CALLER.hash()));
+    }
+}
