@@ -20,4 +20,4 @@ def expect_wait(lab: Lab, *hosts: str) -> None:
 def forget_awaited(lab: Lab, *hosts: str) -> None:
     expect_wait(lab, *hosts)
     done = lab.ebb("forget", *hosts)
-    lab.expect("loses writes" in done.stdout + done.stderr, "`ebb forget` says what may be lost")
+    lab.expect("loses the latest writes" in done.stdout + done.stderr, "`ebb forget` says what may be lost")
