@@ -140,7 +140,14 @@ tests:
       - {series: 'ebb_backup_lag_seconds{cluster="db"}', values: 2+60x9}
       - {series: 'ebb_backup_lag_seconds{cluster="well"}', values: 2 2 90 2x6}
       - {series: 'ebb_backup_gaps_total{cluster="well"}', values: 0 0 1x7}
+      - {series: 'ebb_backup_failing{cluster="db"}', values: 0 1x8}
+      - {series: 'ebb_backup_failing{cluster="well"}', values: 0x6 1 1}
     alert_rule_test:
+      - alertname: EbbBackupFailing
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: db, severity: ticket}
+            exp_annotations: {summary: "Part of the backup of db keeps failing. Run: ebb status db"}
       - alertname: EbbBackupLagging
         eval_time: 8m
         exp_alerts:

@@ -152,6 +152,13 @@ groups:
         annotations:
           summary: "The backup of {{ $labels.cluster }} is behind. Run: ebb status {{ $labels.cluster }}"
 
+      - alert: EbbBackupFailing
+        expr: ebb_backup_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Part of the backup of {{ $labels.cluster }} keeps failing. Run: ebb status {{ $labels.cluster }}"
+
       - alert: EbbBackupGap
         expr: increase(ebb_backup_gaps_total[1h]) > 0
         labels: {severity: ticket}

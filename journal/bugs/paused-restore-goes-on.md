@@ -1,7 +1,8 @@
-# A paused restore goes on
+# Paused restore goes on
 
-Open. **Found by** an independent test of backups, by a model.
+Found by an independent test of backups, by a model.
 
-`ebb pause` neither held a restore nor warned.
-
-**Test.** The script `paused_restore_goes_on`, which is expected to fail.
+- **How it showed.** `ebb pause` neither held a restore nor warned.
+- **Cause.** The restore's task didn't look at the pause.
+- **Fix.** While the cluster is paused, the operator tells the members to stop loading, and doesn't open it.
+- **Test.** The script.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A pause is in force when the command returns, unless it warns (docs/runbook.md).
 
 A restore is held up by a missing object, so that the pause is sure to come in time. It is paused, and the object is put back.

@@ -116,6 +116,9 @@ pub struct Restore {
     /// Names its hold on the cut, if the store took one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold: Option<u64>,
+    /// About how much one copy of its data takes.
+    #[serde(default)]
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -200,6 +200,8 @@ pub enum Write {
     },
     /// Changes nothing, and is refused unless the spec's `keep` can be relied on.
     PruneBackup,
+    /// Alone in its batch. Changes nothing, and fails unless the cluster's destruction is saved.
+    AbandonRestore,
     FinishRestore,
     /// See [`crate::Volume::is_kept`].
     KeepVolume {

@@ -15,10 +15,10 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Error, Result};
-use crate::format::{self, Chunk, HEAD, Head, STEPS, Step, VERSION};
-use crate::rows;
+use crate::format::{self, Chunk, HEAD, Head, STEPS, Step, Table, VERSION};
 use crate::store::{Call, Reply, Store, failure};
 use crate::worker::Worker;
+use crate::{Digest, rows};
 
 pub(crate) const CALLS_AT_ONCE: usize = 16;
 
@@ -32,6 +32,12 @@ pub struct Archive {
 enum Access {
     Direct(Arc<Store>),
     Through(Worker),
+}
+
+/// A value, and the one that may follow it.
+fn decode<T: DeserializeOwned, U: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, Option<U>)> {
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    Ok((value, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?))
 }
 
 impl Archive {
@@ -97,17 +103,25 @@ impl Archive {
         self.put(object, bytes, mode).await
     }
 
-    pub(crate) async fn get_sealed<T: DeserializeOwned>(&self, object: &str) -> Result<T> {
+    async fn get_sealed<T: DeserializeOwned, U: DeserializeOwned>(
+        &self,
+        object: &str,
+    ) -> Result<(T, Option<U>)> {
         let bytes = self.call(Call::Get { object: object.into(), range: None }).await?.bytes;
         match bytes.split_last_chunk().filter(|(body, hash)| xxh3_64(body).to_le_bytes() == **hash) {
-            Some(([VERSION, body @ ..], _)) => postcard::from_bytes(body).map_err(|_| self.damaged(object)),
+            Some(([VERSION, body @ ..], _)) => decode(body).map_err(|_| self.damaged(object)),
             Some(_) => Err(Error::Refused(format!("{} was written by a later release of Ebb", self.url))),
             None => Err(self.damaged(object)),
         }
     }
 
     pub async fn head(&self) -> Result<Head> {
-        self.get_sealed(HEAD).await
+        Ok(self.get_sealed::<_, ()>(HEAD).await?.0)
+    }
+
+    pub(crate) async fn step_in(&self, object: &str) -> Result<Step> {
+        let (step, notes) = self.get_sealed(object).await?;
+        Ok(Step { notes, ..step })
     }
 
     pub async fn is_unused(&self) -> Result<bool> {
@@ -120,7 +134,7 @@ impl Archive {
 
     pub async fn step(&self, cluster: ClusterId, number: u64) -> Result<Step> {
         let object = format::path(STEPS, number);
-        let step: Step = self.get_sealed(&object).await?;
+        let step = self.step_in(&object).await?;
         if (step.cluster, step.moment.step) == (cluster, number) {
             Ok(step)
         } else {
@@ -156,6 +170,11 @@ impl Archive {
     pub async fn value<T: DeserializeOwned>(&self, chunk: &Chunk) -> Result<T> {
         let plain = self.unpack(chunk, &self.fetch(chunk).await?)?;
         postcard::from_bytes(&plain).map_err(|_| self.damaged(chunk.object))
+    }
+
+    /// Those of a piece.
+    pub async fn tables(&self, list: &Chunk) -> Result<(Vec<Table>, Option<Digest>)> {
+        decode(&self.unpack(list, &self.fetch(list).await?)?).map_err(|_| self.damaged(list.object))
     }
 
     /// That their objects are there, and long enough.

@@ -1,17 +1,21 @@
 //! Reads an archive: what can be restored, and whether all of that is sound.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::archive::CALLS_AT_ONCE;
 use crate::error::{Error, Result, unless_bad};
-use crate::format::{Chunk, Head, Moment, Piece, Series, Snapshot, Step, Table};
+use crate::format::{Chunk, Head, Lapse, Moment, Piece, Series, Snapshot, Step};
 use crate::newest::Newest;
-use crate::{Archive, dating};
+use crate::{Archive, Prefetch, dating};
+
+const PIECES_AT_ONCE: usize = 4;
 
 /// A cut this much older than the wanted time is no news.
 const USUAL_LAG: Duration = Duration::from_secs(5);
@@ -34,6 +38,8 @@ pub struct Found {
     pub cut: Moment,
     /// The cluster's, as it was then.
     pub spec: String,
+    /// About how much one copy of the data takes while it is restored.
+    pub bytes: u64,
     /// Why this may not be the data of the wanted time.
     pub doubt: Option<String>,
 }
@@ -46,12 +52,14 @@ struct Cuts {
     bad: BTreeMap<u64, Error>,
 }
 
-/// An unbroken stretch of time that can be restored.
+/// A stretch of time of which no log is missing.
 #[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Span {
     pub cluster: String,
     pub earliest: Timestamp,
     pub latest: Timestamp,
+    pub without_cuts: Vec<Lapse>,
     pub bytes: u64,
 }
 
@@ -66,12 +74,7 @@ impl Catalog {
                 Err(error) => {
                     bad_snapshots.insert(one.first.step, error);
                     // Each step before it names the series before, too.
-                    for number in (last.first_step..one.first.step).rev() {
-                        if let Ok(step) = unless_bad(archive.step(head.cluster, number).await)? {
-                            next = step.newest;
-                            break;
-                        }
-                    }
+                    next = sound_step_before(archive, &last, one.first.step).await?.and_then(|it| it.newest);
                 }
             }
             series.push(one);
@@ -81,16 +84,29 @@ impl Catalog {
         Ok(Self { archive: archive.clone(), head, last, series, bad_snapshots, bad_step, damage })
     }
 
-    pub fn spans(&self) -> Vec<Span> {
+    pub async fn spans(&self) -> Result<Vec<Span>> {
+        let lapses = self.lapses().await?;
+        let within = |first: u64, last| lapses.range((Excluded(first), Included(last))).map(|(_, it)| *it);
         let span = |series: &[Series]| Span {
             cluster: self.head.name.clone(),
             earliest: series[0].first.at,
             latest: series[series.len() - 1].last.at,
+            without_cuts: within(series[0].first.step, series[series.len() - 1].last.step).collect(),
             bytes: series[0].shared_bytes + series.iter().map(|it| it.own_bytes).sum::<u64>(),
         };
         let is_sound = |series: &Series| !self.bad_snapshots.contains_key(&series.first.step);
         let unbroken = self.series.chunk_by(|one, next| next.follows_on && is_sound(one) && is_sound(next));
-        unbroken.filter(|it| is_sound(&it[0])).map(span).collect()
+        Ok(unbroken.filter(|it| is_sound(&it[0])).map(span).collect())
+    }
+
+    /// By the steps that ended them.
+    async fn lapses(&self) -> Result<BTreeMap<u64, Lapse>> {
+        let (mut all, mut notes) = (BTreeMap::new(), self.last.notes);
+        while let Some((step, lapse)) = notes.take().and_then(|it| it.lapse) {
+            all.insert(step, lapse);
+            notes = sound_step_before(&self.archive, &self.last, step).await?.and_then(|it| it.notes);
+        }
+        Ok(all)
     }
 
     /// The last cut at or before a time, or the last of all.
@@ -103,12 +119,16 @@ impl Catalog {
         if let Some(error) = self.bad_snapshots.get(&self.series[self.series_of(number)].first.step) {
             return Err(error.clone());
         }
-        let Step { moment: cut, spec, .. } = self.archive.step(self.head.cluster, number).await?;
+        let Step { moment: cut, spec, notes, .. } = self.archive.step(self.head.cluster, number).await?;
+        let Snapshot { pieces, .. } =
+            self.archive.value(&self.series[self.series_of(number)].snapshot).await?;
+        let tables: u64 = pieces.iter().map(|it| it.shared_bytes + it.own_bytes).sum();
+        let bytes = tables.max(notes.unwrap_or_default().data_bytes);
         match self.bad_step.as_ref().filter(|_| time.is_none()) {
             Some(error) => {
                 Err(Error::Refused(format!("{error}; the last cut before it is `--at {}`", cut.at)))
             }
-            None => Ok(Some(Found { cut, spec, doubt })),
+            None => Ok(Some(Found { cut, spec, bytes, doubt })),
         }
     }
 
@@ -184,40 +204,45 @@ impl Catalog {
 
     async fn verify(&self, progress: &mut impl FnMut(&Verified)) -> Result<Verified> {
         self.damage.clone().map_or(Ok(()), Err)?;
-        let (archive, mut verified) = (&self.archive, Verified { spans: self.spans(), rows: 0, bytes: 0 });
-        let mut check = async |chunks: Vec<Chunk>| {
-            let read = |chunk: Chunk| {
-                let archive = archive.clone();
-                tokio::spawn(async move {
-                    archive.rows(&chunk).await.map(|rows| (rows.len() as u64, chunk.bytes))
-                })
-            };
-            let mut reads = stream::iter(chunks).map(read).buffered(CALLS_AT_ONCE);
-            while let Some(read) = reads.next().await {
-                let (rows, bytes) = read.expect("reading doesn't panic")?;
-                (verified.rows, verified.bytes) = (verified.rows + rows, verified.bytes + bytes);
-                progress(&verified);
-            }
-            Ok(())
+        let (archive, spans) = (&self.archive, self.spans().await?);
+        let tally = RefCell::new((Verified { spans, rows: 0, bytes: 0 }, progress));
+        let count = |chunk: &Chunk, rows: usize| {
+            let (verified, progress) = &mut *tally.borrow_mut();
+            (verified.rows, verified.bytes) = (verified.rows + rows as u64, verified.bytes + chunk.bytes);
+            progress(verified);
         };
-        let mut shared = HashSet::new();
+        let met = RefCell::new(HashSet::new());
         for series in &self.series {
-            let earlier = std::mem::take(&mut shared);
-            for piece in archive.value::<Snapshot>(&series.snapshot).await?.pieces {
-                let chunks = chunks_of(archive, &piece).await?;
-                check(chunks.iter().filter(|chunk| !earlier.contains(&chunk_id(chunk))).cloned().collect())
-                    .await?;
-                shared.extend(chunks.iter().map(chunk_id));
-            }
+            let (earlier, pieces) = (met.take(), archive.value::<Snapshot>(&series.snapshot).await?.pieces);
+            let count_once = |chunk: &Chunk, rows| {
+                if met.borrow_mut().insert(chunk_id(chunk)) && !earlier.contains(&chunk_id(chunk)) {
+                    count(chunk, rows);
+                }
+            };
+            let checks = pieces.iter().map(|piece| archive.check_piece(piece, &piece.slots, count_once));
+            stream::iter(checks).buffered(PIECES_AT_ONCE).try_collect::<()>().await?;
         }
         let numbers = stream::iter(self.last.first_step..=self.last.moment.step);
         let mut steps = numbers.map(|number| archive.step(self.head.cluster, number)).chunks(CALLS_AT_ONCE);
         while let Some(some) = steps.next().await {
             let some = futures::future::try_join_all(some).await?;
-            check(some.into_iter().flat_map(|step| step.log).collect()).await?;
+            let chunks = Vec::from_iter(some.into_iter().flat_map(|step| step.log));
+            let mut fetched = Prefetch::new(archive, chunks.clone());
+            for chunk in &chunks {
+                count(chunk, fetched.next().await?.len());
+            }
         }
-        Ok(verified)
+        Ok(tally.into_inner().0)
     }
+}
+
+async fn sound_step_before(archive: &Archive, last: &Step, number: u64) -> Result<Option<Step>> {
+    for number in (last.first_step..number).rev() {
+        if let Ok(step) = unless_bad(archive.step(last.cluster, number).await)? {
+            return Ok(Some(step));
+        }
+    }
+    Ok(None)
 }
 
 fn chunk_id(chunk: &Chunk) -> (u64, u64) {
@@ -225,7 +250,7 @@ fn chunk_id(chunk: &Chunk) -> (u64, u64) {
 }
 
 pub(crate) async fn chunks_of(archive: &Archive, piece: &Piece) -> Result<Vec<Chunk>> {
-    Ok(archive.value::<Vec<Table>>(&piece.tables).await?.into_iter().flat_map(|table| table.chunks).collect())
+    Ok(archive.tables(&piece.tables).await?.0.into_iter().flat_map(|table| table.chunks).collect())
 }
 
 #[derive(Clone, Debug, Serialize)]

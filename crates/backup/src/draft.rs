@@ -10,9 +10,11 @@ use crate::error::{Result, unless_bad};
 use crate::format::{Kind, Piece, Table};
 use crate::rows::Batch;
 use crate::wire::Upload;
-use crate::{Archive, Packer};
+use crate::{Archive, Digest, Packer};
 
 pub struct Draft {
+    archive: Archive,
+    digest: Option<Digest>,
     order: Upload,
     packer: Packer,
     /// By their checksums.
@@ -22,10 +24,12 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub async fn begin(archive: Archive, order: Upload) -> Result<Self> {
-        let (usable, packer) =
-            (usable_tables(&archive, &order).await?, Packer::new(&archive, Kind::Tables, order.step));
-        Ok(Self { order, packer, usable, tables: Vec::new(), own_bytes: 0 })
+    pub async fn begin(archive: Archive, order: Upload, digest: Option<Digest>) -> Result<Self> {
+        let (usable, packer) = (
+            usable_tables(&archive, &order, digest.is_some()).await?,
+            Packer::new(&archive, Kind::Tables, order.step),
+        );
+        Ok(Self { archive, digest, order, packer, usable, tables: Vec::new(), own_bytes: 0 })
     }
 
     /// Takes the replica's tables, oldest first. Returns for each whether its rows must be added.
@@ -44,27 +48,35 @@ impl Draft {
     }
 
     pub async fn finish(self, member: MemberId, position: Position) -> Result<Piece> {
-        let Self { order: Upload { slots, step, .. }, mut packer, tables, own_bytes, .. } = self;
+        let Self { order: Upload { slots, step, rereads, .. }, mut packer, tables, own_bytes, .. } = self;
         let bytes: u64 = tables.iter().flat_map(|table| &table.chunks).map(|chunk| chunk.bytes).sum();
-        let tables = packer.add_value(&tables).await?;
+        let tables = match self.digest {
+            Some(digest) => packer.add_value(&(tables, digest)).await?,
+            None => packer.add_value(&tables).await?,
+        };
         packer.finish().await?;
-        Ok(Piece { slots, member, position, step, tables, shared_bytes: bytes - own_bytes, own_bytes })
+        let piece =
+            Piece { slots, member, position, step, tables, shared_bytes: bytes - own_bytes, own_bytes };
+        if rereads && piece.shared_bytes > 0 {
+            self.archive.check_piece(&piece, &piece.slots, |_, _| ()).await?;
+        }
+        Ok(piece)
     }
 }
 
 async fn usable_tables(
     archive: &Archive,
-    Upload { earlier, rereads, slots, .. }: &Upload,
+    Upload { earlier, slots, .. }: &Upload,
+    has_digest: bool,
 ) -> Result<HashMap<u128, Table>> {
     let mut usable = HashMap::new();
     let Some(earlier) = earlier else { return Ok(usable) };
-    for mut table in unless_bad(archive.value::<Vec<Table>>(earlier).await)?.unwrap_or_default() {
+    // Release 0.4.0 left some keys out of its tables, so they may not give the digest.
+    let earlier = unless_bad(archive.tables(earlier).await)?.ok().filter(|it| it.1.is_some() || !has_digest);
+    for mut table in earlier.unwrap_or_default().0 {
         let Some(checksum) = table.checksum else { continue };
         table.chunks.retain(|chunk| overlap(&chunk.slots, slots));
-        let mut is_sound = unless_bad(archive.check_presence(&table.chunks).await)?.is_ok();
-        for chunk in &table.chunks {
-            is_sound = is_sound && (!rereads || unless_bad(archive.rows(chunk).await)?.is_ok());
-        }
+        let is_sound = unless_bad(archive.check_presence(&table.chunks).await)?.is_ok();
         usable.extend(is_sound.then_some((checksum, table)));
     }
     Ok(usable)

@@ -3,10 +3,12 @@
 //! | Object | Has |
 //! |---|---|
 //! | `head` | The [`Head`]. No other object is ever rewritten |
-//! | `steps/N/STEP` | A [`Step`] |
+//! | `steps/N/STEP` | A [`Step`], and then its [`Notes`] |
 //! | `log/N/STEP-RANDOM` | [`Chunk`]s of one member's logs |
-//! | `tables/N/STEP-RANDOM` | Chunks of tables, a piece's list of [`Table`]s, or a [`Snapshot`] |
+//! | `tables/N/STEP-RANDOM` | Chunks of tables, a piece's list of [`Table`]s and then its digest, or a [`Snapshot`] |
 //! | `holds/STEP-RANDOM` | Nothing. That step's cut is being restored |
+//!
+//! Release 0.4.0 wrote no notes or digests, and ignores them.
 
 use std::fmt;
 use std::time::Duration;
@@ -72,6 +74,23 @@ pub struct Step {
     /// Earlier steps, and series that begin before the next, are being removed or are gone.
     pub first_step: u64,
     pub first_series: u64,
+    #[serde(skip)]
+    pub notes: Option<Notes>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Notes {
+    /// One copy of the cluster's data, on its disks.
+    pub data_bytes: u64,
+    /// The latest, after the number of the step that ended it.
+    pub lapse: Option<(u64, Lapse)>,
+}
+
+/// A time between two cuts that is far longer than usual.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lapse {
+    pub after: Timestamp,
+    pub until: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

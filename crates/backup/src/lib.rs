@@ -11,7 +11,9 @@
 mod archive;
 mod catalog;
 mod claim;
+mod clocks;
 mod dating;
+mod digest;
 mod draft;
 mod error;
 pub mod format;
@@ -37,6 +39,7 @@ mod writer;
 pub use archive::Archive;
 pub use catalog::{Catalog, Found, Span, Verified, verify};
 pub use claim::Claim;
+pub use digest::Digest;
 pub use draft::Draft;
 pub use error::{Error, Result};
 pub use members::{Connection, Cut, Members, Replicas};
@@ -44,9 +47,9 @@ pub use packer::Packer;
 pub use prefetch::Prefetch;
 pub use recipe::Recipe;
 pub use worker::{serve_folder, use_workers};
-pub use writer::{Schedule, Stepped, Wish, Writer};
+pub use writer::{Observed, Schedule, Stepped, Wish, Writer};
 
 #[cfg(test)]
 ebb_pins::pin! {
-    postcard: format::Head, format::Step, format::Snapshot, format::Table, wire::Ask, wire::Answer, Error;
+    postcard: format::Head, format::Step, format::Snapshot, format::Table, wire::Ask, wire::Answer, Error, Digest, format::Notes;
 }

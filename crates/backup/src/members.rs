@@ -6,14 +6,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Stream};
-use ebb_protocol::MemberId;
 use ebb_protocol::backup::{Cutter, Hold, KeptLog, ShardCut, cover_all};
+use ebb_protocol::format::is_finalized;
+use ebb_protocol::{MemberId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::clocks;
 use crate::error::{Error, Result};
 use crate::wire::{Answer, Ask, Keep};
 
@@ -49,11 +51,15 @@ pub struct Members {
     endpoint: Endpoint,
     known: Arc<Mutex<BTreeMap<MemberId, Known>>>,
     rests_until: watch::Sender<Instant>,
+    /// How far the members' clocks were ahead of this one at the last cut.
+    ahead: watch::Sender<SignedDuration>,
 }
 
 struct Known {
     address: SocketAddr,
     idle: Vec<Connection>,
+    /// From its last answer, unless a call has failed since.
+    logs: Vec<KeptLog>,
 }
 
 pub struct Connection {
@@ -65,7 +71,8 @@ pub struct Connection {
 #[derive(Default)]
 pub struct Logs {
     pub by_member: BTreeMap<MemberId, Vec<KeptLog>>,
-    pub silent: Vec<MemberId>,
+    /// Each with what it had at the look before, if it is only slow.
+    pub silent: Vec<(MemberId, Vec<KeptLog>)>,
     /// How long it took to hear of a primary for every slot.
     pub led_after: Option<Duration>,
 }
@@ -80,7 +87,7 @@ pub struct Cut {
 impl Logs {
     pub fn why_no_cut(&self) -> Error {
         match (self.led_after, self.silent.first()) {
-            (None, Some(member)) => {
+            (None, Some((member, _))) => {
                 at(*member, "it doesn't answer the operator, and some shard has no primary that does")
             }
             (None, None) => Error::Cluster("some shard takes no writes".into()),
@@ -88,6 +95,16 @@ impl Logs {
                 Error::Cluster("the primaries are changing, or are slow to answer the operator".into())
             }
         }
+    }
+
+    /// Slow members' too.
+    pub fn by_shard(&self) -> BTreeMap<ShardId, Vec<(MemberId, &KeptLog)>> {
+        let slow = self.silent.iter().flat_map(|(member, logs)| logs.iter().map(|log| (*member, log)));
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        self.all()
+            .chain(slow)
+            .for_each(|(member, log)| all.entry(log.shard).or_default().push((member, log)));
+        all
     }
 
     pub fn all(&self) -> impl Iterator<Item = (MemberId, &KeptLog)> {
@@ -115,7 +132,17 @@ fn at(member: MemberId, error: impl std::fmt::Display) -> Error {
 
 impl Members {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, known: Arc::default(), rests_until: watch::Sender::new(Instant::now()) }
+        Self {
+            endpoint,
+            known: Arc::default(),
+            rests_until: watch::Sender::new(Instant::now()),
+            ahead: watch::Sender::default(),
+        }
+    }
+
+    /// By the clocks that date cuts.
+    pub fn now(&self) -> Timestamp {
+        Timestamp::now() + *self.ahead.borrow()
     }
 
     fn known(&self) -> MutexGuard<'_, BTreeMap<MemberId, Known>> {
@@ -126,7 +153,7 @@ impl Members {
         let mut known = self.known();
         known.retain(|member, it| addresses.get(member) == Some(&it.address));
         for (&member, &address) in addresses {
-            known.entry(member).or_insert(Known { address, idle: Vec::new() });
+            known.entry(member).or_insert(Known { address, idle: Vec::new(), logs: Vec::new() });
         }
     }
 
@@ -169,7 +196,15 @@ impl Members {
         let members = Vec::from_iter(self.known().keys().copied());
         let call = |member| {
             let (this, ask) = (self.clone(), ask(member));
-            tokio::spawn(async move { (member, this.call(member, ask, ANSWER_WITHIN).await) })
+            tokio::spawn(async move {
+                let answer = this.call(member, ask, ANSWER_WITHIN).await;
+                match (&answer, this.known().get_mut(&member)) {
+                    (Ok(Answer::Logs(logs)), Some(known)) => known.logs.clone_from(logs),
+                    (Err(_), Some(known)) => known.logs.clear(),
+                    _ => {}
+                }
+                (member, answer)
+            })
         };
         members.into_iter().map(call).collect()
     }
@@ -182,8 +217,7 @@ impl Members {
 
     async fn logs(&self, keep: impl Fn(MemberId) -> Option<Keep>) -> Logs {
         let (began, mut answers) = (Instant::now(), self.call_all(|member| Ask::Logs(keep(member))));
-        let (mut silent, mut deadline) =
-            (Vec::from_iter(self.known().keys().copied()), began + ANSWER_WITHIN);
+        let mut deadline = began + ANSWER_WITHIN;
         let (mut logs, mut led) = (Logs::default(), Vec::new());
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             let Ok((member, Ok(Answer::Logs(own)))) = answer else { continue };
@@ -194,8 +228,27 @@ impl Members {
                 deadline = deadline.min(Instant::now() + began.elapsed() + GRACE);
             }
         }
-        silent.retain(|member| !logs.by_member.contains_key(member));
-        Logs { silent, ..logs }
+        let known = self.known();
+        let silent = known.iter().filter(|(member, _)| !logs.by_member.contains_key(member));
+        Logs { silent: silent.map(|(member, it)| (*member, it.logs.clone())).collect(), ..logs }
+    }
+
+    /// The date of an instant at which this machine's clock showed `own`.
+    async fn date(&self, own: Timestamp, instant: Instant) -> Timestamp {
+        let (asked, mut answers) = (instant.elapsed(), self.call_all(|_| Ask::Clock));
+        let (half, mut readings, mut agreeing) = (answers.len() / 2, Vec::new(), 0);
+        while agreeing <= half
+            && let Some(answer) = answers.next().await
+        {
+            let Ok((_, Ok(Answer::Clock(unix)))) = answer else { continue };
+            let Ok(shown) = Timestamp::UNIX_EPOCH.checked_add(unix) else { continue };
+            let reading = shown - instant.elapsed()..=shown - asked;
+            agreeing += usize::from(clocks::agrees(&reading, own));
+            readings.push(reading);
+        }
+        let date = if readings.len() > half { clocks::agreed(own, &readings) } else { own };
+        self.ahead.send_replace(date.duration_since(own));
+        date
     }
 
     /// Nobody is held unless every primary has just answered, so a member that hangs doesn't stall the others.
@@ -247,7 +300,7 @@ impl Members {
                 releasing.push(release(connection));
             }
         }
-        let (at, mut connections) = (Timestamp::now(), Vec::new());
+        let (own, instant, mut connections) = (Timestamp::now(), Instant::now(), Vec::new());
         tracing::debug!("all shards were held after {:?}", began.elapsed());
         let confirm = async {
             loop {
@@ -263,6 +316,7 @@ impl Members {
             }
         };
         let shards = timeout(ANSWER_WITHIN, confirm).await.ok()??;
+        let at = if is_finalized() && !is_at_commit { self.date(own, instant).await } else { own };
         Some(Cut { at, shards, connections })
     }
 }

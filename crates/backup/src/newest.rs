@@ -36,7 +36,7 @@ impl Newest {
             for object in newest_first(archive.list(folder.as_ref()).await?) {
                 let Some(step) = step_in(&object) else { continue };
                 highest = highest.max(step);
-                match unless_bad(archive.get_sealed::<Step>(object.as_ref()).await)? {
+                match unless_bad(archive.step_in(object.as_ref()).await)? {
                     Ok(last)
                         if head.iter().all(|it| it.cluster == last.cluster) && last.moment.step == step =>
                     {

@@ -22,8 +22,12 @@ pub struct Recipe {
 
 impl Recipe {
     pub async fn read(archive: Archive, source: Source, wanted: Vec<Slots>) -> Result<Self> {
-        let Step { newest, mut clocks, moment, .. } = archive.step(source.cluster, source.step).await?;
-        clocks.iter_mut().for_each(|(_, clock)| *clock = clock.current_at(moment.at.as_millisecond()));
+        let Step { newest, mut clocks, moment, notes, .. } =
+            archive.step(source.cluster, source.step).await?;
+        // Release 0.4.0 left jumps of the time of day out of its cuts.
+        for (_, clock) in clocks.iter_mut().filter(|_| notes.is_none()) {
+            *clock = clock.current_at(moment.at.as_millisecond());
+        }
         let series = newest.filter(|_| cover_all(clocks.iter().map(|(slots, _)| slots)));
         let series = series.ok_or_else(|| archive.damaged(format::path(STEPS, source.step)))?;
         let pieces = archive.value::<Snapshot>(&series.snapshot).await?.pieces;
@@ -44,6 +48,16 @@ impl Recipe {
         let mut pieces = pieces;
         pieces.sort_by_key(|piece| piece.slots.start);
         Ok(Self { archive, pieces, log, clocks })
+    }
+
+    /// That the tables have the rows that their replicas had.
+    pub async fn check(&self, slots: &Slots) -> Result<()> {
+        for piece in &self.pieces {
+            if overlap(&piece.slots, slots) && self.archive.tables(&piece.tables).await?.1.is_some() {
+                self.archive.check_piece(piece, slots, |_, _| ()).await?;
+            }
+        }
+        Ok(())
     }
 
     /// In order, each with how far a shard has got once it has it. That doesn't depend on the shard's slots.

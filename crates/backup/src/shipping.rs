@@ -6,6 +6,8 @@ use std::time::Duration;
 use ebb_protocol::backup::{KeptLog, Slots};
 use ebb_protocol::{MemberId, ShardId};
 use futures::future::join_all;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use crate::error::{Error, Result};
 use crate::format::Step;
@@ -15,7 +17,38 @@ use crate::{Archive, Replicas};
 
 /// One for each replica that a shard may have moved through, and one for its primary. Those that rule a member out are extra.
 const ROUNDS: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(120);
+/// A member gives up on its store by itself, and its link may be slow.
+const PATIENCE: Duration = Duration::from_hours(1);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// The members that can't write to the store, each with why, and with a task that ends once it can.
+#[derive(Default)]
+pub struct CutOff(BTreeMap<MemberId, (Error, JoinSet<()>)>);
+
+impl CutOff {
+    pub fn has(&self, member: MemberId) -> bool {
+        self.0.contains_key(&member)
+    }
+
+    pub fn cause(&self) -> Option<&Error> {
+        self.0.values().next().map(|(error, _)| error)
+    }
+
+    fn add(&mut self, archive: &Archive, members: &impl Replicas, member: MemberId, step: u64, error: Error) {
+        let (archive, members, mut trials) = (archive.clone(), members.clone(), JoinSet::new());
+        trials.spawn(async move {
+            while order(&archive, &members, member, step, Vec::new()).await.is_err_and(|it| is_of_store(&it))
+            {
+                sleep(TRY_AGAIN_AFTER).await;
+            }
+        });
+        self.0.insert(member, (error, trials));
+    }
+}
+
+fn is_of_store(error: &Error) -> bool {
+    !matches!(error, Error::Cluster(_))
+}
 
 struct Goal {
     primary: MemberId,
@@ -38,29 +71,29 @@ pub async fn ship(
     step: &mut Step,
     logs: &Logs,
     cut: Option<&Cut>,
+    cut_off: &mut CutOff,
 ) -> Shortfall {
-    let goals = goals(logs, cut);
-    let mut holders: BTreeMap<ShardId, Vec<(MemberId, &KeptLog)>> = BTreeMap::new();
-    logs.all().for_each(|(member, log)| holders.entry(log.shard).or_default().push((member, log)));
+    cut_off.0.retain(|_, (_, trials)| trials.try_join_next().is_none());
+    let (goals, holders) = (goals(logs, cut), logs.by_shard());
     let (mut shortfall, mut lacking, mut failed) = (Shortfall::default(), BTreeSet::new(), BTreeSet::new());
     let mut rounds = 0;
     while rounds < ROUNDS {
-        let ruled_out = lacking.len();
+        let ruled_out = lacking.len() + failed.len();
         let mut orders: BTreeMap<MemberId, Vec<Shipment>> = BTreeMap::new();
         for Goal { primary, shard, slots, through } in &goals {
             let Some(after) = step.ends.of(slots).filter(|end| end.position.index < *through) else {
                 continue;
             };
-            let goes_on = |log: &KeptLog| {
-                log.slots == *slots && (log.base..log.committed).contains(&after.position.index)
-            };
+            // Followers have got further since the look, so they can stand in for the primary.
+            let is_passed_over = cut_off.has(*primary) || failed.contains(primary);
+            let reach = |log: &KeptLog| if is_passed_over { *through } else { log.committed.min(*through) };
+            let goes_on =
+                |log: &KeptLog| log.slots == *slots && (log.base..reach(log)).contains(&after.position.index);
             let others = holders.get(shard).into_iter().flatten().filter(|(_, log)| goes_on(log));
-            let sources = others
-                .map(|(member, log)| (*member, log.committed.min(*through)))
-                .chain([(*primary, *through)]);
+            let sources = others.map(|(member, log)| (*member, reach(log))).chain([(*primary, *through)]);
             match sources
                 .filter(|(member, _)| !lacking.contains(&(*member, slots.start)))
-                .max_by_key(|it| it.1)
+                .max_by_key(|(member, through)| (!cut_off.has(*member) && !failed.contains(member), *through))
             {
                 Some((member, _)) if failed.contains(&member) => {}
                 Some((member, through)) => {
@@ -76,6 +109,9 @@ pub async fn ship(
         for (member, answer) in join_all(orders.into_iter().map(order)).await {
             let shipped = answer.unwrap_or_else(|error| {
                 failed.insert(member);
+                if is_of_store(&error) {
+                    cut_off.add(archive, members, member, number, error.clone());
+                }
                 shortfall.failure = Some(error);
                 Vec::new()
             });
@@ -87,7 +123,7 @@ pub async fn ship(
                 step.log.extend(chunks);
             }
         }
-        rounds += usize::from(lacking.len() == ruled_out);
+        rounds += usize::from(lacking.len() + failed.len() == ruled_out);
     }
     shortfall
 }

@@ -9,6 +9,7 @@ use ebb_protocol::log::EntryId;
 use ebb_protocol::{ClusterId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::Digest;
 use crate::error::Error;
 use crate::format::{Chunk, Piece};
 
@@ -20,6 +21,7 @@ pub enum Ask {
     StopKeeping(String),
     Hold(Hold),
     Release,
+    /// With no logs, it tries whether the member can write to the store.
     Ship {
         to: String,
         step: u64,
@@ -32,6 +34,14 @@ pub enum Ask {
     Rows {
         pattern: Option<Bytes>,
     },
+    /// This and the rest are of format 2.
+    Pin(Pin),
+    UploadPinned(Pinned, Upload),
+    /// Of a pinned tree, and of the log after it up to this entry.
+    Digest(Pinned, EntryId),
+    Clock,
+    /// Until the next [`Ask::Restore`].
+    PauseRestore,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +54,30 @@ pub enum Answer {
     Uploaded(Piece),
     Restoring(Vec<Restoring>),
     Rows(Bytes),
+    Pinned {
+        entry: EntryId,
+        millis: u64,
+    },
+    Digest(Digest),
+    /// Since the Unix epoch.
+    Clock(std::time::Duration),
+}
+
+/// Keeps a replica's tree as it is, for an ask that follows at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    pub id: u64,
+    pub shard: ShardId,
+    pub slots: Slots,
+    /// The tree must cover this.
+    pub end: EntryId,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pinned {
+    pub id: u64,
+    /// The shard's time for the digest.
+    pub millis: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

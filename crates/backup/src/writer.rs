@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_protocol::backup::ShardCut;
+use ebb_protocol::backup::{ShardCut, overlap};
+use ebb_protocol::comparison::Mismatches;
 use ebb_protocol::log::EntryId;
 use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::slots::SLOTS;
@@ -15,10 +16,12 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::error::{Error, Result};
-use crate::format::{self, HEAD, Head, Kind, Moment, Piece, STEPS, Series, Snapshot, Step, Unfinished};
+use crate::format::{
+    self, HEAD, Head, Kind, Lapse, Moment, Notes, Piece, STEPS, Series, Snapshot, Step, Unfinished,
+};
 use crate::members::{Cut, Logs};
-use crate::shipping::{self, Shortfall};
-use crate::snapshots::Uploads;
+use crate::shipping::{self, CutOff, Shortfall};
+use crate::snapshots::{Sources, Uploads};
 use crate::wire::Keep;
 use crate::{Archive, Catalog, Claim, Members, Packer, Replicas, retention, scrub};
 
@@ -27,6 +30,7 @@ const STRANDED_FOR: Duration = Duration::from_secs(30);
 
 /// A longer time between two stored cuts was an outage, and doesn't count towards `keep`.
 const LONGEST_STEP: Duration = Duration::from_secs(5);
+const SHORTEST_LAPSE: Duration = Duration::from_secs(10);
 const PRUNE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// What people have asked for.
@@ -35,6 +39,13 @@ pub struct Wish {
     pub schedule: Option<Schedule>,
     /// The number of an open `ebb backup create`.
     pub request: Option<u64>,
+}
+
+/// What the coordinators last said of the cluster.
+#[derive(Clone, Default)]
+pub struct Observed {
+    pub data_bytes: Option<u64>,
+    pub odd: Mismatches,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +67,10 @@ pub struct Writer<M = Members> {
     members: M,
     head: Head,
     pub lineage: Lineage,
+    pub observed: Observed,
+    /// Replicas that were found to differ, for whoever tells people.
+    pub findings: Vec<String>,
+    cut_off: CutOff,
     last: watch::Sender<Step>,
     /// The archive's age at the last cut that was stored, or when this writer began.
     aged: (Duration, Instant),
@@ -91,6 +106,9 @@ impl<M: Replicas> Writer<M> {
             members,
             head,
             lineage: claim.lineage,
+            observed: Observed::default(),
+            findings: Vec::new(),
+            cut_off: CutOff::default(),
             aged: (last.moment.age, Instant::now()),
             pieces,
             series: Vec::new(),
@@ -135,7 +153,8 @@ impl<M: Replicas> Writer<M> {
     pub fn neglect(&self) -> Option<String> {
         let upload = self.uploads.iter().flat_map(|it| it.failed.values()).next();
         let upload = upload.map(|error| format!("can't upload new tables: {error}"));
-        upload.or_else(|| Some(format!("can't remove old backups: {}", self.unpruned.as_ref()?.0)))
+        let member = self.cut_off.cause().map(|error| format!("can't be written by every member: {error}"));
+        upload.or(member).or_else(|| Some(format!("can't remove old backups: {}", self.unpruned.as_ref()?.0)))
     }
 
     /// That of the last step.
@@ -177,9 +196,11 @@ impl<M: Replicas> Writer<M> {
         if !step.is_unbroken && self.uploads.is_none() {
             step.ends = Default::default();
         }
-        let shortfall = shipping::ship(&self.archive, &self.members, &mut step, &logs, cut.as_ref()).await;
+        let shortfall =
+            shipping::ship(&self.archive, &self.members, &mut step, &logs, cut.as_ref(), &mut self.cut_off)
+                .await;
         self.logs = logs;
-        self.uploads.iter_mut().for_each(Uploads::collect);
+        self.findings.extend(self.uploads.iter_mut().flat_map(Uploads::collect));
         cut.iter().for_each(|cut| self.skip_gaps(&mut step, cut, &shortfall));
         let cut = cut.filter(|cut| cut.shards.iter().all(|shard| has_reached(&step, shard)));
         if let Some(newest) = &mut step.newest {
@@ -193,7 +214,10 @@ impl<M: Replicas> Writer<M> {
             None => None,
         };
         let uploads = self.uploads.as_ref().filter(|_| finished.is_none());
-        step.unfinished = uploads.map(|it| it.unfinished.clone()).or_else(|| due_snapshot(&step, wish));
+        step.unfinished = uploads
+            .map(|it| it.unfinished.clone())
+            .or_else(|| due_snapshot(&step, wish, finished.is_none() && self.has_odd_piece()));
+        step.notes = Some(self.notes(&step));
         let (age, is_restorable) = (step.moment.age, !step.clocks.is_empty());
         let prunes = is_restorable && self.unpruned.iter().all(|(_, at)| at.elapsed() >= PRUNE_AGAIN_AFTER);
         let expired = if prunes { Some(self.expire(&mut step, wish, may_prune).await) } else { None };
@@ -219,9 +243,33 @@ impl<M: Replicas> Writer<M> {
         let mut failure = hole.or(shortfall.failure);
         if let Some(uploads) = &mut self.uploads {
             failure = failure.or(uploads.failure.take());
-            uploads.order(&self.archive, &self.members, &self.logs, &self.pieces, &self.last);
+            let sources = Sources {
+                logs: &self.logs,
+                odd: &self.observed.odd,
+                cut_off: &self.cut_off,
+                earlier: &self.pieces,
+            };
+            uploads.order(&self.archive, &self.members, sources, &self.last);
         }
         Ok(Stepped { is_level, failure: failure.or(no_cut) })
+    }
+
+    fn notes(&self, step: &Step) -> Notes {
+        let (before, until) = (step.notes.unwrap_or_default(), step.moment.at);
+        let after = self.latest().filter(|after| !step.clocks.is_empty() && until > *after + SHORTEST_LAPSE);
+        Notes {
+            data_bytes: self.observed.data_bytes.unwrap_or(before.data_bytes),
+            lapse: after.map(|after| (step.moment.step, Lapse { after, until })).or(before.lapse),
+        }
+    }
+
+    /// Whether the newest snapshot has tables of a replica that a comparison has named.
+    fn has_odd_piece(&self) -> bool {
+        let mut named =
+            self.logs.all().filter_map(|(_, log)| Some((log, self.observed.odd.get(&log.shard)?)));
+        named.any(|(log, odd)| {
+            self.pieces.iter().any(|piece| odd.contains(&piece.member) && overlap(&piece.slots, &log.slots))
+        })
     }
 
     fn keep_scrubbing(&mut self) {
@@ -309,7 +357,8 @@ impl<M: Replicas> Writer<M> {
 
     async fn commit(&mut self, mut step: Step, finished: Option<Vec<Piece>>) -> Result<()> {
         step.newest.iter_mut().for_each(|newest| newest.last = self.head.extend(newest.last));
-        self.archive.put_sealed(&format::path(STEPS, step.moment.step), &step, PutMode::Create).await?;
+        let stored = (&step, step.notes.unwrap_or_default());
+        self.archive.put_sealed(&format::path(STEPS, step.moment.step), &stored, PutMode::Create).await?;
         if let Some(pieces) = finished {
             (self.pieces, self.uploads, self.scrub) = (pieces, None, JoinSet::new());
             self.series.extend(step.newest.clone().filter(|_| !self.series.is_empty()));
@@ -377,14 +426,14 @@ fn has_reached(step: &Step, cut: &ShardCut) -> bool {
     end.is_some_and(|end| end.position == cut.entry.position && !end.checksum.contradicts(cut.entry.checksum))
 }
 
-fn due_snapshot(step: &Step, wish: &Wish) -> Option<Unfinished> {
+fn due_snapshot(step: &Step, wish: &Wish, is_suspect: bool) -> Option<Unfinished> {
     let request = wish.request.filter(|request| *request != step.request);
     let is_old = |Series { first, .. }: &Series, every| {
         step.moment.age.saturating_sub(first.age).max(step.moment.at.duration_since(first.at).unsigned_abs())
             >= every
     };
     let is_due = |it: Schedule| {
-        !step.is_unbroken || step.newest.as_ref().is_none_or(|newest| is_old(newest, it.every))
+        is_suspect || !step.is_unbroken || step.newest.as_ref().is_none_or(|newest| is_old(newest, it.every))
     };
     let has_begun = step.ends != Default::default();
     (has_begun && (request.is_some() || wish.schedule.is_some_and(is_due)))

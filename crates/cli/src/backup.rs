@@ -8,10 +8,11 @@ use clap::{Args, Subcommand};
 use ebb_api::words::{bytes, count};
 use ebb_api::{
     BackupOutcome, BackupRequest, Client, ClusterSpec, Command, Error, ErrorKind, Home, Manifest, Restore,
-    validate_name,
+    Size, validate_name,
 };
 use ebb_backup::format::Moment;
 use ebb_backup::{Archive, Catalog, Found, Span};
+use ebb_protocol::COPIES;
 use ebb_protocol::backup::Location;
 use jiff::Timestamp;
 use serde_json::json;
@@ -71,7 +72,8 @@ pub async fn run(home: impl FnOnce() -> Result<Home>, action: Backup, format: Fo
         }
         Backup::List { url } => {
             let catalog = catalog(&open(&url).await?).await?;
-            format.print(&catalog.as_ref().map(Catalog::spans).unwrap_or_default(), |spans| table(spans))?;
+            let spans = if let Some(catalog) = &catalog { catalog.spans().await? } else { Vec::new() };
+            format.print(&spans, |spans| table(spans))?;
             catalog.and_then(|it| it.damage).map_or(Ok(()), |damage| Err(damage.into()))
         }
         Backup::Verify { url } => verify(&open(&url).await?, format).await,
@@ -88,10 +90,17 @@ async fn catalog(archive: &Archive) -> Result<Option<Catalog>> {
     Ok(if archive.is_unused().await? { None } else { Some(Catalog::read(archive).await?) })
 }
 
+/// A time without cuts ends a row. A span's size is in its last.
 fn table(spans: &[Span]) -> String {
-    let row =
-        |it: &Span| [it.cluster.clone(), it.earliest.to_string(), it.latest.to_string(), bytes(it.bytes)];
-    view::table(["CLUSTER", "EARLIEST", "LATEST", "SIZE"], spans.iter().map(row))
+    let mut rows = Vec::new();
+    for span in spans {
+        let starts = [span.earliest].into_iter().chain(span.without_cuts.iter().map(|it| it.until));
+        let ends = span.without_cuts.iter().map(|it| (it.after, "-".into()));
+        for (start, (end, size)) in starts.zip(ends.chain([(span.latest, bytes(span.bytes))])) {
+            rows.push([span.cluster.clone(), start.to_string(), end.to_string(), size]);
+        }
+    }
+    view::table(["CLUSTER", "EARLIEST", "LATEST", "SIZE"], rows)
 }
 
 async fn verify(archive: &Archive, format: Format) -> Result<()> {
@@ -165,18 +174,24 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     };
     let archive = open(&from).await?;
     let catalog = catalog(&archive).await?.ok_or_else(nothing)?;
-    let Found { cut, spec, doubt } = catalog.find(at).await?.ok_or_else(nothing)?;
+    let Found { cut, spec, bytes, doubt } = catalog.find(at).await?.ok_or_else(nothing)?;
     doubt.iter().for_each(|doubt| output::note(&format!("warning: {doubt}")));
     let hosts = client.hosts().await?;
     let zones =
         BTreeSet::from_iter(hosts.iter().filter(|it| it.ready && !it.retiring).map(|it| &it.zone)).len();
     let (spec, labels) = parse_spec(&spec)?;
-    let mut manifest = Box::new(Manifest::new(name, fitted(spec, members, zones as u32)));
+    let mut manifest = Box::new(Manifest::new(name, fitted(spec, members, zones as u32, bytes)));
     manifest.metadata.labels = labels;
     archive.sync().await?;
     let hold = if mode.dry_run { None } else { hold(&archive, &catalog, cut).await? };
-    let restore =
-        Restore { from: from.clone(), cluster: catalog.head.cluster, step: cut.step, at: cut.at, hold };
+    let restore = Restore {
+        from: from.clone(),
+        cluster: catalog.head.cluster,
+        step: cut.step,
+        at: cut.at,
+        hold,
+        bytes,
+    };
     let outcome = match archive.still_keeps(cut.step).await {
         Ok(true) => client.command(Command::Restore { manifest, restore }, mode.dry_run).await,
         Ok(false) => Err(nothing()),
@@ -219,12 +234,16 @@ fn parse_spec(json: &str) -> Result<(ClusterSpec, BTreeMap<String, String>)> {
 }
 
 /// The old cluster's spec, without what tied it to its hosts, its size and its backups.
-fn fitted(old: ClusterSpec, members: Option<u32>, zones: u32) -> ClusterSpec {
+fn fitted(old: ClusterSpec, members: Option<u32>, zones: u32, bytes: u64) -> ClusterSpec {
     let members = members.unwrap_or(old.members);
+    // A cluster may be fuller than a new one is let in, and shards don't fill volumes evenly.
+    let share = bytes * COPIES as u64 / u64::from(members.max(1));
+    let was_tight = members >= old.members && share > old.volume_size.0 / 3 * 2;
     let coordinators = (old.coordinators.min(members).max(3) - 1) | 1;
     let spread = old.required_coordinator_zones().min(zones).clamp(3, coordinators);
     ClusterSpec {
         members,
+        volume_size: Size(old.volume_size.0 << u8::from(was_tight)),
         zones: None,
         coordinators,
         coordinator_zones: (spread < coordinators).then_some(spread),

@@ -103,13 +103,21 @@ pub struct DatabaseLink {
     session: Arc<Session>,
     unanswered_since: Option<Instant>,
     pub backups: CatchUp,
+    pub observed: watch::Sender<ebb_backup::Observed>,
 }
 
 impl DatabaseLink {
     pub fn new(peer_key: &str, snapshots: Snapshots, session: Arc<Session>) -> Self {
         let cluster = snapshots.borrow().cluster.id;
         let client = AdminClient::new(cluster, peer_key, &session.keyring, Directory::default());
-        DatabaseLink { client, snapshots, session, unanswered_since: None, backups: CatchUp::default() }
+        DatabaseLink {
+            client,
+            snapshots,
+            session,
+            unanswered_since: None,
+            backups: CatchUp::default(),
+            observed: watch::Sender::default(),
+        }
     }
 }
 
@@ -139,7 +147,14 @@ impl Database for DatabaseLink {
         self.unanswered_since.take_if(|_| reply.is_ok());
         self.session.meter.set_unanswered(&name, self.unanswered_since);
         match &reply {
-            Ok(AdminReply::Observation(seen)) => self.client.set_timeout(ANSWER_WITHIN + seen.proof_stretch),
+            Ok(AdminReply::Observation(seen)) => {
+                self.client.set_timeout(ANSWER_WITHIN + seen.proof_stretch);
+                self.observed.send_modify(|observed| {
+                    // A new leader has yet to hear of sizes.
+                    observed.data_bytes = Some(ebb_plan::data_bytes(seen)).filter(|bytes| *bytes > 0);
+                    observed.odd.clone_from(&seen.comparisons.mismatches);
+                });
+            }
             Ok(_) => {}
             Err(_) => self.client.set_timeout(ANSWER_WITHIN),
         }

@@ -129,7 +129,12 @@ impl Fleet {
         let (snapshots, receiver) = watch::channel(Arc::new(snapshot));
         let database = DatabaseLink::new(peer_key, receiver.clone(), self.session.clone());
         let orchestrator = OrchestratorLink { session: self.session.clone(), snapshots: receiver };
-        let backups = crate::backups::tend(orchestrator.clone(), peer_key.into(), database.backups.clone());
+        let backups = crate::backups::tend(
+            orchestrator.clone(),
+            peer_key.into(),
+            database.backups.clone(),
+            database.observed.subscribe(),
+        );
         let tasks = [
             self.tasks.spawn(backups.instrument(span.clone())),
             self.tasks.spawn(tend_pods(orchestrator.clone()).instrument(span.clone())),

@@ -145,7 +145,9 @@ impl<'a> Forecast<'a> {
     /// While the size of the data is unknown, everything fits.
     pub fn new(world: &World<'a>, plan: &Membership<'a>, goal: Goal) -> Self {
         let (Goal::NoWorse(limit) | Goal::EndsUnder(limit)) = goal;
-        let (data, volume_size) = (world.data_bytes().unwrap_or(0), world.cluster.spec.volume_size.0);
+        let restored = world.cluster.requests.restore.as_ref().map(|it| it.bytes);
+        let (data, volume_size) =
+            (world.data_bytes().max(restored).unwrap_or(0), world.cluster.spec.volume_size.0);
         let (kept, leavers): (Vec<&Member>, Vec<_>) = world.members().partition(|member| plan.keeps(member));
         let staying = kept.iter().map(|it| Share {
             id: it.id,

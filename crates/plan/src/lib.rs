@@ -63,3 +63,4 @@ pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};
 pub use status::{status, status_with};
 pub use step::{next_step, record_verified, request_note, urgent_policy};
+pub use world::data_bytes;

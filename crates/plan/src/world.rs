@@ -51,6 +51,13 @@ pub struct Member<'a> {
     pub crash_loop: Option<Duration>,
 }
 
+/// The size of one copy of all the data. It goes by the copies that are live, so an outage doesn't shrink it.
+pub fn data_bytes(seen: &Observation) -> u64 {
+    let held: u128 = seen.members.iter().filter(|view| view.up).map(|view| u128::from(view.bytes)).sum();
+    let copies: u128 = (0..).zip(seen.shards.by_copies).map(|(copies, shards)| copies * shards as u128).sum();
+    (held * seen.shards.total as u128 / copies.max(1)) as u64
+}
+
 impl<'a> World<'a> {
     pub fn new(snapshot: &'a Snapshot, observation: Option<&'a Observation>, now: Timestamp) -> Self {
         let cluster = &snapshot.cluster;
@@ -132,13 +139,8 @@ impl<'a> World<'a> {
         self.observation.map_or_else(recorded, |seen| seen.quorum.voters.clone())
     }
 
-    /// The size of one copy of all the data. It goes by the copies that are live, so an outage doesn't shrink it.
     pub fn data_bytes(&self) -> Option<u64> {
-        let seen = self.observation?;
-        let held: u128 = seen.members.iter().filter(|view| view.up).map(|view| u128::from(view.bytes)).sum();
-        let copies: u128 =
-            (0..).zip(seen.shards.by_copies).map(|(copies, shards)| copies * shards as u128).sum();
-        Some((held * seen.shards.total as u128 / copies.max(1)) as u64)
+        self.observation.map(data_bytes)
     }
 
     /// Every shard has 3 full live replicas, and none of them is about to be left out for being slow.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_protocol::backup::{KeptLog, Row, ShardCut, Slots};
 use ebb_protocol::log::Position;
-use ebb_protocol::slots::{SLOTS, slot_of};
+use ebb_protocol::slots::{SLOTS, rank_of, slot_of};
 use ebb_protocol::value::Value;
 use ebb_protocol::{MemberId, ShardId};
 use jiff::Timestamp;
@@ -17,13 +17,14 @@ use tokio::time::{Instant, sleep};
 use crate::format::Kind;
 use crate::members::Logs;
 use crate::rows::{Batch, next_batch};
-use crate::wire::{Answer, Ask, Keep, Shipment, Shipped, Upload};
-use crate::{Archive, Cut, Draft, Error, Packer, Replicas, Result};
+use crate::wire::{Answer, Ask, Keep, Pinned, Shipment, Shipped, Upload};
+use crate::{Archive, Cut, Digest, Draft, Error, Packer, Replicas, Result};
 
 const MEMBERS: u32 = 6;
 
 pub type Data = BTreeMap<Bytes, Value>;
-type Rows = BTreeMap<(u16, Bytes), Option<Value>>;
+/// By slot, rank and key.
+type Rows = BTreeMap<(u16, (u64, Bytes)), Option<Value>>;
 
 #[derive(Clone)]
 pub struct Cluster {
@@ -38,6 +39,13 @@ pub struct State {
     /// The share of cuts and calls that fail.
     pub faults: f64,
     pub clock_behind: Duration,
+    /// Its tables have wrong values.
+    pub odd: Option<MemberId>,
+    /// Values change between the tables and the store.
+    pub spoils_uploads: bool,
+    /// It can't write to the store.
+    pub cut_off: Option<MemberId>,
+    pins: BTreeMap<(MemberId, u64), (Shard, Replica)>,
     began: Instant,
     shards: Vec<Shard>,
 }
@@ -63,7 +71,16 @@ fn position(index: usize) -> Position {
 }
 
 fn rows(log: &[(Bytes, Option<Value>)]) -> Rows {
-    log.iter().map(|(key, value)| ((slot_of(key), key.clone()), value.clone())).collect()
+    log.iter().map(|(key, value)| ((slot_of(key), (rank_of(key), key.clone())), value.clone())).collect()
+}
+
+fn own_rows(rows: Rows, slots: &Slots) -> impl Iterator<Item = (u16, Row)> {
+    let own = rows.into_iter().filter(|((slot, _), _)| slots.contains(slot));
+    own.map(|((slot, (_, key)), value)| (slot, Row { is_token: false, key, value }))
+}
+
+fn spoil(rows: &mut Rows) {
+    rows.values_mut().flatten().for_each(|value| value.bytes = "spoiled".into());
 }
 
 impl State {
@@ -121,6 +138,10 @@ impl Cluster {
             history: BTreeMap::new(),
             faults: 0.0,
             clock_behind: Duration::ZERO,
+            odd: None,
+            spoils_uploads: false,
+            cut_off: None,
+            pins: BTreeMap::new(),
             began: Instant::now(),
             shards: vec![Shard { slots: 0..SLOTS as u16, log: Vec::new(), replicas }],
         };
@@ -143,8 +164,7 @@ impl Cluster {
     }
 
     fn batches(&self, rows: Rows, slots: &Slots) -> Vec<Batch> {
-        let own = rows.into_iter().filter(|((slot, _), _)| slots.contains(slot));
-        let mut own = own.map(|((slot, key), value)| (slot, Row { is_token: false, key, value }));
+        let mut own = own_rows(rows, slots);
         let size = self.state().random.random_range(1..50);
         std::iter::from_fn(|| next_batch(&mut own.by_ref().take(size))).collect()
     }
@@ -165,15 +185,39 @@ impl Cluster {
         packer.finish().await.map(|()| Answer::Shipped(all))
     }
 
-    async fn upload(&self, member: MemberId, order: Upload) -> Result<Answer> {
+    fn pin(&self, member: MemberId, id: u64, slots: &Slots) -> Result<Answer> {
+        let (shard, mut replica) =
+            self.replica(member, slots).ok_or(Error::Cluster("it has moved".into()))?;
+        if self.state().odd == Some(member) {
+            let mut all = rows(&shard.log);
+            spoil(&mut all);
+            (replica.tables, replica.flushed) = (vec![(rand::random(), all)], shard.log.len());
+        }
+        let entry = position(shard.log.len()).into();
+        self.state().pins.insert((member, id), (shard, replica));
+        Ok(Answer::Pinned { entry, millis: 0 })
+    }
+
+    /// No write comes between two pins here.
+    fn unpin(&self, member: MemberId, pinned: Pinned) -> (Shard, Replica, Digest) {
+        let (shard, replica) = self.state().pins.remove(&(member, pinned.id)).unwrap();
+        let tables = replica.tables.iter().flat_map(|(_, rows)| rows.clone());
+        let (merged, mut digest) = (tables.chain(rows(&shard.log[replica.flushed..])), Digest::new(0));
+        own_rows(merged.collect(), &shard.slots).for_each(|(slot, row)| digest.add(slot, &row));
+        (shard, replica, digest)
+    }
+
+    async fn upload(&self, member: MemberId, pinned: Pinned, order: Upload) -> Result<Answer> {
+        let (shard, replica, digest) = self.unpin(member, pinned);
         let delay = Duration::from_millis(self.state().random.random_range(0..1500));
         sleep(delay).await;
-        let (shard, replica) =
-            self.replica(member, &order.slots).ok_or(Error::Cluster("it has moved".into()))?;
-        let mut draft = Draft::begin(self.archive.clone(), order).await?;
+        let mut draft = Draft::begin(self.archive.clone(), order, Some(digest)).await?;
         let is_new = draft.list(replica.tables.iter().map(|it| Some(it.0)).chain([None]));
         let tables = replica.tables.into_iter().map(|it| it.1).chain([rows(&shard.log[replica.flushed..])]);
-        for (table, rows) in Vec::from_iter(tables.enumerate().filter(|(table, _)| is_new[*table])) {
+        for (table, mut rows) in Vec::from_iter(tables.enumerate().filter(|(table, _)| is_new[*table])) {
+            if self.state().spoils_uploads {
+                spoil(&mut rows);
+            }
             for batch in self.batches(rows, &shard.slots) {
                 draft.add(table, batch).await?;
             }
@@ -208,8 +252,11 @@ impl Replicas for Cluster {
 
     async fn call_while_alive(&self, member: MemberId, ask: Ask, _: Duration) -> Result<Answer> {
         let answer = match ask {
+            Ask::Pin(pin) => self.pin(member, pin.id, &pin.slots),
+            Ask::Digest(pinned, _) => Ok(Answer::Digest(self.unpin(member, pinned).2)),
+            _ if self.state().cut_off == Some(member) => Err(Error::Store("it is read-only".into())),
             Ask::Ship { step, logs, .. } => self.ship(member, step, logs).await,
-            Ask::Upload(order) => self.upload(member, order).await,
+            Ask::UploadPinned(pinned, order) => self.upload(member, pinned, order).await,
             other => panic!("{other:?}"),
         };
         if self.fails() { Err(Error::Cluster("no answer".into())) } else { answer }

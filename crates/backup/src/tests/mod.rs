@@ -87,6 +87,7 @@ impl World {
         for shard in 0..shards {
             let slots = (shard * SLOTS / shards) as u16..((shard + 1) * SLOTS / shards) as u16;
             let recipe = Recipe::read(self.archive.clone(), source.clone(), vec![slots.clone()]).await?;
+            recipe.check(&slots).await?;
             let chunks = recipe.chunks(&slots).await?;
             let mut fetched = recipe.fetch(&chunks);
             for (place, _) in chunks {

@@ -1,3 +1,4 @@
+use ebb_protocol::{MemberId, ShardId};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 
@@ -29,6 +30,60 @@ async fn an_outage_of_the_store_is_not_covered_and_does_not_count_towards_keep()
     assert!(world.restores(early, 1).await);
     let warns = async |time| world.find(time).await.unwrap().unwrap().doubt.is_some();
     assert_eq!([warns(early + STEP / 2).await, warns(late + KEEP).await], [false, true]);
+    let spans = Catalog::read(&world.archive).await.unwrap().spans().await.unwrap();
+    assert_eq!(spans[0].without_cuts, [crate::format::Lapse { after: late, until: late + 51 * STEP }]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_tables_come_from_a_replica_that_differs() {
+    for odd in (0..3).map(MemberId) {
+        let mut world = World::new(0);
+        world.cluster.state().odd = Some(odd);
+        let latest = world.run(8).await;
+        assert!(world.restores(latest, 3).await);
+        assert_eq!(world.writer.unwrap().findings.len(), usize::from(odd.0 < 2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_go_up_again_once_a_comparison_names_their_replica() {
+    let mut world = World::new(0);
+    world.wish.schedule = Some(Schedule { every: 100 * KEEP, keep: 100 * KEEP });
+    world.run(5).await;
+    world.writer.as_mut().unwrap().observed.odd = [(ShardId(0), [MemberId(0)].into())].into();
+    world.run(10).await;
+    let mut givers = Vec::new();
+    for series in Catalog::read(&world.archive).await.unwrap().series {
+        let snapshot: crate::format::Snapshot = world.archive.value(&series.snapshot).await.unwrap();
+        givers.push(snapshot.pieces[0].member.0);
+    }
+    assert_eq!(givers, [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_no_replica_had_are_neither_verified_nor_restored_nor_shared_by_a_request() {
+    let mut world = World::new(0);
+    (0..50).for_each(|_| world.cluster.state().write());
+    (0..20).for_each(|_| world.cluster.state().rearrange());
+    world.cluster.state().spoils_uploads = true;
+    let spoiled = world.run(5).await;
+    let error = crate::verify(&world.archive, |_| ()).await.unwrap_err();
+    assert!(error.to_string().contains("digest") && !world.restores(spoiled, 3).await);
+    (world.cluster.state().spoils_uploads, world.wish.request) = (false, Some(1));
+    let latest = world.run(7).await;
+    assert!(world.restores(latest, 3).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cuts_and_tables_go_on_while_one_member_cannot_write_to_the_store() {
+    let mut world = World::new(0);
+    world.cluster.state().cut_off = Some(MemberId(0));
+    let latest = world.run(20).await;
+    assert!(latest == world.cluster.state().now() && world.restores(latest, 1).await);
+    assert!(world.writer.as_ref().unwrap().neglect().unwrap().contains("read-only"));
+    world.cluster.state().cut_off = None;
+    world.run(3).await;
+    assert_eq!(world.writer.unwrap().neglect(), None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -59,6 +59,7 @@ pub fn stop(member: &Member, url: &str) {
 impl Backups {
     /// Due at each heartbeat.
     pub fn note_disk(&self, core: &mut Core, disk: DiskSpace) {
+        self.disk.set(Some(disk));
         let mut keeping = self.keeping.borrow_mut();
         if keeping.by_url.is_empty() || !core.is_survey_due() {
             return;

@@ -4,17 +4,19 @@
 mod background;
 mod keeping;
 mod restore;
+mod trees;
 mod upload;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ebb_backup::wire::{Answer, Ask};
+use ebb_backup::wire::{Answer, Ask, Pin};
 use ebb_backup::{Archive, Result};
 use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::backup::{Hold, ShardCut};
+use ebb_protocol::capacity::DiskSpace;
 use ebb_storage::Export;
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +32,9 @@ pub struct Backups {
     archives: RefCell<HashMap<String, Archive>>,
     keeping: RefCell<keeping::Keeping>,
     restores: RefCell<restore::Restores>,
+    pins: RefCell<HashMap<u64, (Pin, trees::Tree)>>,
+    /// As of the last heartbeat.
+    disk: Cell<Option<DiskSpace>>,
 }
 
 pub async fn serve(member: Rc<Member>, peer: Handshake, stream: Stream) -> Result<(), NetError> {
@@ -76,7 +81,17 @@ impl Session {
             Ask::Hold(hold) => self.hold(hold)?,
             Ask::Release => self.confirm().await,
             Ask::Ship { to, step, logs } => Answer::Shipped(upload::logs(member, &to, step, logs).await?),
-            Ask::Upload(order) => Answer::Uploaded(upload::piece(member, order).await?),
+            Ask::Upload(order) => Answer::Uploaded(upload::piece(member, order, None).await?),
+            Ask::Pin(pin) => trees::pin(member, pin).await?,
+            Ask::UploadPinned(pinned, order) => {
+                Answer::Uploaded(upload::piece(member, order, Some(pinned)).await?)
+            }
+            Ask::Digest(pinned, entry) => Answer::Digest(trees::digest_through(member, pinned, entry).await?),
+            Ask::Clock => Answer::Clock(member.machine_clock(member.now()).unix),
+            Ask::PauseRestore => {
+                member.backups.restores.borrow_mut().is_paused = true;
+                Answer::Done
+            }
             Ask::Restore(source) => Answer::Restoring(restore::go_on(member, source)),
             Ask::Rows { pattern } => {
                 if self.rows.is_none() {

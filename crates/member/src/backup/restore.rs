@@ -8,7 +8,7 @@ use std::time::Duration;
 use ebb_backup::wire::{Restoring, Source};
 use ebb_backup::{Error, Recipe, Result};
 use ebb_protocol::backup::{KeptLog, Restored, Row, Slots};
-use ebb_protocol::control::Room;
+use ebb_protocol::capacity::Limit;
 use ebb_protocol::{EpochNumber, ShardId};
 use futures::{StreamExt, stream};
 use tokio::task::{spawn_local, yield_now};
@@ -26,12 +26,14 @@ type Term = (ShardId, EpochNumber);
 #[derive(Default)]
 pub struct Restores {
     is_running: bool,
+    pub is_paused: bool,
     shards: BTreeMap<ShardId, Restoring>,
 }
 
 /// Says how far each shard that it leads has got, and sees to those that aren't whole.
 pub fn go_on(member: &Rc<Member>, source: Source) -> Vec<Restoring> {
     let (mut core, mut restores) = (member.feed(), member.backups.restores.borrow_mut());
+    restores.is_paused = false;
     let (mut reports, mut open) = (Vec::new(), Vec::new());
     for KeptLog { shard, slots, .. } in core.kept_logs().into_iter().filter(|log| log.leads) {
         let restored = core.restored(shard);
@@ -77,7 +79,14 @@ async fn restore(
     mut reached: Restored,
 ) -> Result<()> {
     let (own_recipe, own_slots) = (recipe.clone(), slots.clone());
-    let mut chunks = in_background(async move { own_recipe.chunks(&own_slots).await }).await?;
+    check_may_load(member, term.0)?;
+    let mut chunks = in_background(async move {
+        if reached == Restored::Nothing {
+            own_recipe.check(&own_slots).await?;
+        }
+        own_recipe.chunks(&own_slots).await
+    })
+    .await?;
     let total: u64 = chunks.iter().map(|(_, chunk)| chunk.bytes).sum();
     chunks.retain(|(place, _)| *place > reached);
     let mut left: u64 = chunks.iter().map(|(_, chunk)| chunk.bytes).sum();
@@ -117,14 +126,23 @@ fn entries(rows: Vec<Row>) -> Vec<Vec<Row>> {
     entries
 }
 
-async fn log(member: &Member, term: Term, rows: &[Row], reached: Restored) -> Result<()> {
-    if member.node.borrow().room(term.0) > Some(Room::Little) {
+/// Like a drain, it stops well before the other clusters on its disks would have writes refused.
+fn check_may_load(member: &Member, shard: ShardId) -> Result<()> {
+    if member.backups.restores.borrow().is_paused {
+        return Err(failed("the cluster is paused"));
+    }
+    let is_tight = member.backups.disk.get().is_some_and(|disk| disk.has_reached(Limit::Move));
+    if is_tight || member.node.borrow().room(shard).is_some() {
         return Err(Error::Store(format!(
-            "shard {} has no room; give the cluster more members or larger volumes",
-            term.0
+            "shard {shard} has no room; free disk space, or give the cluster more members or larger volumes"
         )));
     }
+    Ok(())
+}
+
+async fn log(member: &Member, term: Term, rows: &[Row], reached: Restored) -> Result<()> {
     loop {
+        check_may_load(member, term.0)?;
         let is_logged =
             member.feed().restore(term, rows, reached).ok_or_else(|| failed("the epoch is over"))?;
         if is_logged {

@@ -2,12 +2,14 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_backup::format::{Kind, Piece};
 use ebb_backup::rows::{Batch, next_batch};
-use ebb_backup::wire::{Shipment, Shipped, Upload};
+use ebb_backup::wire::{Pinned, Shipment, Shipped, Upload};
 use ebb_backup::{Draft, Packer, Result};
+use ebb_protocol::ShardId;
 use ebb_protocol::backup::{Row, ShardCut, Slots, slots_of};
 use ebb_protocol::log::{Effect, Entry};
 use ebb_protocol::store::{ReadError, Store};
@@ -16,23 +18,34 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::background::{POLL, archive, failed, in_background, threads};
+use super::trees;
 use crate::member::Member;
 
 /// Clients wait while this much of the log is looked up.
 const SLICE_BYTES: usize = 512 << 10;
 /// A backup that is far behind catches up over several steps.
 const MOST_BYTES_OF_A_LOG: usize = 64 << 20;
+const LONGEST_SHIPMENT: Duration = Duration::from_secs(30);
+/// A follower hears of a commit within this time.
+const COMMIT_WITHIN: Duration = Duration::from_secs(1);
 
 /// Each after its table's place in the tree.
 pub type Batches = mpsc::Receiver<Result<(usize, Batch)>>;
 type Sink = mpsc::Sender<Result<(usize, Batch)>>;
 
-fn own_row(slots: &Slots, (rank, effect): (u64, Effect)) -> Option<(u16, Row)> {
+pub fn own_row(slots: &Slots, (rank, effect): (u64, Effect)) -> Option<(u16, Row)> {
     Row::of(rank, effect).filter(|(slot, row)| slots.contains(slot) && !ebb_resp::is_old_receipt(&row.key))
 }
 
 pub async fn logs(member: &Member, to: &str, step: u64, logs: Vec<Shipment>) -> Result<Vec<Shipped>> {
     let mut packer = Packer::new(&archive(member, to).await?, Kind::Log, step);
+    if logs.is_empty() {
+        return in_background(async move {
+            let trial = Shipped { slots: 0..0, end: None, chunks: vec![packer.add_value(&()).await?] };
+            packer.finish().await.map(|()| vec![trial])
+        })
+        .await;
+    }
     let (sender, mut slices) = mpsc::channel::<(usize, Slots, Vec<Entry>)>(4);
     let mut chunks = vec![Vec::new(); logs.len()];
     let pack = in_background(async move {
@@ -45,10 +58,12 @@ pub async fn logs(member: &Member, to: &str, step: u64, logs: Vec<Shipment>) -> 
         packer.finish().await.map(|()| chunks)
     });
     let read = async move {
-        let mut ends = Vec::new();
-        for (number, mut log) in logs.into_iter().enumerate() {
+        let (mut ends, until) = (Vec::new(), member.now() + LONGEST_SHIPMENT);
+        for (number, mut log) in logs.into_iter().enumerate().take_while(|_| member.now() < until) {
             let (mut end, mut bytes) = (None, 0);
+            await_commit(member, log.shard, log.through).await;
             while log.after.position.index < log.through
+                && (end.is_none() || member.now() < until)
                 && bytes < MOST_BYTES_OF_A_LOG
                 && let Some(entries) = next_entries(member, &log).await
                 && let Some(last) = entries.last()
@@ -74,8 +89,20 @@ fn last_writes(slots: &Slots, entries: &[Entry]) -> Vec<(u16, Row)> {
     rows.filter(|(_, row)| seen.insert((row.is_token, row.key.clone()))).collect()
 }
 
+pub async fn await_commit(member: &Member, shard: ShardId, index: u64) {
+    let until = member.now() + COMMIT_WITHIN;
+    let is_due = || {
+        let core = member.node.borrow();
+        let state = core.store().state(shard);
+        state.committed < index && index <= state.log.last().index
+    };
+    while is_due() && member.now() < until {
+        sleep(POLL).await;
+    }
+}
+
 /// `None` if this log doesn't go on from there.
-async fn next_entries(
+pub async fn next_entries(
     member: &Member,
     Shipment { shard, slots, after, through }: &Shipment,
 ) -> Option<Vec<Entry>> {
@@ -103,18 +130,17 @@ async fn next_entries(
     }
 }
 
-pub async fn piece(member: &Member, order: Upload) -> Result<Piece> {
-    let archive = archive(member, &order.to).await?;
-    let mut draft = in_background(Draft::begin(archive, order.clone())).await?;
-    let Upload { shard, slots, end, .. } = order;
-    let tree = {
-        let mut core = member.feed();
-        let has_end = core.store().state(shard).log.base > end.position || core.has_entry(shard, end);
-        if !has_end || slots_of(core.routing().sharding(), shard) != Some(slots.clone()) {
-            return Err(failed(format!("shard {shard} has moved or split")));
+/// Only a piece of a pinned tree has a digest.
+pub async fn piece(member: &Member, order: Upload, pinned: Option<Pinned>) -> Result<Piece> {
+    let slots = order.slots.clone();
+    let (tree, digest) = match pinned {
+        Some(Pinned { id, millis }) => {
+            let (_, tree) = trees::unpin(member, id)?;
+            (tree.clone(), Some(trees::digest(tree, Vec::new(), slots.clone(), millis).await?))
         }
-        core.store_mut().export(shard, end.position.index).map_err(failed)?
+        None => (trees::take(member, order.shard, &slots, order.end).await?, None),
     };
+    let mut draft = in_background(Draft::begin(archive(member, &order.to).await?, order, digest)).await?;
     let (position, member, is_new) = (tree.position(), member.launch.member, draft.list(tree.checksums()));
     let mut batches = read_on_a_thread(move |sink| {
         let mut new = tree.by_table().enumerate().filter(|(table, _)| is_new[*table]);

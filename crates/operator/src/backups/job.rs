@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use ebb_api::{BACKUP_IS_LATE_AFTER, BackupOutcome, BackupStatus, Cluster, Requests, Write};
 use ebb_backup::wire::Ask;
-use ebb_backup::{Claim, Error, Members, Schedule, Stepped, Wish, Writer};
+use ebb_backup::{Claim, Error, Members, Observed, Schedule, Stepped, Wish, Writer};
 use ebb_protocol::format::is_finalized;
-use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -30,6 +29,7 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(3);
 struct Job {
     link: OrchestratorLink,
     members: Members,
+    observed: watch::Receiver<Observed>,
     to: String,
     writer: Option<Writer>,
     status: watch::Sender<BackupStatus>,
@@ -38,11 +38,18 @@ struct Job {
     neglected_since: Option<Instant>,
 }
 
-pub async fn run(link: OrchestratorLink, members: Members, to: String, waiters: Waiters) {
+pub async fn run(
+    link: OrchestratorLink,
+    members: Members,
+    observed: watch::Receiver<Observed>,
+    to: String,
+    waiters: Waiters,
+) {
     let (status, statuses) = watch::channel(BackupStatus { to: to.clone(), ..BackupStatus::default() });
     let mut job = Job {
         link: link.clone(),
-        members,
+        members: members.clone(),
+        observed,
         to,
         writer: None,
         status,
@@ -52,7 +59,7 @@ pub async fn run(link: OrchestratorLink, members: Members, to: String, waiters: 
     };
     tokio::select! {
         () = job.run(waiters) => {}
-        () = report(link, statuses) => {}
+        () = report(link, members, statuses) => {}
     }
     job.members.ask_all(Ask::StopKeeping(job.to)).await;
 }
@@ -139,7 +146,14 @@ impl Job {
             self.writer = Some(self.open(cluster, claim, wish).await?);
         }
         let may_prune = async { confirm(&self.link, cluster, vec![Write::PruneBackup]).await.is_ok() };
-        self.writer.as_mut().expect("it was just opened").step(wish, may_prune).await
+        let writer = self.writer.as_mut().expect("it was just opened");
+        writer.observed = self.observed.borrow().clone();
+        let stepped = writer.step(wish, may_prune).await;
+        for finding in writer.findings.drain(..) {
+            let message = format!("{finding}; run `ebb compare {}`", cluster.name());
+            let _ = confirm(&self.link, cluster, vec![event(true, "ReplicasDiffer", message)]).await;
+        }
+        stepped
     }
 
     /// It needs the lease, so an operator that has met its successor's step never writes another.
@@ -227,7 +241,7 @@ fn open_request(cluster: &Cluster, to: &str) -> Option<u64> {
 }
 
 /// It is apart from the steps, so that the lag grows while one of them hangs.
-async fn report(mut link: OrchestratorLink, statuses: watch::Receiver<BackupStatus>) {
+async fn report(mut link: OrchestratorLink, members: Members, statuses: watch::Receiver<BackupStatus>) {
     let (mut latest, mut since, mut announcer) = (None, (Instant::now(), 0.0), Announcer::default());
     loop {
         sleep(REPORT_EVERY).await;
@@ -241,7 +255,7 @@ async fn report(mut link: OrchestratorLink, statuses: watch::Receiver<BackupStat
             continue;
         }
         if let Some(new) = status.latest.filter(|new| latest.replace(*new) != Some(*new)) {
-            since = (Instant::now(), Timestamp::now().duration_since(new).as_secs_f64().max(0.0));
+            since = (Instant::now(), members.now().duration_since(new).as_secs_f64().max(0.0));
         }
         status.lag_seconds = since.1 + since.0.elapsed().as_secs_f64();
         link.session.meter.note_backup(snapshot.cluster.name(), |it| it.backup = Some(status.clone()));

@@ -7,9 +7,10 @@ mod work;
 
 use std::collections::BTreeMap;
 
-use ebb_backup::Members;
+use ebb_backup::{Members, Observed};
 use ebb_net::{Endpoint, OPERATOR};
 use ebb_protocol::BootId;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
@@ -18,7 +19,12 @@ use crate::Failure;
 use crate::catch_up::CatchUp;
 use crate::links::OrchestratorLink;
 
-pub async fn tend(mut link: OrchestratorLink, peer_key: String, catch_up: CatchUp) -> Failure {
+pub async fn tend(
+    mut link: OrchestratorLink,
+    peer_key: String,
+    catch_up: CatchUp,
+    observed: watch::Receiver<Observed>,
+) -> Failure {
     let cluster = link.snapshots.borrow().cluster.id;
     let members = Members::new(Endpoint::new(cluster, OPERATOR, BootId(0), &peer_key, &link.session.keyring));
     let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
@@ -28,9 +34,9 @@ pub async fn tend(mut link: OrchestratorLink, peer_key: String, catch_up: CatchU
             let (link, members) = (link.clone(), members.clone());
             running.entry(work.clone()).or_insert_with(|| match work {
                 Work::Restore => tasks.spawn(restore::run(link, members).in_current_span()),
-                Work::Backup(to) => {
-                    tasks.spawn(job::run(link, members, to, catch_up.waiters()).in_current_span())
-                }
+                Work::Backup(to) => tasks.spawn(
+                    job::run(link, members, observed.clone(), to, catch_up.waiters()).in_current_span(),
+                ),
             });
         }
         if !running.is_empty() {

@@ -6,10 +6,11 @@ use ebb_api::{ErrorKind, Restore, RestoreStatus, Write};
 use ebb_backup::wire::{Answer, Ask, Source};
 use ebb_backup::{Archive, Error, Members};
 use ebb_protocol::backup::cover_all;
+use ebb_protocol::format::is_finalized;
 use ebb_protocol::slots::SLOTS;
 use tokio::time::sleep;
 
-use super::work::{Work, event, wanted, write};
+use super::work::{Work, event, wanted, write, write_once};
 use crate::links::OrchestratorLink;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -25,7 +26,14 @@ pub async fn run(mut link: OrchestratorLink, members: Members) {
             .restore
             .clone()
             .filter(|_| wanted(&snapshot.cluster).contains(&Work::Restore));
-        let Some(Restore { from, cluster, step, at, hold }) = open else { return };
+        let Some(Restore { from, cluster, step, at, hold, .. }) = open else { return };
+        if snapshot.cluster.requests.paused {
+            if is_finalized() {
+                members.ask_all(Ask::PauseRestore).await;
+            }
+            sleep(ASK_EVERY).await;
+            continue;
+        }
         let (mut done, mut failure) = (Vec::new(), None);
         for answer in members.ask_all(Ask::Restore(Source { from: from.clone(), cluster, step })).await {
             let Answer::Restoring(shards) = answer else { continue };
@@ -57,10 +65,15 @@ async fn release_if_destroyed(mut link: OrchestratorLink) {
     let cluster = link.snapshots.borrow().cluster.clone();
     let Some(Restore { from, step, hold, .. }) = &cluster.requests.restore else { return };
     let is_gone = link.snapshots.wait_for(|it| it.cluster.requests.restore.is_none()).await.is_err();
-    if is_gone
-        && link.session.client.status(cluster.name()).await.is_err_and(|it| it.kind == ErrorKind::NotFound)
-    {
-        release(from, *step, *hold).await;
+    if !is_gone {
+        return;
+    }
+    loop {
+        match write_once(&mut link, &cluster, vec![Write::AbandonRestore]).await {
+            Ok(()) => return release(from, *step, *hold).await,
+            Err(error) if error.kind == ErrorKind::Refused => return,
+            Err(_) => sleep(5 * ASK_EVERY).await,
+        }
     }
 }
 

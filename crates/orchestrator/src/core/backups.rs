@@ -1,6 +1,10 @@
 //! Records `ebb backup create` and `ebb restore`, which the operator carries out.
 
-use ebb_api::{BackupOutcome, BackupRequest, Cluster, Error, Manifest, Outcome, RecordKey, Restore, Result};
+use ebb_api::{
+    BackupOutcome, BackupRequest, Cluster, Error, Join, Manifest, Outcome, RecordKey, RequestRecord, Restore,
+    Result, Subject,
+};
+use ebb_protocol::ClusterId;
 use ebb_protocol::backup::Location;
 use rand::Rng;
 
@@ -32,7 +36,21 @@ impl Transaction<'_> {
     }
 
     pub(super) fn disown_backups(&mut self, name: &str) -> Result<Outcome> {
-        let mut cluster = lookup::cluster(self.objects(), name)?.clone();
+        self.disown(lookup::cluster(self.objects(), name)?.clone());
+        Ok(said(format!("{name} leaves its original's backups alone")))
+    }
+
+    /// The cluster of a record that is about to be adopted, if its rights to backups are its original's. So they are
+    /// if the record comes from copied files, or is from before the store was told that it is a copy.
+    pub(super) fn copy_among(&self, record: &RequestRecord, join: &Join) -> Option<ClusterId> {
+        let Subject::Cluster(record) = &record.subject else { return None };
+        let (theirs, known) = (&record.requests.backup_places, self.cluster_by_id(record.id));
+        let is_unaware = !theirs.is_copy && known.is_some_and(|it| it.requests.backup_places.is_copy);
+        let has_rights = record.spec.backup.is_some() || !theirs.is_empty();
+        (is_unaware || join.records_may_be_old && has_rights).then_some(record.id)
+    }
+
+    pub(super) fn disown(&mut self, mut cluster: Cluster) {
         cluster.requests.backup_places.disown(cluster.spec.backup.as_ref());
         if let Some(request) = &mut cluster.requests.backup {
             request
@@ -40,7 +58,6 @@ impl Transaction<'_> {
                 .get_or_insert(BackupOutcome::Failed("it was asked of this copy's original".into()));
         }
         self.put_cluster(cluster);
-        Ok(said(format!("{name} leaves its original's backups alone")))
     }
 
     /// An old store has an old `keep`, and one that isn't saved may yet be lost.
@@ -50,6 +67,17 @@ impl Transaction<'_> {
         }
         self.check_no_request_is_missed()?;
         self.check_is_saved(&RecordKey::Cluster(cluster.id))
+    }
+
+    /// A store that is old or was lost lacks a cluster too, and an unsaved destruction may be undone.
+    pub(super) fn check_is_destroyed(&self, id: ClusterId) -> Result<()> {
+        if self.cluster_by_id(id).is_some() {
+            return Err(Error::refused("the cluster exists"));
+        }
+        if !self.has_grave(id) {
+            return Err(Error::conflict("the cluster isn't known to be destroyed"));
+        }
+        self.check_is_saved(&RecordKey::Cluster(id))
     }
 
     pub(super) fn restore(
@@ -68,11 +96,10 @@ impl Transaction<'_> {
         // Labels decide who may read a cluster, and older backups lack them.
         let original = self.objects().clusters.values().find(|it| it.id == restore.cluster);
         manifest.metadata.labels.extend(original.into_iter().flat_map(|it| it.metadata.labels.clone()));
-        let mut preview = self.apply(manifest, None, asker)?;
+        let mut preview = self.apply_with(manifest, Some(restore.clone()), None, asker)?;
         let mut cluster = self.objects().clusters[&name].clone();
         preview.changes.push(format!("data: {} as of {}", restore.from, restore.at));
         cluster.requests.latest.what = format!("restore from {} as of {}", restore.from, restore.at);
-        cluster.requests.restore = Some(restore);
         self.put_cluster(cluster);
         Ok(judged(vec![preview]))
     }

@@ -46,6 +46,9 @@ impl Transaction<'_> {
 
     pub(super) fn operate(&mut self, batch: Batch) -> Result<()> {
         self.check_lease(batch.lease)?;
+        if matches!(batch.writes[..], [Write::AbandonRestore]) {
+            return self.check_is_destroyed(batch.cluster_id);
+        }
         let cluster = lookup::cluster(self.objects(), &batch.cluster)?.clone();
         let only_pods = |write: &Write| {
             matches!(write, Write::CreatePod { .. } | Write::DeletePod { .. } | Write::Event { .. })
@@ -156,6 +159,7 @@ impl Transaction<'_> {
                 cluster.requests.backup_places.note(&to, lineages, cluster.spec.backup.as_ref())
             }
             Write::PruneBackup => self.check_may_prune(cluster)?,
+            Write::AbandonRestore => self.check_is_destroyed(cluster.id)?,
             Write::FinishRestore => cluster.requests.restore = None,
             Write::ConfirmAdoption => cluster.requests.adopted = false,
             Write::HoldForLostRequest { number } => {

@@ -36,11 +36,23 @@ impl Transaction<'_> {
         if_generation: Option<u64>,
         asker: Asker,
     ) -> Result<Preview> {
+        self.apply_with(manifest, None, if_generation, asker)
+    }
+
+    /// A new cluster that is to be filled from a backup is judged with that data.
+    pub(super) fn apply_with(
+        &mut self,
+        manifest: Manifest,
+        restore: Option<ebb_api::Restore>,
+        if_generation: Option<u64>,
+        asker: Asker,
+    ) -> Result<Preview> {
         manifest.validate()?;
         let Manifest { metadata, spec, .. } = manifest;
         let name = &metadata.name;
         let known = self.objects().clusters.get(name).cloned();
         let mut cluster = known.unwrap_or_else(|| self.new_cluster(name, &spec));
+        cluster.requests.restore = restore.or(cluster.requests.restore);
         let generation = cluster.metadata.generation;
         self.check_generation(name, if_generation)?;
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);

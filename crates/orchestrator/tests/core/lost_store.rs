@@ -34,6 +34,36 @@ fn a_lost_store_is_rebuilt_from_volumes_and_their_pods_keep_running() {
 }
 
 #[test]
+fn a_copy_adopts_no_right_to_its_originals_backups() {
+    for (is_store_lost, is_copy) in [(false, true), (true, true), (true, false)] {
+        let (mut story, place) = (Story::with_cluster(), "file:///backups");
+        let old_copy = story.disk.clone();
+        story.write([Write::BeginBackup { to: place.into(), lineages: [0].into() }]).unwrap();
+        let disks = story.objects().clone();
+        if is_store_lost {
+            story = Story::empty();
+        } else {
+            story.disk = old_copy;
+            story.restart();
+            story.command(Command::DisownBackups { cluster: "db".into() }).unwrap();
+        }
+        for zone in ZONES {
+            let join = Join { records_may_be_old: is_copy && is_store_lost, ..join_with(zone, &disks) };
+            story.send(Request::Join(join)).unwrap();
+        }
+        assert_eq!(story.cluster().requests.backup_places.lineages(place).unwrap().is_empty(), is_copy);
+    }
+}
+
+#[test]
+fn a_store_that_lacks_a_cluster_does_not_call_its_restore_abandoned() {
+    let (batch, mut story) = (Story::with_cluster().batch([Write::AbandonRestore]), Story::with_hosts());
+    story.take_lease();
+    let batch = Batch { lease: story.objects().lease.number, ..batch };
+    assert_fails(story.send(Request::Operate(batch)), ErrorKind::Conflict, "known to be destroyed");
+}
+
+#[test]
 fn the_lineage_outlives_a_lost_store() {
     let mut before = Story::with_cluster();
     before.command(Command::RaiseLineage { cluster: "db".into(), lineage: 7 }).unwrap();

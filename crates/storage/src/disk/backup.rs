@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use ebb_protocol::log::Effect;
+use ebb_protocol::log::{Effect, EntryId};
 
 use super::Export;
 use super::jobs::Report;
@@ -11,6 +11,15 @@ use super::table::{BadTable, Table};
 use super::tree::{Rows, Run, memtable_rows, newest_rows};
 
 impl Export {
+    pub fn entry(&self) -> EntryId {
+        EntryId { position: self.position, checksum: self.checksum }
+    }
+
+    /// The shard's time. Rows that had expired by then may be gone.
+    pub fn millis(&self) -> u64 {
+        self.clock.as_ref().map_or(0, |clock| clock.millis())
+    }
+
     /// The rows of each table, oldest first, and then those in memory.
     pub fn by_table(&self) -> impl Iterator<Item = impl Iterator<Item = io::Result<(u64, Effect)>>> {
         let in_memory: Rows = Box::new(newest_rows(memtable_rows(&self.memtables, 0)));

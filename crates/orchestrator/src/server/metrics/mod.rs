@@ -143,6 +143,11 @@ fn cluster(sheet: &mut Sheet, status: &Status) {
             "The age of the last instant that can be restored",
             backup.lag_seconds,
         );
+        sheet.gauge(
+            "backup_failing",
+            "Whether some of the backup's work keeps failing, though cuts may go on",
+            backup.neglect.is_some(),
+        );
         sheet.counter("backup_gaps", "How often the backup missed some of the log", backup.gaps);
     }
     sheet.gauge(
