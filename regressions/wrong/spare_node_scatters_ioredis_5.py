@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One client's commands on a key keep their order (docs/guarantees.md), and ioredis 5.6 with default settings works through
 hand-overs and the loss of its gateway (docs/clients.md). That must at least hold again once the cluster is healthy.
 

@@ -10,14 +10,14 @@
 //! The caller repeats three steps: it has every connection obey the [`Plan`], takes a [`Census`] as it does so, and
 //! passes that to [`HandOver::advance`]. Nothing here goes by a library's name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::Time;
+use ebb_protocol::{Time, format};
 
 use crate::connection::{Connection, Order, Outstanding, Socket, Stage, TO_READ_REPLIES};
-use crate::moves::{INTRODUCE_EVERY, Letter, Message, Tie};
+use crate::moves::{INTRODUCE_EVERY, Letter, Message, Moves, Tie};
 use crate::ranking::{Choice, Source};
 
 /// For other gateways' maps to follow this one's, and for those that are leaving with it to drop out of it.
@@ -134,6 +134,8 @@ pub struct HandOver {
     begins: Time,
     has_begun: bool,
     clients: BTreeMap<Source, Progress>,
+    /// The addresses whose introductions these successors have acknowledged.
+    expected: BTreeSet<(Source, SocketAddr)>,
     is_complete: bool,
     /// When a request could last have ended.
     last_busy: Time,
@@ -150,6 +152,7 @@ impl HandOver {
             begins,
             has_begun: false,
             clients: BTreeMap::new(),
+            expected: BTreeSet::new(),
             is_complete: false,
             last_busy: now,
         }
@@ -184,12 +187,27 @@ impl HandOver {
             to,
             detour,
             is_seal,
+            is_expected: false,
         };
-        let of_client = |progress: &Progress| order(progress.stage, progress.next_map);
+        let of_client = |client, Progress { stage, next_map, .. }: &Progress| Order {
+            // Release 0.4.0 acknowledges nothing.
+            is_expected: !format::is_finalized()
+                || next_map.gateway.is_some_and(|to| self.expected.contains(&(client, to))),
+            ..order(*stage, *next_map)
+        };
         Plan {
-            orders: self.clients.iter().map(|(client, progress)| (*client, of_client(progress))).collect(),
+            orders: self
+                .clients
+                .iter()
+                .map(|(client, progress)| (*client, of_client(*client, progress)))
+                .collect(),
             others: (is_seal && self.has_begun).then(|| order(Stage::Drain, Choice::default())),
         }
+    }
+
+    pub fn note_acknowledgements(&mut self, moves: &mut Moves) {
+        self.expected.append(&mut moves.acknowledged);
+        self.expected.retain(|(client, _)| self.clients.contains_key(client));
     }
 
     /// The census must have been taken under the latest plan.
@@ -252,6 +270,8 @@ impl HandOver {
     fn record(&mut self, client: Source, stage: Stage, tally: Tally, now: Time) -> Vec<Introduction> {
         let (Tally { mut next_map, outstanding }, from) = (tally, self.from);
         next_map.gateway.take_if(|gateway| *gateway == from);
+        // It serves clients itself for as long as there is no gateway.
+        next_map.gateway = next_map.gateway.or(next_map.endpoint.filter(|endpoint| *endpoint != from));
         next_map.last = next_map.last.filter(|last| *last != from).or(next_map.gateway);
         let tie = match outstanding {
             _ if stage == Stage::Notify || outstanding.may_be_overtaken => Tie::Notifying,

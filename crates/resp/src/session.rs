@@ -65,6 +65,8 @@ pub struct Session {
     #[serde(skip)]
     role_change: Option<Role>,
     #[serde(skip)]
+    reads_from_replicas: bool,
+    #[serde(skip)]
     last_command: Option<&'static str>,
     #[serde(skip)]
     refusal: Option<&'static str>,
@@ -103,6 +105,11 @@ impl Session {
     /// Whether it has said so with `CLIENT NO-TIMEOUT`.
     pub fn has_no_timeout(&self) -> bool {
         self.has_no_timeout
+    }
+
+    /// Whether it has said so with `READONLY`.
+    pub fn reads_from_replicas(&self) -> bool {
+        self.reads_from_replicas
     }
 
     pub fn take_role_change(&mut self) -> Option<Role> {
@@ -272,7 +279,8 @@ impl Session {
         }
         let call = match spec.kind {
             Kind::Query(Query::Nothing) if matches!(spec.name, "readonly" | "readwrite") => {
-                self.role_change = Some(if spec.name == "readonly" { Role::Replica } else { Role::Primary });
+                self.reads_from_replicas = spec.name == "readonly";
+                self.role_change = Some(if self.reads_from_replicas { Role::Replica } else { Role::Primary });
                 Command::Answered(OK.to_bytes(self.protocol)).into()
             }
             Kind::Data(data) => Command::parse(data, arguments)?.into(),

@@ -117,10 +117,10 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     };
     count("before");
     let mut probes = Vec::from_iter(before.iter().map(|&address| log_in(address, &url)));
-    // Each has its probe, and one has the clients. The ioredis that started from the standby stays connected there too.
+    // Each has its probe, and one has the clients. ioredis has no standby to stay connected to.
     let connected = eventually("ioredis to close the connections of its start", || {
         Some(Vec::from_iter(probes.iter_mut().map(connections)))
-            .filter(|all| all.iter().sum::<u32>() == 15 && all.contains(&9))
+            .filter(|all| all.iter().sum::<u32>() == 14 && all.contains(&9))
     });
     ebb.ok("scale db --members 3");
     ebb.wait("db");

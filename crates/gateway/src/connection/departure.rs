@@ -225,6 +225,10 @@ impl<S: Socket> Connection<S> {
         }
         // An unused connection goes last, since its client may be scanning over another.
         let is_its_turn = self.has_run_requests() || self.is_idle() && departure.order.stage >= Stage::Drain;
+        // Otherwise the successor would let its next requests overtake those that still run here.
+        let is_safe =
+            departure.order.is_expected || departure.state == State::Sealed && !self.has_requests_under_way();
+        let is_its_turn = is_its_turn && is_safe;
         let is_overdue = now >= departure.ordered_at + TO_END_A_SCAN;
         let has_read_its_pages =
             !self.is_its_clients_only() || now >= departure.scan_ended_at + TO_READ_A_LAST_PAGE;
@@ -443,7 +447,7 @@ impl<S> Connection<S> {
             let is_unused = self.is_idle() && !self.is_readable && now >= self.last_heard() + kept;
             let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
             // A client that has moved may keep it for its standby, and would find it closed only in its next hand-over.
-            let is_spare = departure.is_redirected && !departure.order.is_seal;
+            let is_spare = departure.is_redirected && !departure.order.is_seal && !self.library.stops_over;
             // A busy client may only be standing still. It would resend on a closed connection, behind its later requests.
             let may_wake = self.is_its_clients_only()
                 && self.may_send_a_pilot(departure)

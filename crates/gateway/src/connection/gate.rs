@@ -13,6 +13,7 @@ use super::arrival::{Standing, digest};
 use super::departure::{Departure, STREAM_AFTER, State, WHOLE_SEND_BYTES};
 use super::orders::Stage;
 use super::redirecting::OVERTAKEN;
+use super::straying::Welcome;
 use super::verdict::{Gate, redirect};
 use super::{Backend, Connection};
 use crate::block::SidePort;
@@ -57,7 +58,12 @@ impl<S> Connection<S> {
         let may_wait = |this: &Self| now < this.end_of_wait(since);
         let is_being_sealed = self.departure.as_ref().is_some_and(|it| it.order.is_seal);
         match if is_being_sealed { Standing::Clear } else { self.standing(request, backend, now) } {
-            Standing::Pilot => self.check_tickets(request, false, backend, now),
+            Standing::Pilot => {
+                if !matches!(self.welcome, Welcome::Resident) {
+                    self.welcome = Welcome::Guest(now);
+                }
+                self.check_tickets(request, false, backend, now)
+            }
             Standing::Behind if may_wait(self) => Gate::Wait,
             // Only that makes it try for a map again.
             Standing::Unordered if self.stopovers_end(now).is_none() => Gate::Close,
@@ -69,7 +75,9 @@ impl<S> Connection<S> {
             }
             Standing::Clear => {
                 let Some(mut departure) = self.departure.take() else {
-                    return self.check_tickets(request, may_wait(self), backend, now);
+                    let stray = self.gate_stray(backend, since, now);
+                    return stray
+                        .unwrap_or_else(|| self.check_tickets(request, may_wait(self), backend, now));
                 };
                 let gate =
                     self.gate_out(&mut departure, request, (begins_a_send, may_wait(self)), backend, now);

@@ -24,6 +24,7 @@ pub mod replies;
 mod requests;
 mod sends;
 mod stopover;
+mod straying;
 mod succession;
 mod surroundings;
 mod ticket_check;
@@ -55,6 +56,7 @@ use self::redirecting::Redirects;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
 use self::sends::Sends;
 use self::stopover::Stopover;
+use self::straying::Welcome;
 pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
 use self::ticket_check::TicketCheck;
@@ -141,6 +143,7 @@ pub struct Connection<S> {
     ticket_check: TicketCheck,
     redirects: Option<Box<Redirects>>,
     stopover: Stopover,
+    welcome: Welcome,
     watching: Watching,
     departure: Option<Box<Departure>>,
     /// And since when.
@@ -193,6 +196,7 @@ impl<S> Connection<S> {
             ticket_check: TicketCheck::default(),
             redirects: None,
             stopover: Stopover::default(),
+            welcome: Welcome::default(),
             watching: Watching::default(),
             departure: None,
             dismissal: None,
@@ -278,7 +282,9 @@ impl<S> Connection<S> {
     }
 
     fn has_room(&self) -> bool {
-        self.is_refusing() || self.replies.is_window_open() && !self.replies.is_backed_up(self.taken)
+        self.is_refusing()
+            || (self.replies.is_window_open() || self.may_hold_more_redirects())
+                && !self.replies.is_backed_up(self.taken)
     }
 
     pub fn has_requests_to_start(&self) -> bool {

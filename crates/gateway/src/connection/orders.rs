@@ -27,6 +27,8 @@ pub struct Order {
     pub detour: Option<SocketAddr>,
     /// The gateway is being sealed, and so its machine may go off.
     pub is_seal: bool,
+    /// The successor has said that it knows of the hand-over.
+    pub is_expected: bool,
 }
 
 /// What a hand-over may still have to wait for, of one connection or of any among several.

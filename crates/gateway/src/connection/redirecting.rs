@@ -20,6 +20,7 @@ pub const OVERTAKEN: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: this client is changing its gateway\r\n";
 /// For a ticket, out of the time that is kept for a reply to reach its client.
 const LEAST_WAIT: Duration = Duration::from_millis(200);
+const MOST_HELD_KEYS: usize = 1 << 16;
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// A client that sends here this long after a refusal has read that, and no notice has moved it.
 const STAYS_AFTER: Duration = Duration::from_millis(500);
@@ -81,6 +82,13 @@ impl<S> Connection<S> {
 
     pub(super) fn holds_redirects(&self) -> bool {
         self.redirects.as_ref().is_some_and(|it| it.asked.is_some() || !it.unasked.is_empty())
+    }
+
+    /// They ask nothing of the members, so they may pass the window.
+    pub(super) fn may_hold_more_redirects(&self) -> bool {
+        self.holds_redirects()
+            && !self.has_requests_under_way()
+            && self.replies.open().max(self.replies.awaited_bytes() / size_of::<u64>()) < MOST_HELD_KEYS
     }
 
     pub(super) fn has_tickets_to_apply_for(&self) -> bool {

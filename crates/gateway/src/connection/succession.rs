@@ -93,6 +93,7 @@ impl<S> Connection<S> {
     /// run on meanwhile.
     pub fn note_transit(&mut self, received_ago: Duration, sent_ago: Duration, now: Time) {
         (self.was_in_transit, self.last_written) = (true, now.saturating_sub(sent_ago));
+        self.welcome = super::Welcome::Resident;
         let waited = received_ago.min(sent_ago);
         if waited > PAUSE && !self.input.is_empty() {
             self.hold.note(now.saturating_sub(waited));

@@ -31,6 +31,14 @@ pub struct Application {
     pub requests: Vec<Redirected>,
 }
 
+impl Application {
+    /// One with no requests asks whether the caller is served there.
+    pub fn question(caller: Caller) -> Self {
+        let (connection, age, is_for_a_stopover, must_move, requests) = Default::default();
+        Self { caller, connection, age, is_for_a_stopover, must_move, requests }
+    }
+}
+
 /// Which of the requests have tickets. An application is repeated for as long as its connection keeps this.
 pub type Answer = Arc<OnceLock<Vec<bool>>>;
 

@@ -103,6 +103,10 @@ pub enum Message {
         number: u64,
         issued: Vec<bool>,
     },
+    /// A successor's answer to an introduction.
+    Acknowledgement {
+        client: Source,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -44,6 +44,8 @@ use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
 const STEP: Duration = Duration::from_millis(1);
+/// A caller counts as a gateway's for this long after its last request.
+const SERVED_FOR: Duration = Duration::from_secs(600);
 /// Today's gateways for clients, and as many of before.
 const MOST_ONCE_RANKED: usize = 30;
 
@@ -62,6 +64,8 @@ pub struct Moves {
     pub(crate) tickets: Tickets,
     /// For the next step.
     answers: Vec<Letter>,
+    /// Each address with its successor, until the hand-over takes them.
+    pub(crate) acknowledged: BTreeSet<(Source, SocketAddr)>,
     pub(crate) stopovers: Stopovers,
     pub(crate) watches: Watches,
     /// The addresses with a connection in use, each with when it is next to be introduced.
@@ -91,8 +95,9 @@ impl Moves {
             barriers: Barriers::new(myself, first_number.into()),
             pilots: Pilots::new(first_number.into()),
             applications: Applications::new(u64::from(first_number) << 24),
-            tickets: Tickets::new(is_a_hosts),
+            tickets: Tickets::default(),
             answers: Vec::new(),
+            acknowledged: BTreeSet::new(),
             stopovers: Stopovers::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
             in_use: BTreeMap::new(),
@@ -138,6 +143,16 @@ impl Moves {
 
     pub fn predecessors(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {
         self.predecessors.of(client, now)
+    }
+
+    /// The gateway at which the client belongs, if that is another host's.
+    pub(crate) fn home_elsewhere(&self, client: Source) -> Option<SocketAddr> {
+        self.ranking.choose(client).gateway.filter(|home| self.is_a_hosts && *home != self.myself)
+    }
+
+    fn serves(&self, caller: Caller, now: Time) -> bool {
+        self.home_elsewhere(caller.source).is_none()
+            && self.tickets.recent.has_served(caller.hash(), now.saturating_sub(SERVED_FOR))
     }
 
     /// The gateways that may have earlier requests of the client. If a connection `is_new` and belongs elsewhere, it may
@@ -228,6 +243,13 @@ impl Moves {
     pub fn receive(&mut self, Letter { from, message, .. }: Letter, now: Time) {
         match message {
             Message::Introduction { client, tie, successor } => {
+                if successor == Some(self.myself) {
+                    self.answers.push(Letter {
+                        from: self.myself,
+                        to: from,
+                        message: Message::Acknowledgement { client },
+                    });
+                }
                 match successor {
                     _ if tie == Tie::Done => self.stopovers.note_done(client, from),
                     Some(to) => self.stopovers.note_successor(client, from, to, now),
@@ -244,9 +266,18 @@ impl Moves {
                 self.pilots.expect((from, number), (caller, series), digests, (is_sure, is_late), now)
             }
             Message::Apply { number, application } => {
-                let message =
-                    Message::Tickets { number, issued: self.tickets.issue(from, number, application, now) };
-                self.answers.push(Letter { from: self.myself, to: from, message });
+                let issued = match application.requests.is_empty() {
+                    true => vec![self.serves(application.caller, now)],
+                    false => self.tickets.issue(from, number, application, now),
+                };
+                self.answers.push(Letter {
+                    from: self.myself,
+                    to: from,
+                    message: Message::Tickets { number, issued },
+                });
+            }
+            Message::Acknowledgement { client } => {
+                self.acknowledged.extend(self.is_handing_over.then_some((client, from)))
             }
             Message::Tickets { number, issued } => self.applications.note_answer(number, issued),
             Message::PilotExpected { number } => self.pilots.note_expected(number),

@@ -71,7 +71,6 @@ impl Set {
 pub struct RecentKeys {
     /// Made at the first request, since most of a host's clusters may get none.
     sets: OnceLock<Box<[Set]>>,
-    set_count: usize,
     callers: Box<[AtomicU32]>,
     /// How many tickets each caller may have, so that the others need no lock.
     tickets: Box<[AtomicU32]>,
@@ -82,21 +81,17 @@ fn tick(time: Time) -> u32 {
     (time.as_millis() / TICK_MILLIS) as u32 + 1
 }
 
-impl RecentKeys {
-    /// Only a host's gateway is redirected to.
-    pub fn new(is_a_hosts: bool) -> Self {
+impl Default for RecentKeys {
+    fn default() -> Self {
         let cells = || (0..CALLERS).map(|_| AtomicU32::new(0)).collect();
-        Self {
-            sets: OnceLock::new(),
-            set_count: if is_a_hosts { SETS } else { 1 },
-            callers: cells(),
-            tickets: cells(),
-        }
+        Self { sets: OnceLock::new(), callers: cells(), tickets: cells() }
     }
+}
 
+impl RecentKeys {
     fn place(&self, key: u64, is_write: bool) -> (&Set, u32) {
-        let sets = self.sets.get_or_init(|| (0..self.set_count).map(|_| Set::default()).collect());
-        (&sets[(key >> 32) as usize % sets.len()], key as u32 ^ u32::from(is_write))
+        let sets = self.sets.get_or_init(|| (0..SETS).map(|_| Set::default()).collect());
+        (&sets[(key >> 32) as usize % SETS], key as u32 ^ u32::from(is_write))
     }
 
     pub fn note(&self, request: &Request, caller: u64, now: Time) {

@@ -89,6 +89,7 @@ struct Ticket {
     state: State,
 }
 
+#[derive(Default)]
 pub struct Tickets {
     pub recent: Arc<RecentKeys>,
     last_number: u64,
@@ -106,20 +107,6 @@ fn numbers(index: &BTreeSet<(u64, u64)>, of: u64) -> impl Iterator<Item = u64> {
 }
 
 impl Tickets {
-    pub fn new(is_a_hosts: bool) -> Self {
-        let (all, by_digest, by_key, void_by_digest, by_end, answers) = Default::default();
-        Self {
-            recent: RecentKeys::new(is_a_hosts).into(),
-            last_number: 0,
-            all,
-            by_digest,
-            by_key,
-            void_by_digest,
-            by_end,
-            answers,
-        }
-    }
-
     /// Returns which of its requests may be redirected.
     pub fn issue(&mut self, from: SocketAddr, number: u64, application: Application, now: Time) -> Vec<bool> {
         self.expire(now);

@@ -72,6 +72,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         };
         let plan = work.plan();
         let Some(census) = contacts.census(plan.clone()).await else { return };
+        contacts.post.moves(|moves, _| work.note_acknowledgements(moves));
         let letters = work.advance(census, started.elapsed());
         let is_sealed = *purpose == Purpose::Seal && work.is_complete();
         if is_sealed && asked.is_to_seal {

@@ -23,6 +23,7 @@ pub struct Viewer {
     pub source: Source,
     pub side_port: Option<SidePort>,
     pub stops_over: bool,
+    reads_from_replicas: bool,
     fallback: Fallback,
 }
 
@@ -33,8 +34,10 @@ enum Fallback {
     /// redis-py forgets the address that it was given, and would be lost once both hosts of its map are gone.
     StandbyAndEndpoint,
     /// ioredis goes back to the address that it was given once it has lost every node. Until then, after it has lost
-    /// its gateway, it has no node to scan.
-    StandbyUnlessFromEndpoint,
+    /// its gateway, it has no node to scan, and retries or scatters its calls in any order. So it has replicas only in a move.
+    SparesOnly,
+    /// node-redis has no use for a standby but to read from it.
+    GivenAddress,
     /// The user `proxy` stays at the process that it has connected to.
     Nothing,
 }
@@ -46,11 +49,18 @@ impl Viewer {
             Some(name) if name.starts_with(b"redis-py") => Fallback::StandbyAndEndpoint,
             // Before it named its library, it already named the connections on which it loads maps.
             library if library.into_iter().chain(session.name()).any(|name| name.starts_with(b"ioredis")) => {
-                Fallback::StandbyUnlessFromEndpoint
+                Fallback::SparesOnly
             }
+            Some(name) if name.starts_with(b"node-redis") => Fallback::GivenAddress,
             _ => Fallback::Standby,
         };
-        Self { source, side_port, stops_over: stops_over(session), fallback }
+        Self {
+            source,
+            side_port,
+            stops_over: stops_over(session),
+            reads_from_replicas: session.reads_from_replicas(),
+            fallback,
+        }
     }
 
     /// No other library needs several nodes.
@@ -60,7 +70,7 @@ impl Viewer {
 
     /// The others may send a lost node's commands to any that they know, and so lose their order.
     pub fn may_know_spare_nodes(self) -> bool {
-        matches!(self.fallback, Fallback::StandbyAndEndpoint | Fallback::StandbyUnlessFromEndpoint)
+        matches!(self.fallback, Fallback::StandbyAndEndpoint | Fallback::SparesOnly)
     }
 }
 
@@ -138,7 +148,7 @@ impl SlotMap {
         };
         let primary = gateway.unwrap_or(myself);
         let standbys = match viewer.fallback {
-            Fallback::StandbyUnlessFromEndpoint if self.role == Role::Endpoint => [None, None],
+            Fallback::SparesOnly | Fallback::GivenAddress => [None, None],
             Fallback::StandbyAndEndpoint => [standby, endpoint.filter(|&it| it != primary)],
             _ => [standby, None],
         };
@@ -155,10 +165,17 @@ impl SlotMap {
                 .map(|&it| if self.has_side_ports(it) { side.at(it) } else { it })
                 .collect(),
         };
-        let ranges = match has_parts {
+        let mut ranges: Vec<_> = match has_parts {
             true => SidePort::listed().map(range).collect(),
             false => vec![SlotRange::all(primary, standbys)],
         };
+        // A read at a standby would leave its pipeline. One slot is enough for the client to know where to load maps.
+        if viewer.reads_from_replicas && !viewer.stops_over {
+            let first = SlotRange { slots: 0..=0, ..ranges[0].clone() };
+            ranges[0].slots = 1..=*ranges[0].slots.end();
+            ranges.iter_mut().for_each(|range| range.standbys.clear());
+            ranges.insert(0, first);
+        }
         let myself = viewer.side_port.map_or(myself, |side| side.at(myself));
         Topology { cluster: self.cluster, version: self.version, myself, ranges }
     }
@@ -166,7 +183,7 @@ impl SlotMap {
     /// Names as replicas the unlisted ports that ioredis may be using: its gateway's, and those of its `successors`.
     pub fn add_stopovers(&self, map: &mut Topology, successors: Vec<SocketAddr>) {
         for SlotRange { primary, standbys, .. } in
-            map.ranges.iter_mut().filter(|it| self.role != Role::Endpoint || !it.standbys.is_empty())
+            map.ranges.iter_mut().filter(|it| !(successors.is_empty() && it.standbys.is_empty()))
         {
             let gateways = BTreeSet::from_iter(successors.iter().copied().chain([*primary]));
             standbys

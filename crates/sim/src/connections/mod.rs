@@ -100,6 +100,7 @@ fn play(random: &mut Random) -> Summary {
         let is_sealed = is_complete && purpose == Purpose::Seal;
         require!(TrueReports, !(is_sealed && has_written), "a write ran through a sealed gateway");
         let Some(work) = hand_over.as_mut().filter(|_| now.as_millis() % 10 == 0) else { continue };
+        work.note_acknowledgements(&mut gateways[OLD].moves.borrow_mut());
         let introductions = work.advance(gateways[OLD].census(&work.plan(), now), now);
         let letters = introductions.into_iter().map(|introduction| introduction.letter);
         post.extend(gateways[OLD].moves.borrow_mut().prepare(letters, now));

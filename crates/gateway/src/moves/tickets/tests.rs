@@ -25,7 +25,7 @@ fn footprint(key: &'static str) -> Footprint {
 
 impl Successor {
     fn new() -> Self {
-        Self { tickets: Tickets::new(true), run: Arc::default(), now: Time::from_secs(100) }
+        Self { tickets: Tickets::default(), run: Arc::default(), now: Time::from_secs(100) }
     }
 
     fn issue(&mut self, number: u64, must_move: bool, sets: &[Set]) -> Vec<bool> {

@@ -36,6 +36,7 @@ fn map_at(id: u32, view: &View) -> SlotMap {
 
 fn viewer(number: u32, fallback: Fallback) -> Viewer {
     Viewer {
+        reads_from_replicas: false,
         source: IpAddr::from((10 << 24 | number).to_be_bytes()),
         side_port: None,
         stops_over: false,
@@ -118,7 +119,7 @@ fn each_kind_of_client_gets_its_own_way_back() {
         [&host, &endpoint].map(|map| map.topology(viewer(0, fallback), &[]).ranges.remove(0).standbys.len())
     };
     assert_eq!(standbys(Fallback::StandbyAndEndpoint), [2, 2]);
-    assert_eq!(standbys(Fallback::StandbyUnlessFromEndpoint), [1, 0]);
+    assert_eq!(standbys(Fallback::SparesOnly), [0, 0]);
     assert_eq!(standbys(Fallback::Nothing), [0, 0]);
     assert_eq!(host.topology(viewer(0, Fallback::Nothing), &[]).ranges.remove(0).primary, gateway(40));
     assert_eq!([host.is_elsewhere(0), endpoint.is_elsewhere(0)], [false, true]);

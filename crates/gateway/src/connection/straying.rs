@@ -1,0 +1,79 @@
+//! Keeps a client from using two gateways at once.
+//!
+//! Some libraries send a lost node's commands to any that they know. So a gateway that isn't the client's own first asks that one
+//! whether it serves the client. If it does, each request is [redirected](super::redirecting) there.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ebb_protocol::{Time, format};
+
+use super::redirecting::Target;
+use super::verdict::Gate;
+use super::{Backend, Connection};
+use crate::moves::{Answer, Application, DELIVER_WITHIN};
+
+#[derive(Default)]
+pub(super) enum Welcome {
+    #[default]
+    Unknown,
+    Asking(SocketAddr, Answer),
+    /// Its client belonged here when it came, and stays until it is handed over.
+    Resident,
+    /// Its client's own gateway doesn't serve it, or is silent. With its last request.
+    Guest(Time),
+}
+
+/// A guest that has been silent for this long may have gone back.
+const STAY: Duration = Duration::from_secs(10);
+
+impl<S> Connection<S> {
+    /// `None` if it may be served here.
+    pub(super) fn gate_stray(&mut self, backend: &mut impl Backend, since: Time, now: Time) -> Option<Gate> {
+        match &mut self.welcome {
+            Welcome::Resident => return None,
+            Welcome::Guest(at) if now < *at + STAY || !self.replies.awaits_none() => {
+                *at = now;
+                return None;
+            }
+            _ => {}
+        }
+        // A pool closes its other connections at a redirect, and sends their writes again.
+        let keeps_to_its_map = self.current_library().is_pooled && !self.session.reads_from_replicas();
+        let is_exempt = keeps_to_its_map || !self.is_a_cluster_library() || !format::is_finalized();
+        let caller = self.caller(backend.source());
+        let home =
+            if is_exempt { None } else { backend.moves(|moves, _| moves.home_elsewhere(caller.source)) };
+        let Some(gateway) = home else {
+            self.welcome = Welcome::Resident;
+            return None;
+        };
+        let answer = match &self.welcome {
+            Welcome::Asking(asked, answer) if *asked == gateway => answer.get(),
+            _ => {
+                let question = Application::question(caller);
+                self.welcome = Welcome::Asking(
+                    gateway,
+                    backend.moves(|moves, now| moves.applications.make(gateway, question, now)),
+                );
+                None
+            }
+        };
+        match answer {
+            Some(is_served) if is_served == &[true] => {
+                let side_port = self
+                    .side_port
+                    .filter(|_| self.current_library().is_pooled && backend.has_side_ports(gateway));
+                let node = side_port.map_or(gateway, |side| side.at(gateway));
+                Some(Gate::Redirect(Target { gateway, node, since: since.saturating_sub(DELIVER_WITHIN) }))
+            }
+            None if now < since + DELIVER_WITHIN.min(self.current_library().patience.usual / 2) => {
+                Some(Gate::Wait)
+            }
+            _ => {
+                self.welcome = Welcome::Guest(now);
+                None
+            }
+        }
+    }
+}
