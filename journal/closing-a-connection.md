@@ -14,7 +14,7 @@ A pipeline may be half run if more of it is known to follow, or if its last burs
 
 A writer's socket is then shut for sending and read for 30 s more. A plain close would answer the client's next bytes with a reset, which destroys replies on their way.
 
-Two limits keep a revoked client from staying: refusals end after 5 s, and one that reads nothing for 40 s is cut off. Either can still cause a resend.
+Two limits keep a revoked client from staying: refusals end after 5 s for a stream and 30 s otherwise, and one that reads nothing for 40 s is cut off. Either can still cause a resend.
 
 ## What still closes with replies owed
 

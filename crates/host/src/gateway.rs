@@ -43,8 +43,8 @@ const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// Changes that come closer together than this are handled as one.
 const BATCH: Duration = Duration::from_millis(5);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
-/// After `SIGTERM`.
-pub const STOPS_WITHIN: Duration = Duration::from_secs(6);
+/// After `SIGTERM`. It outlasts the wait for a client that reads nothing.
+pub const STOPS_WITHIN: Duration = Duration::from_secs(45);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 /// The running endpoint or host's gateway, or a new one. `None` while someone else is starting it.

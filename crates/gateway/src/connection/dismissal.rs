@@ -10,8 +10,12 @@ use ebb_protocol::Time;
 use super::gathering::LONGEST_QUIET;
 use super::{Connection, Socket};
 
-/// One that goes on sending for this long is a stream, whose end would never come.
-const LONGEST_PIPELINE: Duration = Duration::from_secs(5);
+/// A stream's end would never come, so it is cut after this long.
+const LONGEST_STREAM: Duration = Duration::from_secs(5);
+/// The same for one that doesn't pause between its requests, and so may be a single pipeline on a slow link.
+const LONGEST_PIPELINE: Duration = Duration::from_secs(30);
+/// A client that hasn't closed its end this long after its last reply is taken to have read that.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(5);
 /// Longer than any request stays under way, so only a client that reads nothing is cut off then.
 const LONGEST_DISMISSAL: Duration = Duration::from_secs(40);
 
@@ -30,7 +34,9 @@ impl<S: Socket> Connection<S> {
         self.dismissal = Some((dismissal, now));
         self.replies.drop_long();
         let has_more = self.is_in_a_pipeline || self.may_be_cut && now < self.last_read + LONGEST_QUIET;
-        if has_more && !self.is_its_clients_only() {
+        if has_more && !self.library.resends_only_unanswered {
+            // Its many callers fall silent only while none gets a reply, and it never times out.
+            self.replies.withholds_all = self.library.may_block_on_its_send;
             self.session.refuse_all(dismissal.refusal);
             self.refuse(dismissal.refusal);
         } else {
@@ -42,13 +48,30 @@ impl<S: Socket> Connection<S> {
         self.dismissal.map(|(dismissal, _)| dismissal)
     }
 
+    /// Whether closing it with a reply owed could make its library send a write again. A pipeline may span
+    /// connections, and then the loss of one that has only read has the others' writes resent too.
+    pub fn must_be_answered(&self) -> bool {
+        self.may_resend_a_write()
+            || self.has_run_requests() && (self.library.is_pooled || self.side_port.is_some())
+    }
+
+    /// For how much longer its client may send before it has read its replies. A reset would then destroy those.
+    pub fn time_to_read(&self, now: Time) -> Duration {
+        if self.library.is_pooled {
+            Duration::ZERO
+        } else {
+            (self.last_written + LONGEST_STANDSTILL).saturating_sub(now)
+        }
+    }
+
     /// Returns when to look again.
     pub(super) fn review_dismissal(&mut self, now: Time) -> Option<Time> {
         let (_, since) = self.dismissal?;
         if !self.is_ending {
             let has_caught_up = self.has_no_backlog() && !self.is_readable;
             let quiet_at = if has_caught_up { self.last_arrival + LONGEST_QUIET } else { Time::MAX };
-            let end = quiet_at.min(since + LONGEST_PIPELINE);
+            let longest = if self.pauses.show_a_stream() { LONGEST_STREAM } else { LONGEST_PIPELINE };
+            let end = quiet_at.min(since + longest);
             if end > now {
                 return Some(end);
             }

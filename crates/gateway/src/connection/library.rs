@@ -26,6 +26,8 @@ pub struct Library {
     pub is_read_ahead: bool,
     /// It may read no reply until it has sent a whole pipeline, and never times out, so only the budget bounds that.
     pub may_block_on_its_send: bool,
+    /// When its connection ends amid a pipeline, it resends none of the requests that were answered.
+    pub resends_only_unanswered: bool,
     /// It opens a connection for each redirected request, and puts one back in its queue if a connection that it had
     /// turns out to be dead. So its pilot is one request, and goes to a gateway that it doesn't know.
     pub resends_in_any_order: bool,
@@ -46,6 +48,7 @@ const PATIENT: Library = Library {
     is_pooled: false,
     is_read_ahead: false,
     may_block_on_its_send: false,
+    resends_only_unanswered: false,
     resends_in_any_order: false,
     stops_over: false,
     is_redirected: false,
@@ -60,8 +63,8 @@ const POOLED: Library = Library {
     ..UNKNOWN
 };
 const KNOWN: [(&str, Library); 6] = [
-    ("ioredis", PATIENT),
-    ("node-redis", Library { is_read_ahead: true, ..PATIENT }),
+    ("ioredis", Library { resends_only_unanswered: true, ..PATIENT }),
+    ("node-redis", Library { is_read_ahead: true, resends_only_unanswered: true, ..PATIENT }),
     ("redis-rs", Library { may_block_on_its_send: true, resends_in_any_order: true, ..PATIENT }),
     ("redis-py", Library { sends_in_parts: true, ..POOLED }),
     // It has one deadline for all of a pipeline's replies.

@@ -76,6 +76,8 @@ pub struct Replies {
     read_window: usize,
     /// The last refusal is kept back until another reply follows it.
     withholds: bool,
+    /// So are those just before it.
+    pub withholds_all: bool,
     /// The latest page of a scan, and when it was last awaited, unless it was the scan's last.
     pub open_scan: Option<(Tag, Time)>,
     /// All pages that have yet to enter the output.
@@ -103,6 +105,7 @@ impl Default for Replies {
             awaited_reads: 0,
             read_window: FIRST_READS,
             withholds: false,
+            withholds_all: false,
             open_scan: None,
             pages: VecDeque::new(),
             has_ended_a_scan: false,
@@ -302,6 +305,7 @@ impl Replies {
                     self.long_replies.extend((*may_drop && place.len() > KEPT_REPLY_BYTES).then_some(place));
                 }
                 Some(Place::Refused(count, error)) => {
+                    let withheld = if self.withholds_all { withheld * *count } else { withheld };
                     let fitting = (refusals_up_to.saturating_sub(self.output.len()) / (error.len() + 3))
                         .min(*count - withheld);
                     let line = ["-", *error, "\r\n"].map(str::as_bytes);

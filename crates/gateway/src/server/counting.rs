@@ -16,8 +16,9 @@ use super::loops::LoopId;
 use super::view::{KeyCount, Question, ShardCount, View};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// A `DBSIZE` may wait for two counts, and its client must not time out.
 const COUNT_WITHIN: Duration = Duration::from_millis(1250);
+/// A `DBSIZE` may wait for two counts, and its client must not time out.
+const REPLY_WITHIN: Duration = Duration::from_millis(1600);
 const ASKED_AT_ONCE: usize = 32;
 /// For a shard that is changing its primary.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -46,17 +47,18 @@ impl Tally {
     }
 }
 
-/// Ends in [`Event::Counted`].
-pub fn start(contacts: &Arc<Contacts>, asker: Option<LoopId>) {
+/// Ends in [`Event::Counted`], in time for an asker that has waited since then.
+pub fn start(contacts: &Arc<Contacts>, asker: Option<(LoopId, Instant)>) {
     let (contacts, began) = (contacts.clone(), Instant::now());
     contacts.runtime.clone().spawn(async move {
         let end = began + COUNT_WITHIN;
         let mut latest = contacts.key_count.subscribe();
         // A count that is late still serves the next `DBSIZE`.
         tokio::spawn(count_in_turn(contacts.clone(), end));
-        let _ = timeout_at(end, latest.changed()).await;
+        let Some((asker, since)) = asker else { return };
+        let _ = timeout_at(end.min(since + REPLY_WITHIN), latest.changed()).await;
         let count = latest.borrow().filter(|(_, next_due)| began <= *next_due).map(|(count, _)| count);
-        asker.into_iter().for_each(|asker| contacts.loops.tell(asker, Event::Counted(count)));
+        contacts.loops.tell(asker, Event::Counted(count));
     });
 }
 

@@ -17,6 +17,7 @@ use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::contacts::Contacts;
 use super::loops::LoopId;
@@ -63,6 +64,7 @@ struct CountRequest {
     client: ClientId,
     tag: Tag,
     side_port: Option<SidePort>,
+    came: Instant,
 }
 
 impl Service {
@@ -164,13 +166,13 @@ impl Service {
     }
 
     pub fn count_keys(&mut self, client: ClientId, tag: Tag, side_port: Option<SidePort>) {
-        self.uncounted.push(CountRequest { client, tag, side_port });
+        self.uncounted.push(CountRequest { client, tag, side_port, came: Instant::now() });
         self.start_count();
     }
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            counting::start(&self.contacts, Some(self.in_loop));
+            counting::start(&self.contacts, Some((self.in_loop, self.uncounted[0].came)));
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
     }
@@ -178,7 +180,7 @@ impl Service {
     /// The replies that waited for the count.
     pub fn finish_count(&mut self, count: Option<KeyCount>) -> Vec<(ClientId, Tag, Bytes)> {
         let all = count.map(|count| count.keys);
-        let reply = |CountRequest { client, tag, side_port }| {
+        let reply = |CountRequest { client, tag, side_port, .. }| {
             let Some(all) = all else { return (client, tag, Bytes::from_static(NOT_COUNTED)) };
             (client, tag, format!(":{}\r\n", side_port.map_or(all, |side| side.share_of(all))).into())
         };

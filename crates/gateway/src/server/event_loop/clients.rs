@@ -249,13 +249,22 @@ impl EventLoop {
             client.connection.say_farewell(error);
             self.log(error, format_args!("closed a connection from {}", client.source));
         }
-        if client.connection.may_resend_a_write()
+        if client.connection.must_be_answered()
             && let Some(service) = self.services.get(&client.service)
-            && let Ok(place) = self.lingering.clone().try_acquire_owned()
+            && let place = self.lingering.clone().try_acquire_owned()
+            && (place.is_ok() || service.is_stopping)
             && let Ok(linger) = client.connection.socket.linger()
         {
             client.connection.socket.deregister(self.poll.registry());
-            service.contacts.runtime.spawn(async move { (linger.await, place) });
+            let lingering = service.contacts.runtime.spawn(async move { (linger.await, place) });
+            if service.is_stopping {
+                // The process ends once no connection has a placement.
+                let (time, placement) = (client.connection.time_to_read(self.sockets.now), client.placement);
+                service
+                    .contacts
+                    .runtime
+                    .spawn(async move { (tokio::time::timeout(time, lingering).await, placement) });
+            }
         }
     }
 

@@ -19,7 +19,7 @@ const STOPPING: Dismissal =
 
 impl EventLoop {
     pub(super) fn dismiss_clients(&mut self, is_chosen: impl Fn(&Client) -> bool, dismissal: Dismissal) {
-        self.close_clients(|it| is_chosen(it) && !it.connection.may_resend_a_write(), dismissal.farewell);
+        self.close_clients(|it| is_chosen(it) && !it.connection.must_be_answered(), dismissal.farewell);
         let chosen = self.sockets.clients.iter().filter(|(_, client)| is_chosen(client)).map(|(key, _)| key);
         for key in Vec::from_iter(chosen) {
             let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);

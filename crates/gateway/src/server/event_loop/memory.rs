@@ -46,7 +46,7 @@ impl EventLoop {
                 |client: &Client| !client.connection.is_admitted && client.charge.total > STRANGERS_ALLOWANCE;
             self.close_clients(is_greedy, Some(TOO_MUCH));
         }
-        let may_close = |client: &Client| !client.connection.may_resend_a_write();
+        let may_close = |client: &Client| !client.connection.must_be_answered();
         while self.sockets.budget.is_exceeded()
             && let Some(key) = self.largest_holder(|key, client| {
                 let is_full = self.sockets.budget.reply_room().free() < MAX_VALUE_BYTES;
