@@ -6,6 +6,8 @@ The script writes such keys itself, as an upgraded cluster has them. With --cont
 
 from harness import *
 
+LANES = [*range(1, 51), 53, 90]
+
 with Lab() as lab:
     lab.ebb("up", "--hosts", "a=1,b=1,c=1")
     lab.create(members=3, coordinators=3, shards=1)
@@ -17,7 +19,7 @@ with Lab() as lab:
         # That release took the highest two-byte tag of the shard's first slot.
         tags = (number.to_bytes(2, "big") for number in range(1 << 16))
         tag = max(tag for tag in tags if b"}" not in tag and binascii.crc_hqx(tag, 0) % 16384 == 0)
-        keys += [b"\0\xffebb-receipt\x01{" + tag + b"}" + lane.to_bytes(4, "big") for lane in range(1, 51)]
+        keys += [b"\0\xffebb-receipt\x01{" + tag + b"}" + lane.to_bytes(4, "big") for lane in LANES]
     lab.expect(all(link.call("SET", key, "v") == "OK" for key in keys), "the keys are written")
     count = link.call("DBSIZE")
     lab.expect(count == 1, "DBSIZE counts the user's one key")

@@ -1,7 +1,7 @@
 //! Tells gateways the map, and tells the cluster whether this host's gateway is alive.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -32,6 +32,8 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const LATENESS: Duration = Duration::from_secs(1);
 /// Every gateway asks far more often, so this one's machine has gone.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// A lane whose writes never ran has no receipt, so the search for more goes on this far.
+const UNUSED_LANES: u32 = 64;
 
 #[derive(Default)]
 pub struct MapFeed {
@@ -43,9 +45,9 @@ pub struct MapFeed {
     own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
     is_gateway_leaving: Cell<bool>,
     checked_in: Notify,
-    /// How many of the first release's receipts have been found in each shard. Nothing deletes them, and a split
+    /// The lanes of the first release's receipts that were found in each shard. Nothing deletes them, and a split
     /// leaves them where they are.
-    old_receipts: RefCell<BTreeMap<ShardId, u32>>,
+    old_receipts: RefCell<BTreeMap<ShardId, BTreeSet<u32>>>,
 }
 
 impl MapFeed {
@@ -172,7 +174,7 @@ fn sum_of_led_keys(member: &Member) -> KeyCount {
 fn led_keys(member: &Member) -> Vec<ShardCount> {
     let (node, old_receipts) = (member.node.borrow(), member.map_feed.old_receipts.borrow());
     let led = node.store().shards().into_iter().filter(|&shard| node.is_serving(shard));
-    let hidden = |shard| old_receipts.get(&shard).copied().unwrap_or(0);
+    let hidden = |shard| old_receipts.get(&shard).map_or(0, |lanes| lanes.len() as u32);
     let count = |shard| {
         let usage = node.store().usage(shard);
         let (first_slot, last_slot) = node.routing().sharding().slots(shard).into_inner();
@@ -188,22 +190,25 @@ fn led_keys(member: &Member) -> Vec<ShardCount> {
 
 /// Goes on from the last one found, so it usually takes one lookup for each shard.
 async fn count_old_receipts(member: &Member) {
-    let find_next = |shard| {
+    let find_next = |shard, tried: &mut u32| {
         let (mut node, mut found) = (member.node.borrow_mut(), member.map_feed.old_receipts.borrow_mut());
         let slot = slot_of_rank(node.routing().sharding().ranks(shard).start)?;
-        let lane = found.get(&shard).unwrap_or(&0) + 1;
+        let last = found.get(&shard).and_then(BTreeSet::last).copied().unwrap_or(0);
+        let lane = Some(last.max(*tried) + 1).filter(|lane| *lane == 1 || last > 0 && *lane <= last + UNUSED_LANES)?;
         let value =
             node.is_serving(shard).then(|| node.store_mut().get(shard, &old_receipt_key(slot, lane)))?;
         if value != Err(ReadError::Pending) {
-            value.ok()??;
-            found.insert(shard, lane);
+            *tried = lane;
+            if value.ok()?.is_some() {
+                found.entry(shard).or_default().insert(lane);
+            }
         }
         Some(node.store_mut().take_pending_reads())
     };
     let shards = member.node.borrow().store().shards();
     for shard in shards {
-        let mut held = Vec::new();
-        while let Some(reads) = find_next(shard) {
+        let (mut held, mut tried) = (Vec::new(), 0);
+        while let Some(reads) = find_next(shard, &mut tried) {
             reads.iter().for_each(|read| read.clone().start(member.now()));
             while !reads.iter().all(|read| read.is_done()) {
                 sleep(Duration::from_millis(1)).await;
