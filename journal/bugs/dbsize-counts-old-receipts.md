@@ -17,3 +17,5 @@ that it has found, until one is missing, and leaves those out of its count. No f
 writes the real one.
 
 **Settled.** What is left is at most one key for each lane that the first release opened, and never grows. It stays, since `DBSIZE` is an estimate, and an exact count would scan every shard.
+
+**Later.** The search now passes up to 64 unused lanes in a shard that has a first one, at as many lookups for each `DBSIZE`. The script has two such gaps, and gave 3 for one key before.

@@ -3,12 +3,13 @@
 """If a watcher's connection is cut, its `EXEC` aborts or gets `UNCERTAIN not run` (docs/clients.md).
 
 Default redis-rs watches a balance of 100. Another client adds 50, and the first then sends a transaction that sets it to 90. Its connection
-is killed while that waits in a short stall. The gateway stays up. --control kills it just before the transaction. Needs puppet.rs, built.
+is killed while that waits in a short stall. The gateway stays up. --control kills it just before the transaction.
+Needs `cargo build --example puppet`, in the profile of $EBB_BIN.
 """
 
 from harness import *
 
-PUPPET = pathlib.Path(__file__).with_name("puppet")
+PUPPET = pathlib.Path(EBB).parent / "examples/puppet"
 
 with Lab() as lab:
     lab.ebb("up", "--hosts", "a=1,b=1,c=1")

@@ -194,7 +194,8 @@ async fn count_old_receipts(member: &Member) {
         let (mut node, mut found) = (member.node.borrow_mut(), member.map_feed.old_receipts.borrow_mut());
         let slot = slot_of_rank(node.routing().sharding().ranks(shard).start)?;
         let last = found.get(&shard).and_then(BTreeSet::last).copied().unwrap_or(0);
-        let lane = Some(last.max(*tried) + 1).filter(|lane| *lane == 1 || last > 0 && *lane <= last + UNUSED_LANES)?;
+        let lane = Some(last.max(*tried) + 1)
+            .filter(|lane| *lane == 1 || last > 0 && *lane <= last + UNUSED_LANES)?;
         let value =
             node.is_serving(shard).then(|| node.store_mut().get(shard, &old_receipt_key(slot, lane)))?;
         if value != Err(ReadError::Pending) {

@@ -223,6 +223,10 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
         if !orders.destroy.is_empty() {
             note(self.destroy(orders.destroy).await)?;
         }
+        if let Some(window) = orders.shorter_window {
+            self.write(vec![Write::PruneBackup]).await?;
+            note(self.change(Change::SetOnceWindow(window)).await.map(drop))?;
+        }
         refused
     }
 

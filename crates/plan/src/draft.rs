@@ -32,6 +32,8 @@ pub enum Step {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Orders {
     pub changes: Vec<Change>,
+    /// An `onceWindow` that drops tokens, to set once the orchestrator vouches for the spec.
+    pub shorter_window: Option<std::time::Duration>,
     /// To prove, and then record with [`record_verified`].
     pub verify: BTreeSet<MemberId>,
     /// To prove and retire. They have no volume, and so no place in the ledger.

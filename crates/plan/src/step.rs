@@ -339,7 +339,8 @@ fn orders(
     let window = world.cluster.spec.once_window().0;
     // Tokens don't age until their shard knows the window, and a restore's must not before clients can come.
     let is_due = seen.once_window != Some(window) && world.cluster.requests.restore.is_none();
-    changes.extend(is_due.then_some(Change::SetOnceWindow(window)));
+    let drops_tokens = seen.shards.total > 0 && seen.once_window.is_none_or(|old| window < old);
+    changes.extend((is_due && !drops_tokens).then_some(Change::SetOnceWindow(window)));
     // Any change shuts out older operators, so a new one sends this one even if it says nothing new.
     if policy != seen.policy || seen.fence < lease {
         changes.push(Change::SetPolicy(policy));
@@ -381,6 +382,8 @@ fn orders(
     let late = world.snapshot.tombstones.iter().filter(is_late).map(|gone| gone.member);
     Orders {
         changes,
+        // A pause may stand for a lost request, which may have been for the longer one.
+        shorter_window: (is_due && drops_tokens && !requests.paused).then_some(window),
         verify: at(Next::Verify).filter(|_| !awaits_others).collect(),
         retire: drained_strays.into_iter().filter(|_| !requests.paused).collect(),
         destroy: at(Next::Destroy).chain(late.filter(|_| !requests.hold_removals())).collect(),

@@ -31,9 +31,14 @@ pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
             waits.extend(config(world));
             let restore = world.cluster.requests.restore.as_ref();
             waits.extend(restore.map(|it| Wait::on(format!("the data to be loaded from {}", it.from))));
-            let lacks_window =
-                restore.is_none() && seen.once_window != Some(world.cluster.spec.once_window().0);
-            waits.extend(lacks_window.then(|| Wait::on("the coordinators to take the spec's onceWindow")));
+            let window = world.cluster.spec.once_window();
+            if restore.is_none() && seen.once_window != Some(window.0) {
+                let is_shorter = seen.once_window > Some(window.0);
+                let cost = if is_shorter { ", which is shorter and drops tokens" } else { "" };
+                waits.push(Wait::on(format!(
+                    "the coordinators to take the spec's onceWindow of {window}{cost}"
+                )));
+            }
         }
         // Why they are silent is for the judgement to say.
         None if world.state.initialised => {}

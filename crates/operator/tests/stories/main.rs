@@ -8,6 +8,7 @@ mod crashes;
 mod fleets;
 mod guards;
 mod hosts;
+mod once_window;
 mod requests;
 mod rollouts;
 mod sizes;
