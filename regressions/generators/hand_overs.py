@@ -36,7 +36,7 @@ def listen(kind, name, child):
         if "calls" in report:
             mishaps.append({"kind": kind, "name": name, "hand_over": len(hand_overs) - 1, **report})
             lab.say(f"{name} {json.dumps(report | {'calls': None})[:400]}")
-        if not report.get("error"):
+        if not report.get("error") or report["worker"].startswith("stream"):
             heard[name, report["worker"]] = time.monotonic()
 
 
