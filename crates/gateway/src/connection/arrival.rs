@@ -139,8 +139,9 @@ impl<S> Connection<S> {
                 if open.count() > 0 {
                     return (Standing::Behind, false);
                 }
-                let is_behind_stopovers =
-                    !may_stop_over && self.stopover.open.is_none() && Guard::MainPortWaits.holds();
+                let is_behind_stopovers = !(may_stop_over || self.may_bring_a_pilot())
+                    && self.stopover.open.is_none()
+                    && Guard::MainPortWaits.holds();
                 let one_may_begin = !wait.is_past_pilots
                     && (moves.pilots.is_any_overdue(caller, now) || moves.pilots.is_any_late(caller));
                 if is_behind_stopovers && (one_may_begin || moves.stopovers.is_any_here(caller)) {

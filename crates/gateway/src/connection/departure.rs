@@ -45,7 +45,7 @@ const MOST_KEPT_BYTES: usize = 128 << 10;
 /// For a client to read its last replies. It may close the connection once another of its own is redirected.
 pub const TO_READ_REPLIES: Duration = Duration::from_millis(100);
 /// A sealed connection is closed after this long unused. Left open, it would hang once the machine is off.
-const KEPT_IDLE: Duration = Duration::from_secs(1);
+pub const KEPT_IDLE: Duration = Duration::from_secs(1);
 const MAY_STAND_STILL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,7 +161,9 @@ impl<S: Socket> Connection<S> {
 
     /// Returns when to look again.
     pub(super) fn review_departure(&mut self, now: Time) -> Option<Time> {
-        self.departure.as_ref()?;
+        if self.departure.is_none() {
+            return self.close_if_left(now);
+        }
         if let Some((page, _)) = self.replies.open_scan.filter(|(page, _)| self.replies.awaits(*page)) {
             self.replies.open_scan = Some((page, now));
         }
@@ -176,6 +178,10 @@ impl<S: Socket> Connection<S> {
             if !is_turned_away || end <= now && self.has_no_backlog() && !self.is_readable {
                 self.replies.release_refusal();
                 self.replies.fails_scans = false;
+                let has_left =
+                    self.library.stops_over && (departure.is_redirected || self.side_port.is_some());
+                self.stopover.left_after = has_left.then_some(self.last_run);
+                return self.close_if_left(now);
             } else {
                 self.departure = Some(departure);
             }

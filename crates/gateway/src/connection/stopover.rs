@@ -11,7 +11,9 @@ use ebb_protocol::Time;
 use ebb_resp::Role;
 
 use super::Connection;
+use super::departure::KEPT_IDLE;
 use crate::block::SidePort;
+use crate::forward::Tag;
 use crate::moves::{InUse, Series, TO_FOLLOW_SURELY};
 
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub(super) struct Stopover {
     has_ended: bool,
     /// Calls at the main port may then be earlier than its own or later, and nothing tells which.
     pub came_from_the_main_port: bool,
+    /// Its client was moved away when this was its last request.
+    pub left_after: Option<Option<Tag>>,
 }
 
 impl<S> Connection<S> {
@@ -62,6 +66,16 @@ impl<S> Connection<S> {
     pub(super) fn may_bring_a_pilot(&self) -> bool {
         let is_unused = self.side_port == Some(SidePort::UNLISTED) && !self.has_run_requests();
         is_unused && (self.session.library().is_none_or(<[u8]>::is_empty) || self.may_be_stopping_over())
+    }
+
+    /// ioredis starts afresh only once it has lost every node, so it must not keep a former gateway. Returns when to look again.
+    pub(super) fn close_if_left(&mut self, now: Time) -> Option<Time> {
+        self.stopover.left_after.filter(|last| *last == self.last_run && !self.is_ending)?;
+        let due = self.last_heard() + KEPT_IDLE;
+        if now >= due && self.is_idle() && !self.is_readable {
+            self.end();
+        }
+        (now < due).then_some(due)
     }
 
     /// Due while it has no request under way.

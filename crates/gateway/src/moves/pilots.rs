@@ -277,6 +277,12 @@ impl Pilots {
         self.overdue.retain(|_, pilot| now < pilot.until);
     }
 
+    /// Whether a client at that address has just been sent to a stopover, by this gateway or to it.
+    pub fn is_any_stopping_over(&self, client: Source) -> bool {
+        self.sent.values().any(|it| it.caller.source == client && it.to.series.is_some())
+            || self.expected.values().any(|it| it.caller.source == client && it.series.is_some())
+    }
+
     pub fn is_any_late(&self, caller: Caller) -> bool {
         self.expected.values().any(|pilot| pilot.caller == caller && pilot.is_awaited() && pilot.is_late)
     }

@@ -12,7 +12,7 @@ use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::{Outcome, Session};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::users::Users;
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{MemberId, Time, format};
 use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
@@ -27,6 +27,7 @@ use super::{Entrance, counting};
 use crate::block::SidePort;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
+use crate::moves::Tie;
 use crate::ranking::Source;
 use crate::traffic::Recorder;
 
@@ -212,9 +213,19 @@ impl Server for Front<'_> {
     fn topology(&self) -> Topology {
         let (Service { contacts, map, .. }, viewer) = (self.service, self.viewer);
         map.gateway_for(viewer.source).inspect(|gateway| contacts.sightings.note_named(*gateway));
-        let spares = viewer
-            .may_know_spare_nodes()
-            .then(|| contacts.post.moves(|moves, now| moves.predecessors(viewer.source, now)));
+        let spares = viewer.may_know_spare_nodes().then(|| {
+            contacts.post.moves(|moves, now| {
+                let mut spares = moves.predecessors(viewer.source, now);
+                // ioredis keeps a node for good if it has no connection there to lose.
+                if viewer.stops_over
+                    && !moves.pilots.is_any_stopping_over(viewer.source)
+                    && format::is_finalized()
+                {
+                    spares.retain(|_, tie| *tie != Tie::Done);
+                }
+                spares
+            })
+        });
         let mut topology = map.topology(viewer, &Vec::from_iter(spares.unwrap_or_default().into_keys()));
         if viewer.stops_over && viewer.may_know_spare_nodes() {
             let successors = contacts.post.moves(|moves, now| moves.stopovers.gateways(viewer.source, now));
