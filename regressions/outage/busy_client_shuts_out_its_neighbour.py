@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Stock clients work through a resize (L27): a process that starts after a growth is served by a healthy cluster.
 
 One default ioredis uploads values of 1 MiB, 64 at a time, to disks that sync in 40 ms.

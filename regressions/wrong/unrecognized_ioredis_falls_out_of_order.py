@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A busy client's writes keep their order in a hand-over, awaited or not. If its new gateway stands still, they may at worst get
 `UNCERTAIN not run` (docs/clients.md).
 

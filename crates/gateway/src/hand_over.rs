@@ -137,6 +137,7 @@ pub struct HandOver {
     /// The addresses whose introductions these successors have acknowledged.
     expected: BTreeSet<(Source, SocketAddr)>,
     is_complete: bool,
+    awaits_a_pool: bool,
     /// When a request could last have ended.
     last_busy: Time,
 }
@@ -154,6 +155,7 @@ impl HandOver {
             clients: BTreeMap::new(),
             expected: BTreeSet::new(),
             is_complete: false,
+            awaits_a_pool: false,
             last_busy: now,
         }
     }
@@ -176,6 +178,11 @@ impl HandOver {
     /// Some clients load a new map only after several redirects, so a spread goes on for a while.
     pub fn may_end(&self, now: Time) -> bool {
         self.is_complete && now >= self.begins + CUT_OFF_AFTER
+    }
+
+    /// Until then even a spread that has ended redirects its addresses, or the start of a pipeline could run after its end.
+    pub fn awaits_a_pool(&self) -> bool {
+        self.awaits_a_pool
     }
 
     pub fn plan(&self) -> Plan {
@@ -239,6 +246,7 @@ impl HandOver {
             };
             letters.extend(self.record(client, stage, tally, now));
         }
+        self.awaits_a_pool = all.may_be_taken;
         if all.may_write {
             self.last_busy = now;
         }

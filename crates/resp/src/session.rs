@@ -250,7 +250,7 @@ impl Session {
         let spec = table::look_up(&name, &arguments)?;
         let previous = self.last_command.replace(spec.name);
         self.checks_readiness |=
-            arguments.is_empty() && name == "info" && matches!(previous, Some("auth" | "hello"));
+            arguments.is_empty() && name == "info" && matches!(previous, Some("auth" | "hello" | "readonly"));
         if let Some(login) = &self.login {
             let users = server.users();
             if std::mem::replace(&mut self.users_version, users.version) < users.version

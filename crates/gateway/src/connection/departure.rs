@@ -440,6 +440,7 @@ impl<S> Connection<S> {
             may_be_overtaken: notified_at.is_some() && may_write,
             may_write,
             is_unsettled: !is_settled && !is_redirected,
+            may_be_taken: self.library.is_pooled && !is_redirected,
             is_lingering: self.is_scanning(now) || self.holds_redirects() || !(is_settled && is_redirected),
         }
     }

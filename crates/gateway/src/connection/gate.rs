@@ -75,7 +75,8 @@ impl<S> Connection<S> {
             }
             Standing::Clear => {
                 let Some(mut departure) = self.departure.take() else {
-                    let stray = self.gate_stray(backend, since, now);
+                    let stray =
+                        self.gate_stray(backend, since, now).or(self.holds_redirects().then_some(Gate::Wait));
                     return stray
                         .unwrap_or_else(|| self.check_tickets(request, may_wait(self), backend, now));
                 };

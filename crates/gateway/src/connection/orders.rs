@@ -44,6 +44,8 @@ pub struct Outstanding {
     pub is_unsettled: bool,
     /// It is still scanning or following a redirect, or it has had none and may not know that the gateway is going.
     pub is_lingering: bool,
+    /// A pipeline may have taken it from its pool, and sent its later part to the successor.
+    pub may_be_taken: bool,
 }
 
 impl Outstanding {
@@ -53,5 +55,6 @@ impl Outstanding {
         self.may_write |= other.may_write;
         self.is_unsettled |= other.is_unsettled;
         self.is_lingering |= other.is_lingering;
+        self.may_be_taken |= other.may_be_taken;
     }
 }

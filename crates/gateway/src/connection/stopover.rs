@@ -10,8 +10,8 @@
 use ebb_protocol::Time;
 use ebb_resp::Role;
 
-use super::Connection;
 use super::departure::KEPT_IDLE;
+use super::{Connection, Socket};
 use crate::block::SidePort;
 use crate::forward::Tag;
 use crate::moves::{InUse, Series, TO_FOLLOW_SURELY};
@@ -69,7 +69,10 @@ impl<S> Connection<S> {
     }
 
     /// ioredis starts afresh only once it has lost every node, so it must not keep a former gateway. Returns when to look again.
-    pub(super) fn close_if_left(&mut self, now: Time) -> Option<Time> {
+    pub(super) fn close_if_left(&mut self, now: Time) -> Option<Time>
+    where
+        S: Socket,
+    {
         self.stopover.left_after.filter(|last| *last == self.last_run && !self.is_ending)?;
         let due = self.last_heard() + KEPT_IDLE;
         if now >= due && self.is_idle() && !self.is_readable {

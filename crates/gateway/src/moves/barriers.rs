@@ -12,6 +12,8 @@ use super::letter::{Caller, Message};
 pub const REPEAT_EVERY: Duration = Duration::from_millis(200);
 /// A waiting request looks far more often, so nobody waits for the answer any more.
 const UNWANTED_AFTER: Duration = Duration::from_secs(1);
+/// Longer than a hand-over or a failover holds one.
+const LONGEST_HOLD: Duration = Duration::from_secs(8);
 
 /// Each of the caller's connections keeps a copy until its requests so far have ended.
 #[derive(Clone)]
@@ -34,11 +36,14 @@ struct Asked {
     passed: u64,
 }
 
+/// Its caller, its asker, its number, and whether it skips waiters.
+type Name = (Caller, SocketAddr, u64, bool);
+
 pub struct Barriers {
     myself: SocketAddr,
     next_number: u64,
     asked: BTreeMap<(Caller, SocketAddr), Asked>,
-    raised: BTreeMap<(Caller, SocketAddr, u64, bool), Weak<()>>,
+    raised: BTreeMap<Name, (Weak<()>, Time)>,
     /// Those that the connections have yet to be given.
     pub fresh: Vec<Barrier>,
 }
@@ -74,13 +79,20 @@ impl Barriers {
         }
     }
 
-    pub fn raise(&mut self, caller: Caller, asker: SocketAddr, number: u64, skips_waiters: bool) {
+    pub fn raise(&mut self, caller: Caller, asker: SocketAddr, number: u64, skips_waiters: bool, now: Time) {
         self.raised.entry((caller, asker, number, skips_waiters)).or_insert_with(|| {
             let count = Arc::new(());
             let is_for_stopovers = asker == self.myself;
             self.fresh.push(Barrier { caller, skips_waiters, is_for_stopovers, _count: count.clone() });
-            Arc::downgrade(&count)
+            (Arc::downgrade(&count), now)
         });
+    }
+
+    /// Says so once in each such span.
+    pub fn has_held_one_up(&mut self, now: Time) -> bool {
+        let has = self.raised.values().any(|(_, at)| now >= *at + LONGEST_HOLD);
+        self.raised.values_mut().filter(|_| has).for_each(|(_, at)| *at = now);
+        has
     }
 
     pub fn is_busy(&self) -> bool {
@@ -115,7 +127,8 @@ impl Barriers {
                 },
             );
         }
-        let passed = self.raised.extract_if(.., |key, count| count.strong_count() == 0 && !is_held(key.0));
+        let passed =
+            self.raised.extract_if(.., |key, (count, _)| count.strong_count() == 0 && !is_held(key.0));
         passed.for_each(|((caller, asker, number, _), _)| send(asker, Message::Passed { caller, number }));
     }
 }

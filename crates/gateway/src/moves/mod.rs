@@ -81,6 +81,8 @@ pub struct Moves {
 pub struct Errands {
     pub letters: Vec<Letter>,
     pub barriers: Vec<Barrier>,
+    /// A client that belongs elsewhere never pauses, so its neighbours there wait until it is handed over.
+    pub must_spread: bool,
 }
 
 impl Moves {
@@ -259,7 +261,7 @@ impl Moves {
             }
             Message::Barrier { .. } if self.is_divided => {}
             Message::Barrier { caller, number, skips_waiters } => {
-                self.barriers.raise(caller, from, number, skips_waiters);
+                self.barriers.raise(caller, from, number, skips_waiters, now);
             }
             Message::Passed { caller, number } => self.barriers.note_passed(caller, from, number),
             Message::Pilot { caller, number, digests, is_sure, series, is_late } => {
@@ -341,6 +343,7 @@ impl Moves {
         }
         let mut letters = self.prepare(letters, now);
         letters.extend(self.report_watches(now));
-        Errands { letters, barriers: std::mem::take(&mut self.barriers.fresh) }
+        let must_spread = self.barriers.has_held_one_up(now) && !(self.is_handing_over || self.is_divided);
+        Errands { letters, barriers: std::mem::take(&mut self.barriers.fresh), must_spread }
     }
 }

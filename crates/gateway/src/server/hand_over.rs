@@ -34,7 +34,10 @@ pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = 
 
 async fn run_errands(contacts: Arc<Contacts>) {
     loop {
-        let Errands { letters, barriers } = contacts.post.next_errands().await;
+        let Errands { letters, barriers, must_spread } = contacts.post.next_errands().await;
+        if must_spread {
+            contacts.asked.send_modify(|it| it.spreads = it.spreads.max(it.spread + 1));
+        }
         if !barriers.is_empty() {
             contacts.loops.in_use().for_each(|id| contacts.loops.tell(id, Event::Barriers(barriers.clone())));
         }
@@ -48,9 +51,14 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
     let mut current = first.map(|first| (Purpose::Seal, first));
     loop {
         let asked = *requests.borrow_and_update();
-        let is_spreading = current
-            .as_ref()
-            .is_some_and(|(it, work)| *it == Purpose::Spread && !work.may_end(started.elapsed()));
+        let spread = current.as_ref().filter(|(it, _)| *it == Purpose::Spread).map(|(_, work)| work);
+        let has_spread = spread.is_some_and(|work| work.may_end(started.elapsed()));
+        let is_spreading =
+            spread.is_some_and(|work| !has_spread || work.awaits_a_pool() && asked.spreads == spreads);
+        if has_spread && is_spreading && asked.spread != spreads {
+            contacts.post.moves(|moves, now| moves.set_handing_over(false, now));
+            contacts.asked.send_modify(|it| it.spread = spreads);
+        }
         let is_to_spread =
             current.is_none() && std::mem::replace(&mut spreads, asked.spreads) < asked.spreads;
         let purpose = match asked.must_lose_its_clients() {
@@ -89,7 +97,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         // A step wakes every loop, a host has a service for each cluster, and a seal may last for days.
         let is_idle = is_sealed && plan == work.plan() && plan.has_no_clients();
         let next_step = async {
-            sleep(if is_sealed { SEALED_STEP } else { STEP }).await;
+            sleep(if is_sealed || has_spread { SEALED_STEP } else { STEP }).await;
             if is_idle {
                 contacts.loops.any_connection().await;
             }

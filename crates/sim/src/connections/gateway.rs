@@ -60,7 +60,7 @@ impl Gateway {
     }
 
     pub fn run_errands(&mut self, now: Time) -> Vec<Letter> {
-        let Errands { letters, barriers } = self.moves.borrow_mut().step(now);
+        let Errands { letters, barriers, .. } = self.moves.borrow_mut().step(now);
         for barrier in &barriers {
             for (source, connection, _) in &mut self.clients {
                 connection.put_behind(barrier, *source);
