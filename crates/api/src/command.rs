@@ -43,6 +43,9 @@ pub enum Command {
     Maintenance {
         hosts: Vec<String>,
         duration: Duration,
+        /// See [`crate::Maintenance::run`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        run: Option<String>,
     },
     Forget {
         hosts: Vec<String>,

@@ -68,7 +68,7 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
             rolling: false,
             mode,
             ..
-        }) => (forced(Command::Maintenance { hosts, duration: period.0 }, force), mode),
+        }) => (forced(Command::Maintenance { hosts, duration: period.0, run: None }, force), mode),
         Change::Maintenance(options) => {
             return maintenance::roll(&Client::for_home(home)?, options, format).await;
         }

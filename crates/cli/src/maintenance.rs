@@ -94,7 +94,7 @@ async fn batches(client: &Client, hosts: &[HostRow], duration: Duration) -> Resu
     hosts.iter().for_each(|host| zones.entry(&host.zone).or_default().push(host.name.clone()));
     let (mut untried, mut batches) = (Vec::from_iter(zones.into_values().rev()), Vec::new());
     while let Some(mut batch) = untried.pop() {
-        match client.command(Command::Maintenance { hosts: batch.clone(), duration }, true).await {
+        match client.command(Command::Maintenance { hosts: batch.clone(), duration, run: None }, true).await {
             Err(error) if error.kind == ErrorKind::Refused && batch.len() > 1 => {
                 untried.extend([batch.split_off(batch.len().div_ceil(2)), batch]);
             }
@@ -121,39 +121,24 @@ async fn take(
     period: Duration,
     done: &mut Boots,
 ) -> Result<()> {
-    let command = &options.command;
-    let maintain = async |duration| {
-        let outcome = client.command(Command::Maintenance { hosts: hosts.to_vec(), duration }, false).await?;
+    let run = name_of_run(std::process::id() as i32)?;
+    let maintain = async |duration, run: &str| {
+        let command = Command::Maintenance { hosts: hosts.to_vec(), duration, run: Some(run.into()) };
+        let outcome = client.command(command, false).await?;
         outcome.unsaved.map_or(Ok(()), |why| Err(ebb_api::Error::failed(why)))
     };
-    let whole = || until(period, async || missing(client, hosts).await);
-    whole().await?;
+    let whole = |since| until(since, period, async || missing(client, hosts).await);
+    whole(Instant::now()).await?;
     // A coordinator of the last batch may still be catching up.
-    until(period, async || match maintain(period).await {
+    until(Instant::now(), period, async || match maintain(period, &run).await {
         Err(error) if error.kind == ErrorKind::Refused => Ok(Some(error.message)),
         answer => answer.map(|_| None),
     })
     .await?;
+    let began = Instant::now();
     wait::safe_to_stop(client, hosts, Some(period)).await?;
     let before = boots(client, done, period).await?;
-    let start = |host: &String| {
-        let mut process = std::process::Command::new(&command[0]);
-        process
-            .args(&command[1..])
-            .env("EBB_HOST", host)
-            .stdin(Stdio::null())
-            .stdout(std::io::stderr())
-            .spawn()
-    };
-    let mut failures = Vec::new();
-    for (host, child) in hosts.iter().zip(Vec::from_iter(hosts.iter().map(start))) {
-        match tokio::task::spawn_blocking(|| child?.wait()).await? {
-            Ok(status) if status.success() => {}
-            Ok(status) => failures.push(format!("the command failed for {host} ({status})")),
-            Err(error) => failures.push(format!("cannot run {:?} for {host}: {error}", command[0])),
-        }
-    }
-    ensure!(failures.is_empty(), failures.join("; "));
+    run_for_each(hosts, &options.command, began, period).await?;
     let ended = Instant::now();
     let awaited = async || {
         let known = client.objects().await?.hosts;
@@ -163,18 +148,56 @@ async fn take(
         Ok(host
             .map(|host| format!("{host} {} restart", if options.reboots { "has yet to" } else { "may yet" })))
     };
-    until(if options.reboots { period } else { period + SHUTDOWN }, awaited).await?;
-    whole().await?;
+    let began = if options.reboots { began } else { began + SHUTDOWN };
+    until(began, period, awaited).await?;
+    whole(began).await?;
     let after = boots(client, done, period).await?;
     done.extend(after.into_iter().filter(|(name, _)| hosts.contains(name)));
-    maintain(Duration::ZERO).await?;
-    whole().await
+    // This run has taken the place of any that stopped at these hosts.
+    let known = client.objects().await?.hosts;
+    let runs = hosts.iter().filter_map(|name| known.get(name)).flat_map(|host| &host.maintenances);
+    let ended = BTreeSet::from_iter(runs.filter_map(|it| it.run.as_ref()).filter(|it| has_ended(it, &run)));
+    for run in ended.into_iter().chain([&run]) {
+        maintain(Duration::ZERO, run).await?;
+    }
+    whole(Instant::now()).await
+}
+
+/// The machine's boot, the process's id and its start.
+fn name_of_run(pid: i32) -> procfs::ProcResult<String> {
+    let started = procfs::process::Process::new(pid)?.stat()?.starttime;
+    Ok(format!("{} {pid} {started}", procfs::sys::kernel::random::boot_id()?))
+}
+
+/// Only a run on this machine can be seen to have.
+fn has_ended(run: &str, own: &str) -> bool {
+    let mut words = run.split(' ');
+    words.next() == own.split(' ').next()
+        && words.next().and_then(|pid| name_of_run(pid.parse().ok()?).ok()).as_deref() != Some(run)
+}
+
+/// A command that outlasts the limit is left running, since it may be in the middle of a patch.
+async fn run_for_each(hosts: &[String], command: &[String], since: Instant, limit: Duration) -> Result<()> {
+    let run = async |host: &String| {
+        let mut process = tokio::process::Command::new(&command[0]);
+        process.args(&command[1..]).env("EBB_HOST", host).stdin(Stdio::null()).stdout(std::io::stderr());
+        match tokio::time::timeout_at(since + limit, process.status()).await {
+            Ok(Ok(status)) if status.success() => None,
+            Ok(Ok(status)) => Some(format!("the command failed for {host} ({status})")),
+            Ok(Err(error)) => Some(format!("cannot run {:?} for {host}: {error}", command[0])),
+            Err(_) => Some(format!("after {}, the command still runs for {host}", Period(limit))),
+        }
+    };
+    let failures =
+        Vec::from_iter(futures::future::join_all(hosts.iter().map(|it| run(it))).await.into_iter().flatten());
+    ensure!(failures.is_empty(), failures.join("; "));
+    Ok(())
 }
 
 /// Fails if a host that was taken for `done` has restarted since.
 async fn boots(client: &Client, done: &Boots, limit: Duration) -> Result<Boots> {
     let mut boots = Boots::new();
-    until(limit, async || {
+    until(Instant::now(), limit, async || {
         boots
             .extend(client.objects().await?.hosts.iter().map(|(name, it)| (name.clone(), it.gateway.boot())));
         Ok(None)
@@ -190,16 +213,17 @@ async fn boots(client: &Client, done: &Boots, limit: Duration) -> Result<Boots> 
 
 /// Waits until `obstacle` finds none.
 async fn until(
+    since: Instant,
     limit: Duration,
     mut obstacle: impl AsyncFnMut() -> ebb_api::Result<Option<String>>,
 ) -> Result<()> {
-    let (started, mut outage, mut progress) = (Instant::now(), Outage::default(), Progress::new());
+    let (mut outage, mut progress) = (Outage::default(), Progress::new());
     loop {
         let answer = outage.ride_out(obstacle().await)?;
         let Some(why) = answer.unwrap_or_else(|| Some("the orchestrator doesn't answer".into())) else {
             return Ok(());
         };
-        ensure!(started.elapsed() < limit, "after {}, {why}", Period(limit));
+        ensure!(since.elapsed() < limit, "after {}, {why}", Period(limit));
         progress.show(|| why.clone(), || format!("{why}\n"));
         sleep(POLL).await;
     }

@@ -71,7 +71,9 @@ pub fn scale(
         None => scaled_zones(&world, &spec),
     };
     let is_default = zones == zones::even(spec.members, usable_zones(&world), &zones);
-    if spec.zones.is_none() && (world.cluster.spec.zones.is_some() || !is_default) {
+    if spec.zones.is_none() && zones == world.cluster.layout.zones {
+        spec.zones.clone_from(&world.cluster.spec.zones);
+    } else if spec.zones.is_none() && (world.cluster.spec.zones.is_some() || !is_default) {
         spec.zones = Some(zones.clone());
     }
     let is_new = zones != world.cluster.layout.zones || world.cluster.spec.zones.is_none();

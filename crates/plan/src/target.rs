@@ -72,14 +72,28 @@ impl Target {
             return None;
         }
         let zone = self.as_if_accepted(world, |after| Membership::plan(after).lacks_a_host)?;
+        // A cancel may come after some of the zone's members have gone. `status` then asks for a host.
+        if self.stays_in(world, &zone) && self.replace.is_subset(&world.cluster.requests.replace) {
+            return None;
+        }
         Some(format!(
             "zone {zone} would need new members, but has no staying host whose disk can be written to, and that isn't cordoned"
         ))
     }
 
+    /// The cluster isn't yet to leave the zone's retiring hosts, and asks for no more members there than it had.
+    fn stays_in(&self, world: &World, zone: &str) -> bool {
+        let requests = &world.cluster.requests;
+        let mut hosts = requests.stays_on.iter().filter_map(|name| world.snapshot.hosts.get(name));
+        let layouts = requests.origin.iter().map(|it| &it.layout).chain([&world.cluster.layout]);
+        hosts.any(|host| host.zone == zone && !host.forgotten)
+            && self.zones.get(zone) <= layouts.filter_map(|it| it.zones.get(zone)).max()
+    }
+
     pub fn host_problem(&self, world: &World) -> Option<String> {
         let usable = usable_zones(world);
-        let (zone, count) = self.zones.iter().find(|(zone, _)| !usable.contains(zone.as_str()))?;
+        let has_a_host = |zone: &str| usable.contains(zone) || self.stays_in(world, zone);
+        let (zone, count) = self.zones.iter().find(|(zone, _)| !has_a_host(zone))?;
         let others = if usable.is_empty() { "none".into() } else { list(usable) };
         Some(format!(
             "zone {zone} is to have {count} of the members, but would have no host that can take them \

@@ -162,7 +162,7 @@ impl Installation {
         self.stores.truncate(1);
         self.settle();
         let host = self.hosts.keys().next().expect("there are hosts").clone();
-        let probe = Command::Maintenance { hosts: vec![host.clone()], duration: Duration::ZERO };
+        let probe = Command::Maintenance { hosts: vec![host.clone()], duration: Duration::ZERO, run: None };
         let is_saved = self.ask(0, probe, vec![(host, "maintenance")]);
         require!(Convergence, is_saved, "with every host back, a request is not saved");
         Summary { length: self.now, ..self.summary }
@@ -310,7 +310,7 @@ impl Installation {
             (10, _) => {
                 let duration = Duration::from_secs(if yes { 3600 } else { 0 });
                 (
-                    Command::Forced(Command::Maintenance { hosts, duration }.into()),
+                    Command::Forced(Command::Maintenance { hosts, duration, run: None }.into()),
                     of(&host, &["maintenance"]),
                 )
             }

@@ -99,7 +99,7 @@ pub struct Requests {
     pub called_back: BTreeSet<MemberId>,
     /// The newest accepted request that changes members or their config.
     pub latest: Asked,
-    /// The number of an `ebb rebalance`, whose clients are spread when it ends, if it is still the latest request.
+    /// The number of an `ebb rebalance`, whose clients are spread when it ends, unless it is cancelled.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spreads_after: Option<u64>,
     /// Stopped, with its volumes kept. It has no pods until its spec is applied again.

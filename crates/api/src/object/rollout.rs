@@ -1,8 +1,8 @@
 //! A change to many clusters, made a few at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::ClusterId;
+use ebb_protocol::{ClusterId, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,12 @@ pub struct RolloutStep {
     /// A person has asked for something else while it waited.
     #[serde(default)]
     pub is_overtaken: bool,
+    /// The [number](crate::Requests::number) of its cluster's last request that was made where this step was known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_request: Option<u64>,
+    /// Members that a person has asked to replace since its change began, which its cancel doesn't call back.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub replaced_since: BTreeSet<MemberId>,
     /// The rollout's pause has paused its cluster, and no person has since.
     #[serde(default)]
     pub holds_cluster: bool,

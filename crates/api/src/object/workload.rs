@@ -50,7 +50,10 @@ pub struct Host {
     /// The latest command that said so, unless an earlier release took it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forget_id: Option<ForgetId>,
+    /// When the last of its maintenances runs out.
     pub maintenance_until: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub maintenances: Vec<super::Maintenance>,
     #[serde(default)]
     pub disk: Option<DiskReport>,
     /// Why an agent that is trying to join under this name is refused.
@@ -117,6 +120,7 @@ impl Host {
             forgotten: false,
             forget_id: None,
             maintenance_until: None,
+            maintenances: Vec::new(),
             disk: None,
             contest: None,
             set_aside: Vec::new(),

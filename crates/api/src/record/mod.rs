@@ -122,17 +122,21 @@ pub struct HostRequests {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forget_id: Option<ForgetId>,
     pub maintenance_until: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub maintenances: Vec<crate::Maintenance>,
 }
 
 impl HostRequests {
     pub fn of(host: &Host) -> HostRequests {
         let Host { retiring, cordoned, forgotten, forget_id, maintenance_until, .. } = *host;
-        HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until }
+        let maintenances = host.maintenances.clone();
+        HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances }
     }
 
     pub fn applied_to(&self, host: Host) -> Host {
-        let HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until } = *self;
-        Host { retiring, cordoned, forgotten, forget_id, maintenance_until, ..host }
+        let HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances } =
+            self.clone();
+        Host { retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances, ..host }
     }
 }
 

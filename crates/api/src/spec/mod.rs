@@ -252,6 +252,16 @@ impl ClusterSpec {
         self.once_window.unwrap_or(DEFAULT_ONCE_WINDOW)
     }
 
+    /// Keeps the keys of `present` that guard data, which only a spec that says so may weaken.
+    pub fn keep_guards_of(&mut self, present: &ClusterSpec) {
+        self.deletion_protection |= present.deletion_protection;
+        self.tls = present.tls;
+        self.backup.clone_from(&present.backup);
+        if present.once_window().0 > self.once_window().0 {
+            self.once_window = present.once_window;
+        }
+    }
+
     /// The number of distinct zones that the coordinators must span.
     pub fn required_coordinator_zones(&self) -> u32 {
         self.coordinator_zones.unwrap_or(self.coordinators)

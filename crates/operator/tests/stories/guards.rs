@@ -13,7 +13,7 @@ fn resize(resize: Resize) -> Command {
 
 fn maintenance(hosts: &[&str]) -> Command {
     let hosts = hosts.iter().map(|host| host.to_string()).collect();
-    Command::Maintenance { hosts, duration: Duration::from_secs(600) }
+    Command::Maintenance { hosts, duration: Duration::from_secs(600), run: None }
 }
 
 fn roll_out(command: Command) -> Command {
@@ -112,7 +112,7 @@ fn a_later_shrink_keeps_the_third_zone_until_the_maintenance_ends() {
     model.frozen.clear();
     model.run_for(5);
     assert_eq!(model.members().len(), 4, "a leaver that is down for a moment is still held");
-    model.ask(Command::Maintenance { hosts: vec![host], duration: Duration::ZERO });
+    model.ask(Command::Maintenance { hosts: vec![host], duration: Duration::ZERO, run: None });
     model.converge();
 }
 
@@ -128,7 +128,7 @@ fn a_shrink_waits_while_it_would_leave_half_of_the_weight_in_maintenance() {
     model.operator_runs = true;
     model.run_for(20);
     model.assert_waits_on("no member leaves while");
-    model.ask(Command::Maintenance { hosts: resting.into(), duration: Duration::ZERO });
+    model.ask(Command::Maintenance { hosts: resting.into(), duration: Duration::ZERO, run: None });
     model.converge();
 }
 

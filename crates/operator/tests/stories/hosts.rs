@@ -90,7 +90,7 @@ fn a_hung_coordinator_counts_for_nothing_and_loses_its_seat() {
     let status = model.status();
     assert_eq!((status.coordinator_health.up, status.survives_zone_losses), (4, 1));
     let hosts = model.voters().into_iter().take(2).map(|voter| model.host_of(voter)).collect();
-    let maintenance = Command::Maintenance { hosts, duration: Duration::from_secs(60) };
+    let maintenance = Command::Maintenance { hosts, duration: Duration::from_secs(60), run: None };
     assert!(model.refused(maintenance).contains("no majority"));
     model.run_for(15);
     assert!(!model.voters().contains(&hung));
@@ -192,6 +192,6 @@ fn no_maintenance_leaves_too_little_of_the_cluster_to_grant_leases() {
     model.dark = dead.iter().map(|member| model.host_of(*member)).collect();
     model.run_for(10);
     let hosts = vec![model.host_of(spare)];
-    let refusal = model.refused(Command::Maintenance { hosts, duration: Duration::from_secs(60) });
+    let refusal = model.refused(Command::Maintenance { hosts, duration: Duration::from_secs(60), run: None });
     assert!(refusal.contains("half of it or more"), "{refusal}");
 }

@@ -13,5 +13,6 @@ mod requests;
 mod rollouts;
 mod sizes;
 mod status;
+mod two_people;
 
 use ebb_sim::fleet as model;

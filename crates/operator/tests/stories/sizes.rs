@@ -179,7 +179,11 @@ fn dead_members_are_replaced_after_the_set_time_and_a_few_at_once() {
 fn maintenance_holds_back_replacement_until_its_time_is_up() {
     let mut model = Model::cluster("members: 15, replaceAfter: 10s");
     let (voters, host) = (model.voters(), model.host_of(MemberId(1)));
-    model.ask(Command::Maintenance { hosts: vec![host.clone()], duration: Duration::from_secs(40) });
+    model.ask(Command::Maintenance {
+        hosts: vec![host.clone()],
+        duration: Duration::from_secs(40),
+        run: None,
+    });
     model.dark.insert(host);
     model.run_for(39);
     assert!(model.database.seen.rest_limits[&MemberId(1)] < Duration::from_secs(10));

@@ -1,9 +1,9 @@
 //! What people ask for: specs, hosts, pods and whole clusters.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use ebb_api::{
-    Action, Cluster, Command, Effect, Error, Host, HostRequests, OPERATOR_POD, Objects, Outcome, Period,
+    Action, Cluster, Command, Effect, Error, Host, HostRequests, OPERATOR_POD, Objects, Outcome,
     PodSelection, Preview, Result, Subject, UpgradeCommand, Volume,
 };
 
@@ -21,7 +21,7 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
         Command::Each { clusters, action: Action::Scale(_) | Action::Rebalance | Action::Cancel } => {
             super::select(objects, clusters).into_iter().flatten().collect()
         }
-        Command::Maintenance { hosts, duration } if !duration.is_zero() => clusters_on(objects, hosts),
+        Command::Maintenance { hosts, duration, .. } if !duration.is_zero() => clusters_on(objects, hosts),
         Command::Apply { manifests, .. } => {
             manifests.iter().map(|manifest| manifest.metadata.name.clone()).collect()
         }
@@ -35,7 +35,7 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
     }
 }
 
-fn clusters_on(objects: &Objects, hosts: &[String]) -> BTreeSet<String> {
+pub(super) fn clusters_on(objects: &Objects, hosts: &[String]) -> BTreeSet<String> {
     let volumes = objects.volumes.values().filter(|volume| hosts.contains(&volume.host));
     volumes.map(|volume| volume.cluster.clone()).collect()
 }
@@ -127,7 +127,7 @@ impl Transaction<'_> {
             Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
-            Command::Maintenance { hosts, duration } => self.maintain(&hosts, duration, asker)?,
+            Command::Maintenance { hosts, duration, run } => self.maintain(&hosts, duration, run, asker)?,
             Command::Forget { hosts } => self.forget(&hosts, dry_run, asker)?,
             Command::Cordon { host } => {
                 self.notice(None, "Cordoned", format!("host {host}, by {by}"));
@@ -335,26 +335,6 @@ impl Transaction<'_> {
             }
         }
         Ok(warnings)
-    }
-
-    fn maintain(&mut self, hosts: &[String], duration: Duration, asker: Asker) -> Result<Outcome> {
-        let too_long = |_| Error::invalid("that is too long for maintenance; retire the host instead");
-        let until = self.now.wall.checked_add(duration).map_err(too_long)?;
-        self.edit_hosts(hosts, |host| host.maintenance_until = (!duration.is_zero()).then_some(until))?;
-        for name in
-            clusters_on(self.objects(), hosts).iter().filter(|_| !duration.is_zero() && !asker.is_forced)
-        {
-            if let Ok(cluster) = lookup::running_cluster(self.objects(), name) {
-                let (snapshot, observed) = self.view(cluster.clone(), asker);
-                ebb_plan::check_maintenance(&snapshot, observed, self.now.wall)?;
-            }
-        }
-        let message = match duration {
-            Duration::ZERO => format!("maintenance has ended on {}", hosts.join(", ")),
-            _ => format!("maintenance on {} for {}, until {until:.0}", hosts.join(", "), Period(duration)),
-        };
-        self.notice(None, "Maintenance", format!("{message}, by {}", asker.by));
-        Ok(said(message))
     }
 
     fn delete_pods(&mut self, selection: PodSelection, new_addresses: bool, by: &str) -> Result<Outcome> {

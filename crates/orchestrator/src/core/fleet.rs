@@ -141,7 +141,15 @@ impl Transaction<'_> {
                     "{cluster} is part of {other}; wait for that, or end it with `ebb cancel {other}`"
                 )));
             }
+            if let Ok(mut running) = lookup::running_cluster(self.objects(), &cluster).cloned() {
+                self.reaffirm(&mut running);
+                if running != self.objects().clusters[&cluster] {
+                    self.put_cluster(running);
+                }
+            }
             let running = lookup::running_cluster(self.objects(), &cluster).ok();
+            let last_request =
+                running.filter(|_| change != StepChange::Upgrade).map(|it| it.requests.number());
             let before = running.map(|it| Admitted {
                 id: it.id,
                 generation: it.metadata.generation,
@@ -156,6 +164,8 @@ impl Transaction<'_> {
                 before,
                 stage: StepStage::Waiting,
                 is_overtaken: false,
+                last_request,
+                replaced_since: Default::default(),
                 holds_cluster: false,
                 origin: None,
                 made: None,
@@ -213,10 +223,10 @@ impl Transaction<'_> {
                 let Outcome { clusters: moving, warnings: stopped, .. } =
                     self.rehearse(|rehearsal| rehearsal.retire(&hosts, false, false, asker))?;
                 outcome.warnings = stopped;
-                self.edit_hosts(&hosts, |host| host.retiring = true)?;
+                let newly_retired = self.mark_retiring(&hosts)?;
                 for preview in &moving {
                     let mut cluster = self.objects().clusters[&preview.name].clone();
-                    cluster.requests.stays_on.extend(hosts.iter().cloned());
+                    cluster.requests.stays_on.extend(newly_retired.iter().cloned());
                     self.put_cluster(cluster);
                 }
                 let step = |preview: Preview| (preview.name, StepChange::Vacate(hosts.clone()));

@@ -22,6 +22,7 @@ mod graves;
 mod identity;
 mod invariants;
 mod keepers;
+mod maintenance;
 mod observations;
 mod operate;
 mod operator_pod;

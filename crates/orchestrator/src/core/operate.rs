@@ -127,9 +127,7 @@ impl Transaction<'_> {
                 )?;
             }
             Write::RollBack { mut spec, layout, reason } => {
-                spec.deletion_protection |= cluster.spec.deletion_protection;
-                spec.tls = cluster.spec.tls;
-                spec.backup.clone_from(&cluster.spec.backup);
+                spec.keep_guards_of(&cluster.spec);
                 let from_generation = cluster.metadata.generation;
                 let to_generation = from_generation + 1;
                 (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);

@@ -25,9 +25,9 @@ impl Transaction<'_> {
         Ok(self.begin_move(cluster, (admission.preview, admission.claims), "rebalance", asker))
     }
 
-    /// Spreads the clients if the operation that has just ended was a rebalance.
+    /// Spreads the clients if the operation that has just ended had a rebalance in it.
     pub(super) fn finish_rebalance(&mut self, cluster: &mut Cluster) -> Result<()> {
-        if cluster.requests.spreads_after.take() == Some(cluster.requests.latest.number) {
+        if cluster.requests.spreads_after.take().is_some() {
             self.spread_clients(&Selection::Named(vec![cluster.name().into()]), false)?;
         }
         Ok(())

@@ -53,6 +53,11 @@ impl Transaction<'_> {
         if is_request && !self.is_recorded(&subject(&cluster)) {
             self.count_request(&mut cluster);
             self.put_cluster(cluster.clone());
+            if let Some(Subject::Cluster(before)) = self.objects().subject(&RecordKey::Cluster(cluster.id))
+                && let Some(rollout) = self.note_request(&cluster, before.requests.number())
+            {
+                self.set_record(Subject::of_rollout(&rollout, self.objects().rollouts.get(&rollout)));
+            }
         }
         self.set_record(subject(&cluster));
     }

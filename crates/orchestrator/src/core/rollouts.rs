@@ -158,9 +158,14 @@ impl Transaction<'_> {
             let revision = |objects: &Objects| objects.clusters.get(&cluster).map(Cluster::revision);
             let origin = revision(self.objects());
             let change = change_for(&rollout.steps[index], self.objects().clusters.get(&cluster));
+            let stays = |host: &String| {
+                self.objects().clusters.get(&cluster).is_some_and(|it| it.requests.stays_on.contains(host))
+            };
+            let left_anyway = Vec::from_iter(change.leaves().iter().filter(|it| !stays(it)).cloned());
             match self.attempt(|attempt| attempt.carry_out(&cluster, &change, asker)) {
                 Ok(preview) => {
                     let step = &mut rollout.steps[index];
+                    step.change.forget_hosts(&left_anyway);
                     (step.stage, step.started_at) = (StepStage::Changing, Some(self.now.wall));
                     (step.bytes, step.bytes_left) = (preview.bytes_to_move, preview.bytes_to_move);
                     (step.origin, step.made) = (origin, revision(self.objects()));
@@ -177,6 +182,8 @@ impl Transaction<'_> {
         let now = lookup::running_cluster(self.objects(), &step.cluster).ok();
         match (&step.before, now, &step.change) {
             _ if step.is_overtaken => true,
+            // A store that lacked the rollout has taken a request since.
+            (_, Some(now), _) if step.last_request.is_some_and(|last| last < now.requests.number()) => true,
             // A store that is old, or from an earlier release, has no note of the request.
             (None, now, _) => now.is_some(),
             (Some(before), Some(now), _) if before.id != now.id => true,

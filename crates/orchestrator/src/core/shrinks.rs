@@ -149,9 +149,7 @@ impl Transaction<'_> {
     /// that weren't named keep their size.
     fn scale_steps(&mut self, names: &[String], resize: &Resize) -> Result<Steps> {
         let hosts = resize.retired_hosts();
-        let is_new = |host: &&String| self.objects().hosts.get(*host).is_some_and(|it| !it.retiring);
-        let newly_retired = Vec::from_iter(hosts.iter().filter(is_new).cloned());
-        self.mark_retiring(hosts)?;
+        let newly_retired = self.mark_retiring(hosts)?;
         let mut steps =
             Vec::from_iter(names.iter().map(|name| (name.clone(), StepChange::Scale(resize.clone()))));
         let tenants =
@@ -163,8 +161,14 @@ impl Transaction<'_> {
         Ok(steps)
     }
 
-    fn mark_retiring(&mut self, hosts: &[String]) -> Result<()> {
-        if hosts.is_empty() { Ok(()) } else { self.edit_hosts(hosts, |host| host.retiring = true) }
+    /// Returns those that no earlier request has retired.
+    pub(super) fn mark_retiring(&mut self, hosts: &[String]) -> Result<Vec<String>> {
+        let is_new = |host: &&String| self.objects().hosts.get(*host).is_some_and(|it| !it.retiring);
+        let newly_retired = Vec::from_iter(hosts.iter().filter(is_new).cloned());
+        if !hosts.is_empty() {
+            self.edit_hosts(hosts, |host| host.retiring = true)?;
+        }
+        Ok(newly_retired)
     }
 
     fn set_stays_on(&mut self, name: &str, hosts: &[String], stays: bool) -> Result<()> {

@@ -56,6 +56,8 @@ impl Transaction<'_> {
         let generation = cluster.metadata.generation;
         self.check_generation(name, if_generation)?;
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
+        // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
+        cluster.state.rollback = None;
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::apply(&snapshot, observed, &spec, self.now.wall)?;
         // The name may be taken.
@@ -131,6 +133,7 @@ impl Transaction<'_> {
         let (snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::replace(&snapshot, observed, &members, self.now.wall)?;
         let names: Vec<_> = members.iter().map(|&member| member_name(name, member)).collect();
+        self.note_replaced(name, &members);
         Ok(self.accept(snapshot.cluster, admission, format!("replace {}", names.join(", ")), asker))
     }
 
@@ -142,20 +145,19 @@ impl Transaction<'_> {
             self.put_cluster(cluster.clone());
         }
         let origin = cluster.requests.origin.clone();
+        cluster.requests.spreads_after = None;
         origin.map(|origin| self.go_back(cluster, origin, BTreeSet::new(), asker)).transpose()
     }
 
     pub(super) fn go_back(
         &mut self,
-        cluster: Cluster,
+        mut cluster: Cluster,
         mut origin: Revision,
         replace: BTreeSet<MemberId>,
         asker: Asker,
     ) -> Result<Preview> {
-        // Only a spec that says so lifts it.
-        origin.spec.deletion_protection |= cluster.spec.deletion_protection;
-        origin.spec.tls = cluster.spec.tls;
-        origin.spec.backup.clone_from(&cluster.spec.backup);
+        origin.spec.keep_guards_of(&cluster.spec);
+        cluster.state.rollback = None;
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
         // A cancelled file's values would otherwise pass for ones that a scale has replaced.
@@ -210,8 +212,7 @@ impl Transaction<'_> {
         preview.changes.extend(relabelled);
         cluster.requests.deleted = false;
         cluster.requests.adopted &= is_only_relabelled;
-        // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
-        cluster.state.rollback = None;
+        carry_rollback(&mut cluster);
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
         if effect != Effect::Unchanged {
             cluster.requests.claims = claims;
@@ -234,14 +235,20 @@ impl Transaction<'_> {
         what: String,
         by: &str,
     ) {
+        carry_rollback(cluster);
         cluster.requests.origin.get_or_insert(origin);
         let claimed = cluster.requests.claims.keys().copied();
         cluster.requests.called_back = claimed.filter(|id| cluster.state.displaced.contains(id)).collect();
-        cluster.state.rollback = None;
         self.notice(Some(cluster.name()), "Requested", format!("{what}, by {by}"));
         let number = cluster.requests.latest.number + 1;
         cluster.requests.latest = Asked { number, what, by: by.into(), at: self.now.wall };
     }
+}
+
+/// Whoever waits for an operation is to learn of its rollback, whatever requests have joined it since.
+fn carry_rollback(cluster: &mut Cluster) {
+    let undone = cluster.state.rollback.take().filter(|_| cluster.requests.origin.is_some());
+    cluster.state.rollback = undone.map(|it| Rollback { to_generation: cluster.metadata.generation, ..it });
 }
 
 /// The changes of labels and annotations, for a preview.

@@ -3,9 +3,12 @@
 //! A rollout takes back only what it did itself. Each step knows whether the rollout paused its cluster, and which
 //! generation it expects. Only requests that may leave no trace in a generation are written into the step.
 
+use std::collections::BTreeSet;
+
 use ebb_api::{
     Cluster, Error, Outcome, Preview, Resize, Result, Rollout, RolloutStep, StepChange, StepStage,
 };
+use ebb_protocol::MemberId;
 
 use super::{
     Transaction,
@@ -175,9 +178,10 @@ impl Transaction<'_> {
         if let StepChange::Vacate(_) | StepChange::Upgrade = step.change {
             return Ok(stayed);
         }
-        let Some(cluster) = self.changing_cluster(step) else { return Ok(None) };
-        if cluster.requests.spreads_after == Some(cluster.requests.latest.number) {
-            return self.cancel(&step.cluster, asker);
+        let Some(mut cluster) = self.changing_cluster(step) else { return Ok(None) };
+        if step.change == StepChange::Rebalance && cluster.requests.spreads_after.take().is_some() {
+            let (present, replace) = (cluster.revision(), &cluster.requests.replace & &step.replaced_since);
+            return self.go_back(cluster, present, replace, asker).map(Some);
         }
         let Some(mut origin) = undoing_for(step, &cluster) else { return Ok(stayed) };
         if let Some(kept) = ebb_plan::reconcile_origin(&mut origin, &cluster) {
@@ -255,6 +259,19 @@ impl Transaction<'_> {
         for name in Vec::from_iter(self.objects().clusters.keys().cloned()) {
             self.edit_step(&name, StepStage::Changing, |step| step.change.forget_hosts(hosts));
         }
+    }
+
+    pub(super) fn note_replaced(&mut self, name: &str, members: &BTreeSet<MemberId>) {
+        self.edit_step(name, StepStage::Changing, |step| step.replaced_since.extend(members));
+    }
+
+    /// The cluster's request after number `previous` has been made here. Returns the rollout that this changes.
+    pub(super) fn note_request(&mut self, cluster: &Cluster, previous: u64) -> Option<String> {
+        self.edit_step(cluster.name(), StepStage::Waiting, |step| {
+            if step.last_request >= Some(previous) {
+                step.last_request = Some(cluster.requests.number());
+            }
+        })
     }
 
     /// A person has stopped or destroyed a cluster, so a rollout that was to start it must not.

@@ -17,7 +17,7 @@ impl Story {
 
     fn maintain_a(&mut self, seconds: u64) -> Option<Seal> {
         let duration = Duration::from_secs(seconds);
-        let command = Command::Maintenance { hosts: vec!["a-1".into()], duration };
+        let command = Command::Maintenance { hosts: vec!["a-1".into()], duration, run: None };
         self.command(Command::Forced(Box::new(command))).unwrap();
         self.gateway("a-1").seal
     }

@@ -546,3 +546,25 @@ fn a_store_with_an_unsaved_destruction_deletes_no_folder_of_a_cluster_that_went_
     assert!(story.cluster().requests.paused);
     assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (10, 0));
 }
+
+#[test]
+fn a_rollout_that_turns_up_gives_way_only_to_requests_that_were_made_without_it() {
+    for is_known in [false, true] {
+        let mut story = Story::with_cluster();
+        let without = story.objects().clone();
+        let action = Action::Scale(Resize { members: Some(5), ..Resize::default() });
+        let command = Command::Each { clusters: Selection::All, action }.into();
+        let pace = RolloutPace { at_once: 1, soak: Period(Duration::ZERO) };
+        story.command(Command::Rollout { command, pace }).unwrap();
+        let (with, mut story) = (story.objects().clone(), Story::empty());
+        let disks = if is_known { &with } else { &without };
+        ZONES[..3].iter().for_each(|zone| rejoin_zone(&mut story, zone, disks));
+        story.pass(30, &["d-1", "e-1"]);
+        story.command(Command::Pause { cluster: "db".into(), paused: false }).unwrap();
+        ZONES[3..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &with));
+        story.pass(10, &[]);
+        story.send(Request::AdvanceRollouts).unwrap();
+        let expected = if is_known { StepStage::Waiting } else { StepStage::Skipped };
+        assert_eq!(story.objects().rollouts["rollout-1"].steps[0].stage, expected);
+    }
+}

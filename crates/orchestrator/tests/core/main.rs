@@ -8,6 +8,7 @@ mod gateways;
 mod hosts;
 mod ledger;
 mod lost_store;
+mod maintenance;
 mod namesakes;
 mod old_rows;
 mod random;

@@ -35,6 +35,7 @@ fn random_command(random: &mut StdRng) -> Command {
         6 => Command::Maintenance {
             hosts: vec![host],
             duration: Duration::from_secs(u64::from(pick(&[0, 9, u32::MAX])).pow(2)),
+            run: None,
         },
         7 => Command::Forget { hosts: vec![host] },
         8 => Command::DeletePods { pods: PodSelection::All, new_addresses: true },

@@ -111,7 +111,8 @@ impl World {
             UserRequest::Cancel => return self.cancel(),
             UserRequest::Pause => Command::Pause { cluster, paused: !snapshot.cluster.requests.paused },
             UserRequest::Maintenance => {
-                let command = Command::Maintenance { hosts: vec![host.to_string()], duration: millis(5000) };
+                let command =
+                    Command::Maintenance { hosts: vec![host.to_string()], duration: millis(5000), run: None };
                 if self.command(command.clone()) {
                     return;
                 }
@@ -146,7 +147,7 @@ impl World {
         } else if cluster.requests.paused || is_held {
             self.command(Command::Pause { cluster: CLUSTER.into(), paused: false });
         } else if !resting.is_empty() {
-            self.command(Command::Maintenance { hosts: resting, duration: millis(0) });
+            self.command(Command::Maintenance { hosts: resting, duration: millis(0), run: None });
         } else {
             return true;
         }
