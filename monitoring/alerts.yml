@@ -213,6 +213,13 @@ groups:
         annotations:
           summary: "{{ $labels.controller }} is not ready, so the orchestrator survives one failure fewer. Run: ebb get controllers"
 
+      - alert: EbbTwoControllers
+        expr: count without (controller) (ebb_controller_ready) == 2
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "There are only two controllers, so the loss of either stops the orchestrator. Run: ebb up --join"
+
       - alert: EbbOrchestratorDown
         expr: absent(ebb_operator_up)
         for: 2m

@@ -25,6 +25,8 @@ with Lab() as lab:
     lab.ebb("down", home=second)
     if "--control" not in sys.argv:
         drop_marks(second)
+        # Its disk could be an old snapshot, so the two wait for the third, or for a person.
+        assert lab.until(lambda: lab.ebb("up", "--recover-controllers", check=False).returncode == 0, 20)
     lab.ebb("up", home=second)
     lab.ebb("up")
     time.sleep(8)

@@ -56,4 +56,7 @@ pub struct GatewayReport {
     pub traffic: BTreeMap<String, Traffic>,
     /// The [version](ebb_protocol::users::Users::version) of each cluster's users that it enforces.
     pub users: BTreeMap<String, u64>,
+    /// The clusters whose ports it should have open, and hasn't.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeSet::is_empty")]
+    pub closed: std::collections::BTreeSet<String>,
 }

@@ -37,7 +37,11 @@ async fn warn_of_controllers(client: &Client) {
     if client.known_controllers().is_empty() {
         return;
     }
-    for row in client.controllers().await.iter().flatten().filter(|row| !row.ready) {
+    let rows = client.controllers().await.unwrap_or_default();
+    if (1..3).contains(&rows.len()) {
+        output::note("warning: with under 3 controllers, none can be lost; add more with `ebb up --join`");
+    }
+    for row in rows.iter().filter(|row| !row.ready) {
         output::note(&format!(
             "warning: {} at {} is not ready; run `ebb up` there, or replace it with `ebb up --join`",
             row.name, row.address

@@ -89,6 +89,10 @@ struct Front {
     host: Option<String>,
     /// There are several controllers, and each one's machine serves every endpoint, on the published port.
     has_peers: bool,
+    /// It is an endpoint whose machine is in maintenance.
+    is_closed: bool,
+    /// The clusters whose ports it hasn't opened, for that or any other reason.
+    closed: watch::Sender<BTreeSet<String>>,
     home: Home,
     folder: PathBuf,
     ports: Ports,
@@ -167,13 +171,19 @@ async fn keep_reporting(
     client: &Client,
     from: GatewayName,
     mut served: watch::Receiver<BTreeMap<String, Meter>>,
+    closed: watch::Receiver<BTreeSet<String>>,
 ) -> ! {
     loop {
         let meters = served.borrow_and_update().clone();
         // Before the figures, which come from event loops that have caught up.
         let users = meters.iter().map(|(name, meter)| (name.clone(), meter.users_version())).collect();
-        let mut report =
-            GatewayReport { from: from.clone(), clusters: BTreeMap::new(), traffic: BTreeMap::new(), users };
+        let mut report = GatewayReport {
+            from: from.clone(),
+            clusters: BTreeMap::new(),
+            traffic: BTreeMap::new(),
+            users,
+            closed: closed.borrow().clone(),
+        };
         for (name, meter) in &meters {
             report.clusters.extend(meter.read().await.map(|metrics| (name.clone(), metrics)));
             if report.clusters.get(name).is_some_and(|metrics| metrics.requests > 0) {
@@ -223,6 +233,8 @@ impl Front {
             sealer: Sealer::start(&folder),
             host: host.map(|host| host.name.clone()),
             has_peers: false,
+            is_closed: false,
+            closed: watch::Sender::default(),
             home,
             folder,
             ports,
@@ -255,11 +267,18 @@ impl Front {
         let name = self.host.clone().map_or(GatewayName::Endpoint(self.ports.ip), GatewayName::Host);
         let meters = self.meters.subscribe();
         let (sealer, host, ip) = (self.sealer.clone(), self.host.clone().unwrap_or_default(), self.ports.ip);
-        tokio::select! {
-            never = sealer.keep_reporting(client, (self.home.clone(), &host, ip), meters.clone()), if self.host.is_some() => never,
-            never = maintenance::follow_hosts(self.home.clone(), client, meters.clone()), if self.host.is_none() => never,
-            never = self.follow_objects(client) => never,
-            never = keep_reporting(client, name, meters) => never,
+        loop {
+            let (home, is_closed, closed) = (self.home.clone(), self.is_closed, self.closed.subscribe());
+            tokio::select! {
+                never = sealer.keep_reporting(client, (home.clone(), &host, ip), meters.clone()), if self.host.is_some() => never,
+                () = maintenance::follow_hosts(is_closed, home, client, meters.clone()), if self.host.is_none() => {}
+                never = self.follow_objects(client) => never,
+                never = keep_reporting(client, name.clone(), meters.clone(), closed) => never,
+            }
+            self.stop().await;
+            self.is_closed = !is_closed;
+            self.services.clear();
+            self.meters.send_modify(BTreeMap::clear);
         }
     }
 
@@ -355,7 +374,9 @@ impl Front {
         let is_here = |address: SocketAddr| address.ip() == self.ports.ip;
         let local = objects.volumes_of(name).filter(|(_, volume)| volume.address.is_some_and(is_here));
         let published = cluster.endpoint.filter(|_| self.host.is_none()).map(|address| address.port());
-        let own = self.clusters.get(name).and_then(|known| known.port);
+        let known =
+            self.clusters.get(name).filter(|it| it.access.cluster == cluster.id || published.is_none());
+        let own = known.and_then(|known| known.port);
         let mut users = secret.users.clone();
         if let Some(known) = self.clusters.get(name).filter(|known| known.access.cluster == cluster.id) {
             users.advance_to(&known.members.users);
@@ -385,9 +406,13 @@ impl Front {
     }
 
     fn open_ports(&mut self) -> Result<()> {
-        let closed =
-            Vec::from_iter(self.clusters.keys().filter(|name| !self.services.contains_key(*name)).cloned());
-        closed.iter().map(|name| self.open(name)).fold(Ok(()), Result::and)
+        let closed = |it: &Self| {
+            BTreeSet::from_iter(it.clusters.keys().filter(|name| !it.services.contains_key(*name)).cloned())
+        };
+        let wanted = if self.is_closed { BTreeSet::new() } else { closed(self) };
+        let opened = wanted.iter().map(|name| self.open(name)).fold(Ok(()), Result::and);
+        self.closed.send_replace(closed(self));
+        opened
     }
 
     fn open(&mut self, cluster: &str) -> Result<()> {
@@ -430,6 +455,12 @@ impl Front {
             self.ports_remembered()
         });
         let is_unclaimed = |port| Some(port) != known && !needed.contains(&port);
+        if self.host.is_none()
+            && let Some(listener) =
+                ports.bind_where(&owner, |port| ports.range.is_for_endpoints(port) && is_unclaimed(port))?
+        {
+            return Ok(vec![listener]);
+        }
         let served = &self.clusters[cluster];
         let keep = || match known.is_some() && served.ports().all(|port| may_keep(&port)) {
             true => served.ports().map(|port| ports.bind_again(port, &owner)).collect(),

@@ -24,6 +24,11 @@ impl PortRange {
         (self.first..=self.last).contains(&port)
     }
 
+    /// An endpoint has one port on every controller's machine, so all else keeps off the first few while it can.
+    pub fn is_for_endpoints(self, port: u16) -> bool {
+        usize::from(port) < usize::from(self.first) + (self.count() / 4).min(2000)
+    }
+
     pub fn count(self) -> usize {
         (self.first..=self.last).count()
     }

@@ -81,7 +81,8 @@ impl Ports {
     ) -> Result<Option<Vec<TcpListener>>> {
         let (PortRange { first, last }, ephemeral) = (self.range, ephemeral_ports());
         let is_eligible = |port| {
-            let is_safe = self.range.contains(port) && !ephemeral.contains(&port);
+            let is_safe =
+                self.range.contains(port) && !ephemeral.contains(&port) && !self.range.is_for_endpoints(port);
             is_safe && is_wanted(port) && !self.memory.is_reserved_for_another(port, owner)
         };
         let tries = if self.range.count() < LEAST_PORTS_FOR_BLOCKS { 0 } else { TRIES_FOR_A_BLOCK };
@@ -101,15 +102,13 @@ impl Ports {
     /// `None` if every such port is taken, or reserved for another folder.
     pub fn bind_where(&self, owner: &Path, is_wanted: impl Fn(u16) -> bool) -> Result<Option<TcpListener>> {
         let PortRange { first, last } = self.range;
-        let start = rand::random_range(first..=last);
         let ephemeral = ephemeral_ports();
         // An outgoing connection could take an ephemeral port while its owner is down, so they come last.
-        let pass = |wanted: bool| {
-            let ephemeral = ephemeral.clone();
-            (start..=last).chain(first..start).filter(move |port| ephemeral.contains(port) == wanted)
-        };
+        let mut ports = Vec::from_iter(first..=last);
+        rand::seq::SliceRandom::shuffle(&mut ports[..], &mut rand::rng());
+        ports.sort_by_key(|port| (ephemeral.contains(port), self.range.is_for_endpoints(*port)));
         let is_eligible = |&port: &u16| is_wanted(port) && !self.memory.is_reserved_for_another(port, owner);
-        for port in pass(false).chain(pass(true)).filter(is_eligible) {
+        for port in ports.into_iter().filter(is_eligible) {
             if let Some(listener) = self.bind(port, owner)? {
                 return Ok(Some(listener));
             }

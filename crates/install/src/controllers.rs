@@ -26,7 +26,7 @@ fn is_prepared(home: &Home) -> bool {
 
 impl Installation {
     /// Returns a client of the installation that `--join` names, unless this home already belongs to it.
-    pub(super) fn check_join(&self, options: &UpOptions) -> Result<Option<Client>> {
+    pub(super) async fn check_join(&self, options: &UpOptions) -> Result<Option<Client>> {
         let (Some(url), Some(token_file)) = (&options.join, &options.token_file) else { return Ok(None) };
         let belongs = is_prepared(&self.home) && !self.home.remote_file().exists();
         // A service gives the same flags at each start, and an admin's token should not be left lying about for that.
@@ -47,7 +47,13 @@ impl Installation {
                 "{root} has an orchestrator of its own; run `ebb up` here without --join, or join from an empty home"
             )));
         }
-        Ok((!belongs).then_some(client))
+        // One that was dropped may have missed new keys and addresses. There may be no leader until this one starts.
+        let was_dropped = async || {
+            let (rows, own) = (timeout(ELECTION, client.controllers()).await, read_address(&self.home).ok());
+            rows.is_ok_and(|rows| rows.is_ok_and(|rows| rows.iter().all(|row| Some(row.address) != own)))
+                && own.is_some()
+        };
+        Ok((!belongs || was_dropped().await).then_some(client))
     }
 
     /// Returns once there is a leader, with the processes of this machine's controllers.
@@ -205,7 +211,10 @@ pub(super) async fn enlist(home: &Home, client: &Client, listen: SocketAddr, set
     if read_address(home).is_err() {
         ebb_files::replace(&home.address_file(), free_address(listen)?.to_string().as_bytes())?;
     }
+    // A lone controller calls back before it gives up its store.
+    let listener = TcpListener::bind(read_address(home)?);
     client.add_controller(place_of(home, setup)?).await?;
+    drop(listener);
     let addresses = Vec::from_iter(client.controllers().await?.iter().map(|row| row.address));
     if let Some(old) = &identity.old {
         ebb_files::replace(&home.tls_file(), old.tls_pem.as_bytes())?;

@@ -52,7 +52,8 @@ impl Installation {
         // A service gives the same flags at each start, and the file was erased after the first.
         let login =
             Credentials::read(&token_file).map(Login::Token).or_else(|error| own.clone().ok_or(error))?;
-        let is_of_another_installation = own.is_some_and(|own| own.installation() != login.installation());
+        let has_identity = own.as_ref().is_some_and(|own| own.installation() == login.installation());
+        let is_of_another_installation = own.is_some() && !has_identity;
         let token_file = matches!(login, Login::Token(_)).then_some(token_file);
         let urls = Client::for_url_with(&options.join, login, None)?.urls()?;
         let ip = options.advertise.map_or_else(|| route_to(urls[0].trim_start_matches("https://")), Ok)?;
@@ -70,7 +71,13 @@ impl Installation {
         }
         let JoinOptions { zone, ports, .. } = options;
         let settings = Settings { format: FORMAT, name, zone, ip, ports, url: Some(url), token_file };
-        files::update_json(&dir.settings(), &settings)?;
+        match files::update_json(&dir.settings(), &settings) {
+            // A host that has joined needs no token, and must start on a full disk.
+            Err(_) if has_identity => {
+                files::update_json(&dir.settings(), &Settings { token_file: None, ..settings })?
+            }
+            saved => saved?,
+        }
         ebb_files::sync_folder_of(&dir.0)?;
         close_fds::set_fds_cloexec_threadsafe(3, &[]);
         Err(Role::Agent.command(&self.executable, &dir.settings()).exec()).context("cannot start the agent")

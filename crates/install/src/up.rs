@@ -73,7 +73,7 @@ impl Installation {
                 "a controller that joins has no --hosts; run `ebb agent` beside it"
             ));
         }
-        let joining = self.check_join(options)?;
+        let joining = ebb_host::block_on(self.check_join(options))?;
         let options = &match &joining {
             Some(client) => self.with_join_defaults(options, client)?,
             None => options.clone(),

@@ -157,6 +157,18 @@ impl Collector {
         self.started.elapsed() < GATEWAY_SILENCE
     }
 
+    /// Whether each endpoint that has reported lately has the cluster's port open, or can't. One that has yet to try is left out.
+    pub fn endpoints(&self, cluster: &str) -> BTreeMap<std::net::IpAddr, bool> {
+        let gateways = lock(&self.gateways);
+        let heard = gateways.iter().filter(|(_, (at, _))| at.elapsed() < GATEWAY_SILENCE);
+        BTreeMap::from_iter(heard.filter_map(|(name, (_, report))| {
+            let (GatewayName::Endpoint(ip), serves) = (name, report.clusters.contains_key(cluster)) else {
+                return None;
+            };
+            (serves || report.closed.contains(cluster)).then_some((*ip, serves))
+        }))
+    }
+
     /// `None` while it is too early to tell.
     pub fn endpoint_is_up(&self, address: std::net::SocketAddr) -> Option<bool> {
         let heard_at = lock(&self.gateways).get(&GatewayName::Endpoint(address.ip())).map(|(at, _)| *at);

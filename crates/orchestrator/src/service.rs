@@ -366,6 +366,10 @@ impl Service {
                 "the endpoint at {address} is silent, so new clients may fail to connect; try `ebb up` there"
             )
         }));
+        let closed = self.collector.endpoints(name).into_iter().filter(|(_, serves)| !serves);
+        status.warnings.extend(closed.map(|(ip, _)| {
+            format!("the endpoint on {ip} takes no clients: its host is in maintenance, or its port is taken")
+        }));
         status.warnings.extend(self.overload_warning(name));
         Ok(Status { version, ..status })
     }

@@ -2,7 +2,8 @@
 //!
 //! No trial is long enough to rule that out, and anybody can send a signal. So the config is blamed by experiment. One
 //! of the members that keep being killed, the *canary*, gets the earlier config. The config is rolled back if the
-//! canary then outlives its predecessors, and the kills go on with the others, or begin again once it has the config back.
+//! canary then outlives its predecessors, and its kills begin again once it has the config back. What happens to
+//! other members proves nothing, since they are on other machines.
 
 use std::collections::BTreeSet;
 
@@ -14,8 +15,6 @@ use crate::world::{Member, World, ids};
 
 /// This many kills in a row are no accident.
 const SUSPICIOUS: u32 = 3;
-/// How many more another member must suffer beside a canary that lives.
-const FURTHER_KILLS: u32 = 2;
 /// One canary may die of a fault of its own. If this many do, the config is cleared.
 const MOST_CANARIES: usize = 2;
 
@@ -46,10 +45,8 @@ pub fn next(world: &World) -> Option<Next> {
     let Some(member) = world.staying().find(|it| it.id == canary.member && it.host_is_ready()) else {
         return Some(Next::Note(Some(Suspicion { canary: None, ..suspicion })));
     };
-    let goes_on = |(victim, kills): &(&Member, Kills)| {
-        victim.id == canary.member || kills.count >= canary.kills.count + FURTHER_KILLS
-    };
-    if canary.is_cured && victims.iter().any(goes_on) && spares_the_rest(world) {
+    let has_relapsed = victims.iter().any(|(victim, _)| victim.id == canary.member);
+    if canary.is_cured && has_relapsed && spares_the_rest(world) {
         let names = world.list(victims.iter().map(|(victim, _)| victim.id));
         let canary = world.name(canary.member);
         let reason =
@@ -73,11 +70,10 @@ pub fn next(world: &World) -> Option<Next> {
     Some(Next::Note(Some(suspicion)))
 }
 
-/// Whether the member is to keep the earlier config for now. It gets the suspect one back only if nobody else can show
-/// that the kills go on.
+/// Whether the member is to keep the earlier config for now.
 pub fn is_held(world: &World, member: &Member) -> bool {
     let canary = suspicion(world).canary.filter(|canary| canary.member == member.id);
-    canary.is_some_and(|it| !it.is_cured || !victims(world).is_empty())
+    canary.is_some_and(|it| !it.is_cured)
 }
 
 pub fn unmet(world: &World) -> Option<Wait> {

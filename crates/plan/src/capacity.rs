@@ -112,6 +112,23 @@ fn grain(world: &World, data: u64) -> Grain {
     Grain { mean: data / count, largest: largest / (count / present) }
 }
 
+/// The bytes of outsized shards that can have no place, however the others make way. Each member tells of its largest.
+fn outsized_shortfall(world: &World, shares: &[Share], mean: u64) -> u64 {
+    let splits = (crate::shards::required(world) as u64 / crate::shards::present(world).max(1) as u64).max(1);
+    let sizes = world.members().filter_map(|it| it.view).map(|it| it.largest_shard / splits);
+    let mut sizes = Vec::from_iter(sizes.filter(|size| *size > 2 * mean));
+    sizes.sort_by_key(|size| std::cmp::Reverse(*size));
+    let zones = crate::zones::tally(shares.iter().map(|share| share.zone));
+    let room = Limit::Move.of(world.cluster.spec.volume_size.0);
+    // This many shards are at least so large, and a zone takes one replica of each.
+    let lack = |(shards, copies): (u64, &[u64])| {
+        let size = copies[COPIES - 1];
+        let places = zones.values().map(|members| shards.min(u64::from(*members) * (room / size).max(1)));
+        (shards * COPIES as u64).saturating_sub(places.sum()) * size
+    };
+    (1..).zip(sizes.chunks_exact(COPIES)).map(lack).max().unwrap_or(0)
+}
+
 /// What is asked of a forecast.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Goal {
@@ -236,6 +253,7 @@ impl<'a> Forecast<'a> {
         let noise = total / 1000 + shares.len() as u64;
         let unplaced = Some(total.saturating_sub(spread.iter().sum())).filter(|bytes| *bytes > noise);
         let too_large = largest_to_move.saturating_sub(Limit::Move.of(volume_size));
+        let too_large = too_large.max(outsized_shortfall(world, &shares, grain.mean));
         let full_disks =
             (0..left.len()).filter(|&disk| members_on[disk] > 0 && left[disk] <= members_on[disk]).collect();
         Forecast { shares, shortfall: unplaced.unwrap_or(0).max(too_large), data, limit, disks, full_disks }

@@ -131,15 +131,6 @@ fn every_shrink_that_is_admitted_finds_room_for_every_shard() {
     assert!(admitted > 2500);
 }
 
-/// An open bug. Each zone has room for all the bytes, but no member for two of the large shards.
-#[test]
-#[should_panic(expected = "a shard finds no room")]
-fn a_shrink_with_several_outsized_shards_is_admitted_though_they_do_not_fit() {
-    let sites = Vec::from_iter((0..6).map(|it| Site { volume_size: 1000 * MIB, ..site(it / 2, 0, 1 << 30) }));
-    let items = [vec![item(450, &[]); 3], vec![item(1, &[]); 100]].concat();
-    assert!(!is_admitted(&sites, &items) || placed(&sites, items).1 == 0, "a shard finds no room");
-}
-
 /// Run with `--release --ignored --nocapture`.
 #[test]
 #[ignore = "a measurement"]

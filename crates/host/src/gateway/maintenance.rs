@@ -35,11 +35,13 @@ pub(crate) async fn awaits_endpoint(home: Home) -> bool {
     off_thread(move || Ok(is_in_maintenance(&home) && try_lock(&home)?.is_none())).await.unwrap_or(false)
 }
 
+/// Returns once the ports are to be closed, or opened again. Clients try a name's next address only if this one refuses them.
 pub(super) async fn follow_hosts(
+    is_closed: bool,
     home: Home,
     client: &Client,
     mut meters: watch::Receiver<BTreeMap<String, Meter>>,
-) -> ! {
+) {
     let mut lock = None;
     loop {
         let (home, has_peers) = (home.clone(), client.known_controllers().len() > 1);
@@ -48,7 +50,10 @@ pub(super) async fn follow_hosts(
             off_thread(move || Ok(is_in_maintenance(&home))).await.unwrap_or(true)
         };
         meters.borrow_and_update().values().for_each(|meter| meter.set_sealing(is_to_seal));
-        if !has_peers || is_to_seal && meters.borrow().values().all(Meter::is_sealed) {
+        let is_sealed = is_to_seal && meters.borrow().values().all(Meter::is_sealed);
+        if is_sealed != is_closed {
+            return;
+        } else if !has_peers || is_sealed {
             lock = None;
         } else if lock.is_none() {
             lock = off_thread(move || try_lock(&home)).await.unwrap_or_default();

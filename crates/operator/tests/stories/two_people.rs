@@ -92,7 +92,10 @@ fn tell(seed: u64) {
     let command = match seed % 4 {
         0 => each(Selection::All, Action::Rebalance),
         1 => shrink(None),
-        2 => shrink(Some(without_d.into())),
+        2 => {
+            model.ask(retire(&["d-3".into()], false));
+            shrink(Some(without_d.into()))
+        }
         _ => retire(&["a-1".into(), "d-1".into()], false),
     };
     // A rebalance is refused during another change.

@@ -72,6 +72,17 @@ enum Company {
     Found(Vec<SocketAddr>),
 }
 
+/// There is no way back from being replicated, and a sole replica needs a person after each reboot.
+async fn call_back(newcomer: SocketAddr) -> Result<()> {
+    let call =
+        tokio::time::timeout(std::time::Duration::from_secs(3), tokio::net::TcpStream::connect(newcomer));
+    call.await.unwrap_or_else(|elapsed| Err(elapsed.into())).map(drop).map_err(|error| {
+        Error::refused(format!(
+            "the controller cannot reach {newcomer} ({error}); open that port, and join again"
+        ))
+    })
+}
+
 pub fn is_replicated(home: &Home) -> bool {
     home.raft_log().exists() || !home.controller_list().read().is_empty()
 }
@@ -286,6 +297,7 @@ impl Controller {
             match &amendment {
                 Amendment::Add(place) if place.address != self.place.address => {
                     crate::replica::check_reach(self.place, *place)?;
+                    call_back(place.address).await?;
                     self.leave_solitude(Company::Founding).await;
                 }
                 Amendment::Add(_) => return Ok(()),

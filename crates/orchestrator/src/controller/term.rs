@@ -74,7 +74,7 @@ impl Term {
 }
 
 /// Every controller's machine serves each endpoint on the same port. The address that is given out moves only when
-/// its controller is gone.
+/// its controller is gone, or its machine doesn't serve that port. It moves to one that does, if there is any.
 async fn take_over_endpoints(
     service: &Service,
     standing: watch::Receiver<Standing>,
@@ -85,11 +85,18 @@ async fn take_over_endpoints(
         let served = standing.borrow().endpoint_ips.clone();
         let moves =
             Vec::from_iter(service.feed.read().objects.clusters.iter().filter_map(|(name, cluster)| {
-                let old = cluster.endpoint.filter(|old| old.ip() != own_ip && !served.contains(&old.ip()))?;
+                let (old, endpoints) = (cluster.endpoint?, service.collector.endpoints(name));
+                let is_present = |ip: &std::net::IpAddr| *ip == own_ip || served.contains(ip);
+                let serving = endpoints.iter().filter(|(ip, serves)| **serves && is_present(ip));
+                let serving = serving.map(|(ip, _)| *ip).max_by_key(|ip| *ip == own_ip);
+                let ip = match is_present(&old.ip()) {
+                    true => serving.filter(|_| endpoints.get(&old.ip()) == Some(&false))?,
+                    false => serving.unwrap_or(own_ip),
+                };
                 Some(Request::SetEndpoint {
                     replaces: Some(old),
                     cluster: name.clone(),
-                    address: SocketAddr::new(own_ip, old.port()),
+                    address: SocketAddr::new(ip, old.port()),
                 })
             }));
         futures::future::join_all(moves.into_iter().map(|request| service.request(request))).await;

@@ -141,7 +141,13 @@ mod tests {
         for (second, host) in (0..7200).step_by(2).flat_map(|second| [(second, "a-1"), (second, "b-1")]) {
             let metrics = GatewayMetrics { requests: 50 * (second % 5000), ..GatewayMetrics::default() };
             let (from, clusters) = (GatewayName::Host(host.into()), [("db".into(), metrics)].into());
-            let report = GatewayReport { from, clusters, traffic: BTreeMap::new(), users: BTreeMap::new() };
+            let report = GatewayReport {
+                from,
+                clusters,
+                traffic: BTreeMap::new(),
+                users: BTreeMap::new(),
+                closed: [].into(),
+            };
             history.note_report(&report, began + Duration::from_secs(second), Timestamp::UNIX_EPOCH);
         }
         let rates = Vec::from_iter(history.points("db").iter().map(|point| point.requests_per_second));

@@ -243,3 +243,21 @@ fn clusters_of_90_on_shared_hosts_free_36() {
     (0..6).for_each(|number| fleet.add_cluster(&format!("c{number}"), 30, 187));
     assert_eq!(hosts_freed(&mut fleet, 54, 4).len(), 36);
 }
+
+#[test]
+fn a_shrink_is_refused_if_no_member_has_room_for_two_outsized_shards() {
+    for (percent, fits) in [(45, false), (30, true)] {
+        let mut fleet = Fleet::new(&[1 << 20; 3]);
+        let size = ClusterSpec::new(9).volume_size.0 / GIB * percent / 100;
+        fleet.add_cluster("x", 3, size);
+        fleet
+            .story
+            .observed
+            .get_mut("x")
+            .unwrap()
+            .members
+            .iter_mut()
+            .for_each(|it| it.largest_shard = size * GIB);
+        assert_eq!(fleet.scale("x", 6).is_ok(), fits);
+    }
+}
