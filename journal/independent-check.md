@@ -93,7 +93,7 @@ No scene was written for this. It came of shuffling two that each passed alone.
 |---|---|---|
 | An acknowledged write is in 3 zones, and survives resizes, the deletion of every pod and the loss of two zones' disks | `saved`, `three-zones` | |
 | It is synced | `saved-in-power-cut` | Torn blocks: `power_cut_spoils_the_logs_last_block` |
-| After a power cut with one dead machine, every shard takes writes with no person | `power-cut` | Three coordinators: `shrink_through_a_fatal_power_cut` |
+| After a power cut with one dead machine, `status` gives one `ebb forget`, after which every shard takes writes | `power-cut` | Three coordinators: `shrink_through_a_fatal_power_cut` |
 | A volume goes only after five stages and a fresh proof | `stages`, and `saved` when two zones are wiped after a shrink | The proof's age: the audit's `proof` |
 | Commands and transactions are linearizable, and a write takes effect once | `linearizable`, `atomic`, `at-most-once` | Other commands: the audit |
 | A refused write has no effect, and no error invites a resend | `no-effect`, `errors` | `OOM`: the audit |

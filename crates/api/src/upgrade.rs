@@ -64,6 +64,9 @@ pub struct Upgrade {
     /// Of its programs. A host could forge the rest, and then give back a program of its own.
     #[serde(default)]
     pub signatures: Vec<String>,
+    /// The releases before `from`, oldest first, back to the last that was finalized.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Release>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,7 +154,16 @@ impl Upgrade {
             rollout,
             failure,
             signatures: Vec::new(),
+            earlier: Vec::new(),
         }
+    }
+
+    /// The upgrade that led to `from`, which is on trial again once this one is rolled back.
+    pub fn previous(mut self) -> Upgrade {
+        let (to, stage, failure) = (self.from.clone(), UpgradeStage::Upgraded, None);
+        let from = self.earlier.pop().unwrap_or(to.clone());
+        let (controllers, zones, clusters) = (Scope::All, Scope::All, Scope::All);
+        Upgrade { from, to, stage, controllers, zones, clusters, failure, ..self }
     }
 
     pub fn release(&self, is_moved: bool) -> &Release {
@@ -180,6 +192,7 @@ impl Upgrade {
         let is_over = self.stage.is_undone() && self.controllers == Scope::NONE;
         [(&self.from, self.stage.is_final()), (&self.to, is_over)]
             .into_iter()
+            .chain(self.earlier.iter().map(|release| (release, self.stage.is_final())))
             .filter_map(|(release, is_past)| (!is_past).then_some(release))
     }
 }

@@ -13,8 +13,7 @@ use ebb_protocol::MemberId;
 use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 
-/// This many kills in a row are no accident.
-const SUSPICIOUS: u32 = 3;
+const SUSPICIOUS: u32 = Kills::SUSPICIOUS;
 /// One canary may die of a fault of its own. If this many do, the config is cleared.
 const MOST_CANARIES: usize = 2;
 

@@ -104,17 +104,16 @@ pub fn judge_for_upgrade(
     }
 }
 
-/// With how many exits in a row it ends. A pod's streak starts anew with each release.
-fn recent_exit<'a>(pod: &'a Pod, release: &Release, now: Timestamp) -> Option<(&'a Exit, u32)> {
-    let (exit, streak) = (pod.status.last_exit.as_ref()?, pod.status.streak?);
+/// A pod's streak starts anew with each release.
+fn recent_exit<'a>(pod: &'a Pod, release: &Release, now: Timestamp) -> Option<&'a Exit> {
+    let exit = pod.status.last_exit.as_ref()?;
     let is_recent = now.duration_since(exit.at).unsigned_abs() < PodStatus::STEADY;
-    (is_recent && pod.status.version == Some(release.to_string())).then_some((exit, streak.exits))
+    (is_recent && pod.status.version == Some(release.to_string())).then_some(exit)
 }
 
 /// Says so if the pod keeps ending by itself with this release.
 pub fn crash_loop(pod: &Pod, release: &Release, now: Timestamp) -> Option<String> {
-    let (exit, _) =
-        recent_exit(pod, release, now).filter(|(exit, _)| exit.is_failure() || exit.is_crash())?;
+    let exit = recent_exit(pod, release, now).filter(|exit| exit.is_failure() || exit.is_crash())?;
     pod.status.crash_loop().map(|_| format!("{} {}", pod.metadata.name, exit.message))
 }
 
@@ -125,9 +124,15 @@ pub fn crashes_across_zones<'a>(
     now: Timestamp,
 ) -> Option<String> {
     let crash = |pod: &'a Pod| {
-        let (exit, _) =
-            recent_exit(pod, release, now).filter(|(exit, exits)| exit.is_crash() && *exits > 1)?;
-        Some((&pod.zone, (&pod.metadata.name, &exit.message)))
+        let exit =
+            pod.status.last_exit.as_ref().filter(|_| pod.status.version == Some(release.to_string()))?;
+        // The kernel ends a release that leaks memory with the signal that anybody may send once or twice.
+        let is_regular = |kills: ebb_api::Kills| {
+            kills.count >= ebb_api::Kills::SUSPICIOUS
+                && now.duration_since(exit.at).unsigned_abs() < kills.reprieve()
+        };
+        let is_killed = exit.message.starts_with(Exit::SIGNALLED) && pod.status.kills.is_some_and(is_regular);
+        (pod.status.crashes > 1 || is_killed).then_some((&pod.zone, (&pod.metadata.name, &exit.message)))
     };
     let zones = BTreeMap::from_iter(pods.filter_map(crash));
     let (name, why) = zones.values().next().filter(|_| zones.len() > 1)?;

@@ -21,6 +21,8 @@ class Export(Link):
         self.file, self.rows = io.BytesIO(content), []
         while self.file.tell() < len(content):
             self.rows.append(text(self.read()))
+        first, *self.rows, last = self.rows
+        assert first[0] == last[0] == "ECHO"
 
 
 def read_all(stage, session):

@@ -4,6 +4,8 @@ import shutil
 import subprocess
 import time
 
+from outages import advised_hosts
+
 from .faults import cut_power, heal, strike
 from .stage import ZONES
 from .workers import crowd, new_item
@@ -74,7 +76,10 @@ def power_cut(stage):
         shards = lab.status()["shards"]
         return bool(shards) and shards["writable"] == shards["total"] > 0
 
-    got = [lab.until(takes_writes, 90, 0.5), lab.get("hosts")[dead]["ready"]]
+    lab.until(lambda: advised_hosts(lab) == {dead}, 30, 0.5)
+    stage.observe("power-cut", "the hosts that `status` says to bring back or forget", [*advised_hosts(lab)], [dead])
+    stage.run("forget", dead)
+    got = [lab.until(takes_writes, 60, 0.5), lab.get("hosts").get(dead, {}).get("ready", False)]
     stage.observe("power-cut", "every shard takes writes, and the dead host is ready", got, [True, False])
     time.sleep(2)
     heal(stage)

@@ -296,6 +296,9 @@ pub struct PodStatus {
     pub streak: Option<Streak>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kills: Option<Kills>,
+    /// How many processes of that version have [crashed](Exit::is_crash).
+    #[serde(default)]
+    pub crashes: u32,
     /// The version of the pod's latest process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
@@ -312,6 +315,8 @@ pub struct Kills {
 }
 
 impl Kills {
+    /// This many in a row are no accident.
+    pub const SUSPICIOUS: u32 = 3;
     const SHORTEST_REPRIEVE: Duration = Duration::from_secs(2);
     /// A process that has run for longer says nothing of the next.
     const LONGEST_LIFE: Duration = Duration::from_secs(3600);
@@ -364,6 +369,7 @@ impl PodStatus {
         streak.exits += 1;
         streak.unstarted += u32::from(exit.never_ran());
         self.streak = Some(streak);
+        self.crashes += u32::from(exit.is_crash());
         let life = self.started_at.map(|start| exit.at.duration_since(start).unsigned_abs());
         self.kills = life.filter(|_| !exit.is_failure()).and_then(|life| Kills::after(self.kills, life));
         (self.pid, self.restarts, self.last_exit) = (None, self.restarts + 1, Some(exit));

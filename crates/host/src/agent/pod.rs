@@ -219,7 +219,7 @@ impl Runner {
         Ended::all(self.saving.take()).await;
         let (release, status) = (self.release(), &mut self.plan.pod.status);
         if status.version.replace(release.to_string()) != status.version {
-            (status.streak, status.kills) = (None, None);
+            (status.streak, status.kills, status.crashes) = (None, None, 0);
         }
         let (agent, dir, mut plan) = (self.agent.clone(), self.dir.clone(), self.plan.clone());
         let (started, plan) =

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use ebb_api::{Uid, Upgrade};
 use serde::{Deserialize, Serialize};
-use signal_hook::consts::SIGABRT;
+use signal_hook::consts::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
 
 use super::unit::Unit;
 use crate::files;
@@ -91,6 +91,11 @@ pub(super) fn count_crashes_of(unit: Unit, upgrade: &Upgrade) -> Result<()> {
     {
         signal_hook::low_level::pipe::register(SIGABRT, file)?;
         signal_hook::flag::register_conditional_default(SIGABRT, Arc::new(true.into()))?;
+        for signal in [SIGBUS, SIGFPE, SIGILL, SIGSEGV] {
+            // SAFETY: `abort` may be called in a handler, and never returns to the faulty instruction.
+            #[allow(unsafe_code)]
+            unsafe { signal_hook_registry::register_signal_unchecked(signal, || std::process::abort()) }?;
+        }
     }
     Ok(())
 }

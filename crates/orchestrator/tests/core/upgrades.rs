@@ -156,3 +156,31 @@ fn no_old_store_goes_back_once_any_host_may_write_the_new_format() {
     Guard::switch_off(Some(Guard::FinalizeIsSavedFirst));
     println!("without the guard, {}", (0..2000).find_map(|seed| survives_old_stores(seed).err()).unwrap());
 }
+
+#[test]
+fn the_way_back_outlasts_a_second_release() {
+    let (mut fleet, first) = (Fleet::new(), Settings::default().release);
+    let UpgradeCommand::To { release: next, clusters, pace } = to_next() else { unreachable!() };
+    let to = |release| UpgradeCommand::To { release, clusters: clusters.clone(), pace };
+    let fixed = Release { hash: "3".into(), ..next };
+    for command in [to_next(), to(fixed), UpgradeCommand::RollBack, to(first.clone())] {
+        fleet.ask(command, &ZONES).unwrap();
+        fleet.run(20, &ZONES);
+    }
+    let upgrade = fleet.story.objects().upgrade().unwrap();
+    assert_eq!((upgrade.stage, &upgrade.from), (UpgradeStage::RolledBack, &first));
+}
+
+#[test]
+fn finalizing_takes_no_silence_for_a_yes() {
+    let mut fleet = Fleet::new();
+    fleet.ask(to_next(), &ZONES).unwrap();
+    fleet.run(20, &ZONES);
+    fleet.story.apply("db", ClusterSpec::new(5)).unwrap();
+    fleet.story.take_lease();
+    fleet.story.add_member(1);
+    fleet.run(10, &ZONES[1..]);
+    assert_fails(fleet.ask(UpgradeCommand::Finalize, &ZONES[1..]), ErrorKind::Refused, "db-1 may be running");
+    fleet.story.observed.insert("db".into(), Default::default());
+    fleet.ask(UpgradeCommand::Finalize, &ZONES[1..]).unwrap();
+}

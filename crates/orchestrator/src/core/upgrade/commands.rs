@@ -2,7 +2,7 @@
 
 use ebb_api::{
     Effect, Error, Objects, Outcome, Preview, Release, Result, RolloutPace, Scope, Selection, StepChange,
-    Upgrade, UpgradeCommand, UpgradeStage, member_name, version_numbers, words,
+    Upgrade, UpgradeCommand, UpgradeStage, Volume, version_numbers, words,
 };
 use ebb_protocol::format::{self, Format};
 
@@ -112,6 +112,17 @@ impl Transaction<'_> {
                 Upgrade { attempt: self.new_uid(), stage: UpgradeStage::Sending, rollout: None, ..last }
             }
             stage if stage.is_at_rest() && to == running => return self.confirm_running(&to),
+            UpgradeStage::RolledBack if last.earlier.last() == Some(&to) => {
+                let outcome = said(format!("{} back to {to}", if dry_run { "would go" } else { "going" }));
+                let previous = Upgrade { attempt: self.new_uid(), ..last.previous() };
+                return self.roll_back(previous, None, asker.by).map(|()| outcome);
+            }
+            stage if stage.is_at_rest() && !stage.is_final() && last.earlier.contains(&to) => {
+                return Err(Error::refused(format!(
+                    "go back one release at a time: `ebb upgrade --rollback`, and then `--to` each of {}",
+                    words::list(last.earlier.iter().rev().map(Release::to_string))
+                )));
+            }
             UpgradeStage::Upgraded if to == last.from => {
                 return Err(Error::refused(format!(
                     "{to} is the program before; `ebb upgrade --rollback` goes back to it"
@@ -122,10 +133,15 @@ impl Transaction<'_> {
             }
             stage if stage.is_at_rest() => {
                 check_successor(&running, &to, last.format)?;
-                let [old, new] = [&running, &to].map(|it| self.core.settings.root_key.sign_program(&it.hash));
-                let signatures =
-                    last.signatures.contains(&old).then_some(old).into_iter().chain([new]).collect();
-                Upgrade { signatures, ..Upgrade::new(self.new_uid(), running, to, last.format) }
+                let mut earlier = if last.stage.is_final() { Vec::new() } else { last.earlier };
+                earlier.extend(
+                    Some(last.from).filter(|it| last.stage == UpgradeStage::Upgraded && *it != running),
+                );
+                let sign = |it: &Release| self.core.settings.root_key.sign_program(&it.hash);
+                let old =
+                    earlier.iter().chain([&running]).map(sign).filter(|it| last.signatures.contains(it));
+                let signatures = old.chain([sign(&to)]).collect();
+                Upgrade { signatures, earlier, ..Upgrade::new(self.new_uid(), running, to, last.format) }
             }
             stage => {
                 let is_listed = |name: &String| {
@@ -226,14 +242,10 @@ impl Transaction<'_> {
                 self.notice(None, "Upgrade", format!("finalizing {}, by {}", upgrade.to, asker.by));
             }
             // It went back to a release that had never been finalized itself.
-            UpgradeStage::RolledBack if *upgrade.from.formats.end() > upgrade.format => {
-                let (to, stage) = (upgrade.from.clone(), UpgradeStage::Upgraded);
-                let (controllers, zones, clusters) = (Scope::All, Scope::All, Scope::All);
-                return self.finalize(
-                    Upgrade { to, stage, controllers, zones, clusters, failure: None, ..upgrade },
-                    dry_run,
-                    asker,
-                );
+            UpgradeStage::RolledBack
+                if *upgrade.from.formats.end() > upgrade.format || !upgrade.earlier.is_empty() =>
+            {
+                return self.finalize(upgrade.previous(), dry_run, asker);
             }
             UpgradeStage::RolledBack => {
                 return Err(Error::refused(format!("the upgrade to {} was rolled back", upgrade.to)));
@@ -256,18 +268,24 @@ impl Transaction<'_> {
         if let Some(why) = self.laggard(upgrade, objects.upgrade().is_some()) {
             return Err(Error::refused(format!("not everything runs {} yet: {why}", upgrade.to)));
         }
-        let serving = observed.iter().flat_map(|(cluster, seen)| {
-            seen.members
-                .iter()
-                .filter(|it| it.up)
-                .filter_map(|it| objects.pods.get(&member_name(cluster, it.spec.id)))
-        });
-        serving.into_iter().find(|pod| pod.status.runs_another_than(&upgrade.to)).map_or(Ok(()), |pod| {
-            let (member, host) = (&pod.metadata.name, &pod.host);
-            Err(Error::refused(format!(
-                "{member} still serves with the earlier program; start the agent of {host}"
-            )))
-        })
+        for (member, Volume { cluster, host, member: id, .. }) in &objects.volumes {
+            let is_attended = objects.hosts.get(host).is_some_and(|it| it.ready);
+            if objects.pods.get(member).map_or(is_attended, |pod| !pod.status.runs_another_than(&upgrade.to))
+            {
+                continue;
+            }
+            let why = match observed.get(cluster) {
+                Some(seen) if seen.members.iter().any(|it| it.spec.id == *id && it.up) => {
+                    format!("{member} still serves")
+                }
+                None if lookup::running_cluster(objects, cluster).is_ok() => {
+                    format!("{cluster} doesn't answer, so {member} may be running")
+                }
+                _ => continue,
+            };
+            return Err(Error::refused(format!("{why} with the earlier program; start the agent of {host}")));
+        }
+        Ok(())
     }
 
     fn left_behind(&self, upgrade: &Upgrade) -> impl Iterator<Item = &str> {

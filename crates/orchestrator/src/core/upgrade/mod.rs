@@ -55,11 +55,13 @@ impl Transaction<'_> {
         self.core.upgrade.controllers = controllers.iter().map(|it| (it.address, ready_at(it))).collect();
 
         let Some(upgrade) = self.objects().upgrade().cloned() else { return Ok(None) };
+        let is_back_on_trial = upgrade.stage == UpgradeStage::RolledBack && !upgrade.earlier.is_empty();
+        let on_trial = if is_back_on_trial { upgrade.clone().previous() } else { upgrade.clone() };
         let waiting_on =
             match self.check_ready_for_requests().and_then(|()| self.check_no_request_is_missed()) {
                 Err(doubt) => (!upgrade.stage.is_at_rest()).then_some(doubt.message),
-                Ok(()) => match self.harm_done(&upgrade) {
-                    Some(why) => self.roll_back(upgrade, Some(why), "the orchestrator").map(|()| None)?,
+                Ok(()) => match self.harm_done(&on_trial) {
+                    Some(why) => self.roll_back(on_trial, Some(why), "the orchestrator").map(|()| None)?,
                     None => self.step(upgrade),
                 },
             };
