@@ -8,6 +8,8 @@
 
 **Fix.** A host that has an identity starts without the token if it can't write that.
 
-**Cost.** None.
+The script then still failed now and then, and so did its control, on 0.4.0 too. A restarted member logs new epochs before it serves, and its log had only what happened to be left of its last growth. Each log now keeps 256 KiB allocated past its end.
 
-**Test.** The script `kept_token_stops_an_agent_on_a_full_disk`.
+**Cost.** That space, for each open log.
+
+**Test.** `a_log_always_has_room_set_aside_for_its_next_frames`, and the script `kept_token_stops_an_agent_on_a_full_disk`.

@@ -13,6 +13,8 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 /// zeros a step ahead of its frames.
 const MIN_GROWTH: u64 = 32 << 10;
 const MAX_GROWTH: u64 = 512 << 10;
+/// Set aside past the file's end. A member that restarts on a full disk must log new epochs before it can serve reads.
+const RESERVE: u64 = 256 << 10;
 /// The kernel caches a file in pieces as large as the writes that made it, and a sync goes through each that it touches.
 const PIECE_BYTES: usize = 16 << 10;
 
@@ -53,7 +55,13 @@ impl Writer {
             writer.write_fresh(&[&unproved])?;
             writer.sync()?;
         }
+        writer.reserve();
         Ok(writer)
+    }
+
+    fn reserve(&self) {
+        let _ =
+            rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, self.length, RESERVE);
     }
 
     pub fn file(&self) -> &File {
@@ -121,6 +129,7 @@ impl Writer {
             Err(error) if is_full(&error) => least_length,
             grown => grown?,
         };
+        self.reserve();
         Ok(end)
     }
 
@@ -155,4 +164,14 @@ pub fn file_of(salt: Salt, number: u64, payload: &[&[u8]]) -> Vec<u8> {
         file.resize(file.len().next_multiple_of(BLOCK_BYTES), 0);
     }
     file
+}
+
+#[test]
+fn a_log_always_has_room_set_aside_for_its_next_frames() {
+    use std::os::unix::fs::MetadataExt;
+    let mut writer = Writer::new(tempfile::tempfile().unwrap(), Salt(1), Tail::default()).unwrap();
+    for number in 1..200 {
+        writer.append(number, &[&[1; 3000]]).unwrap();
+        assert!(writer.file.metadata().unwrap().blocks() * 512 >= writer.tail.end + RESERVE);
+    }
 }
