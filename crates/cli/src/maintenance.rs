@@ -189,7 +189,7 @@ async fn run_for_each(hosts: &[String], command: &[String], since: Instant, limi
         }
     };
     let failures =
-        Vec::from_iter(futures::future::join_all(hosts.iter().map(|it| run(it))).await.into_iter().flatten());
+        Vec::from_iter(futures::future::join_all(hosts.iter().map(run)).await.into_iter().flatten());
     ensure!(failures.is_empty(), failures.join("; "));
     Ok(())
 }
