@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A waiting `scale` is skipped only if a person's own `scale` gives a size too (docs/rollouts.md).
 
 Three clusters were created in three zones, and the fleet has since gained a host in a fourth. They shrink with `--retire auto --at-once 1`,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One of three control machines dies, and `ebb status` warns of it. Then another of them reboots.
 
 The installation can't lose one more controller, so `ebb status` must go on warning. With `--control` that controller restarts without a reboot.

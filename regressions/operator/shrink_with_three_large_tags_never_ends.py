@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Three hash tags each hold 45% of a volume. Nine members in three zones are asked to shrink to six, so some member would need two.
 
 The request must be refused whole, or the cluster must converge or roll back. With --control each tag holds 30%.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A rollout that shrinks two clusters exits 1 as not saved, since three zones' agents are silent. The store is then lost, and rebuilt from
 those three. The admin has thought better of it: `ebb cancel --all` and `ebb scale db --members 5` both exit 0. Then the other two return.
 
