@@ -19,7 +19,9 @@ setTimeout(() => process.stdout.write(JSON.stringify(seen), () => process.exit()
 
 with Lab() as lab:
     machines = Machines(lab)
-    (lab.root / "hosts").write_text(open("/etc/hosts").read() + "".join(f"10.9.0.{n} ebb.test\n" for n in [2, 3, 1]))
+    (lab.root / "hosts").write_text(
+        pathlib.Path("/etc/hosts").read_text() + "".join(f"10.9.0.{n} ebb.test\n" for n in [2, 3, 1])
+    )
     run(f"mount --bind {lab.root}/hosts /etc/hosts")
     lab.ebb("up", "--hosts", "none", "--listen", f"{CONTROL_IP}:7400")
     join = ["--join", f"https://{CONTROL_IP}:7400", "--token-file", lab.home / "token"]
