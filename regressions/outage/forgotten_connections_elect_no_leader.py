@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Once the hosts can connect to each other again, the coordinators elect a leader and the cluster serves (Z5, BR9, F3).
 
 The network forgets the connections that are open between three hosts, as a firewall does when it restarts. It drops their

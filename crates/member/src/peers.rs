@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_net::leader::SUSPICION;
-use ebb_net::{Channel, FrameReader, Handshake, LinkSocket, NetError, Socket, frame};
+use ebb_net::{Channel, FrameReader, Handshake, LinkSocket, NetError, Socket, UNACKNOWLEDGED, frame};
 use ebb_protocol::map::Peer;
 use ebb_protocol::{BootId, MemberId};
 use ebb_replication::{Message, Routing};
@@ -17,8 +17,6 @@ use tracing::debug;
 
 use crate::member::Member;
 
-/// A connection that takes no bytes for this long is made anew, rather than left to TCP's back-off.
-const UNACKNOWLEDGED: Duration = Duration::from_secs(3);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// More than this is queued only for a peer that is cut off, and then it is dropped.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -154,7 +152,6 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, socket: Socket) {
 
 async fn converse(member: &Member, peer: Handshake, socket: Socket, link: &Link) {
     link.boot.set(Some(peer.boot));
-    let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED.as_millis() as u32);
     let Ok(socket) = LinkSocket::new(socket) else { return };
     let Err(error) = tokio::select! {
         biased;

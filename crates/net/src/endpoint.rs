@@ -16,6 +16,7 @@ use crate::cuts::CutsFile;
 use crate::error::NetError;
 use crate::hello::{Hello, Party};
 use crate::link::connect_locally;
+use crate::liveness::{Monitor, Paths, limit_silence};
 use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, Socket, Stream};
 
 /// The first byte of a peer's connection, before TLS. No client begins with it.
@@ -35,6 +36,7 @@ pub struct Endpoint {
     cuts: Option<Arc<CutsFile>>,
     /// Where a member listens.
     own_ip: Option<IpAddr>,
+    paths: Arc<Paths>,
 }
 
 /// A connection whose ends have yet to say hello.
@@ -54,13 +56,21 @@ impl Opening {
         })
     }
 
-    fn secure(stream: TcpStream, Established { session, binding }: Established) -> Result<Self, NetError> {
+    fn secure(
+        stream: TcpStream,
+        Established { session, binding }: Established,
+        monitor: Option<Monitor>,
+    ) -> Result<Self, NetError> {
         let certified = Some(session.peer.clone().ok_or(ebb_tls::Refusal::Unknown)?);
-        Ok(Self {
-            stream: Stream::new(Socket::plain(stream.into_std()?).under(session))?,
-            certified,
-            binding,
-        })
+        let socket = Socket { monitor: monitor.map(Arc::new), ..Socket::plain(stream.into_std()?) };
+        Ok(Self { stream: Stream::new(socket.under(session))?, certified, binding })
+    }
+
+    fn into_stream(self, channel: Channel) -> Result<Stream, NetError> {
+        if self.certified.is_some() {
+            limit_silence(&self.stream, channel)?;
+        }
+        Ok(self.stream)
     }
 }
 
@@ -73,7 +83,7 @@ impl Endpoint {
         keyring: &Keyring,
     ) -> Self {
         let party = Arc::new(Party::new(cluster, member, boot, peer_key));
-        Self { party, keyring: keyring.clone(), cuts: None, own_ip: None }
+        Self { party, keyring: keyring.clone(), cuts: None, own_ip: None, paths: Arc::default() }
     }
 
     pub fn for_member(launch: &MemberLaunch, boot: BootId, keyring: &Keyring) -> Self {
@@ -111,22 +121,22 @@ impl Endpoint {
             if let Some(link) = self.dial_locally(member, address, channel).await {
                 return Ok(link);
             }
-            let mut stream = self.connect(address).await?;
+            let (mut stream, mut monitor) = self.connect(address).await?;
             if channel.may_be_local()
                 && (address.ip().is_loopback() || address.ip() == stream.local_addr()?.ip())
             {
                 // The port outlives its member, which may not have started yet. Once it has, it closes this connection.
                 stream.shutdown().await?;
-                let _ = stream.read_u8().await;
+                monitor.note_read(&stream.read(&mut [0]).await);
                 if let Some(link) = self.dial_locally(member, address, channel).await {
                     return Ok(link);
                 }
-                stream = self.connect(address).await?;
+                (stream, monitor) = self.connect(address).await?;
             }
             rustix::net::send(&stream, &[MAGIC], SendFlags::MORE | SendFlags::NOSIGNAL)
                 .map_err(std::io::Error::from)?;
             let established = ebb_tls::connect(&mut stream, &self.keyring.current().to_peers).await?;
-            self.introduce(Opening::secure(stream, established)?, member, channel).await
+            self.introduce(Opening::secure(stream, established, Some(monitor))?, member, channel).await
         })
         .await
     }
@@ -161,7 +171,7 @@ impl Endpoint {
     ) -> Result<(Handshake, Stream), NetError> {
         self.say_hello(&mut opening, member, channel).await?;
         match self.hear_hello(&mut opening).await? {
-            peer if peer.member == member => Ok((peer, opening.stream)),
+            peer if peer.member == member => Ok((peer, opening.into_stream(channel)?)),
             _ => Err(NetError::Refused("the peer is another member")),
         }
     }
@@ -172,7 +182,7 @@ impl Endpoint {
         gate.reversed().opened().await;
         gate.opened().await;
         self.say_hello(&mut opening, peer.member, peer.channel).await?;
-        Ok((peer, opening.stream))
+        Ok((peer, opening.into_stream(peer.channel)?))
     }
 
     async fn say_hello(&self, opening: &mut Opening, to: MemberId, channel: Channel) -> Result<(), NetError> {
@@ -190,17 +200,17 @@ impl Endpoint {
 
     /// Connects to another gateway, at its clients' port.
     pub async fn dial_gateway(&self, address: SocketAddr) -> Result<Stream, NetError> {
-        let (mut stream, configs) = (self.connect(address).await?, self.keyring.current());
+        let ((mut stream, monitor), configs) = (self.connect(address).await?, self.keyring.current());
         let established = ebb_tls::connect(&mut stream, &configs.to_peers).await?;
         established.session.peer.iter().try_for_each(|holder| configs.identity.trust.check(holder))?;
-        Ok(Opening::secure(stream, established)?.stream)
+        Opening::secure(stream, established, Some(monitor))?.into_stream(Channel::Gateway)
     }
 
-    async fn connect(&self, address: SocketAddr) -> Result<TcpStream, NetError> {
-        let stream = TcpStream::connect(address).await?;
+    async fn connect(&self, address: SocketAddr) -> Result<(TcpStream, Monitor), NetError> {
+        let (stream, monitor) = self.paths.connect(address).await?;
         self.check_own_address()?;
         stream.set_nodelay(true)?;
-        Ok(stream)
+        Ok((stream, monitor))
     }
 
     /// After connecting, since the machine could be copied between a check and a connection. A `bind` would show nothing:
@@ -220,7 +230,7 @@ impl Endpoint {
             stream.set_nodelay(true)?;
             stream.read_u8().await?;
             let established = ebb_tls::accept(&mut stream, &self.keyring.current().for_peers).await?;
-            self.welcome(Opening::secure(stream, established)?).await
+            self.welcome(Opening::secure(stream, established, None)?).await
         })
         .await
     }

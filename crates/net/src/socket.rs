@@ -13,16 +13,19 @@ use rustix::net::{RecvFlags, SendFlags, Shutdown};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
+use crate::liveness::Monitor;
+
 /// Clones share it, and the last one closes it. It never needs flushing.
 #[derive(Clone)]
 pub struct Socket {
     pub(crate) descriptor: Arc<OwnedFd>,
     pub session: Option<Arc<Session>>,
+    pub(crate) monitor: Option<Arc<Monitor>>,
 }
 
 impl Socket {
     pub fn plain(descriptor: impl Into<OwnedFd>) -> Self {
-        Self { descriptor: Arc::new(descriptor.into()), session: None }
+        Self { descriptor: Arc::new(descriptor.into()), session: None, monitor: None }
     }
 
     pub fn under(self, session: Session) -> Self {
@@ -42,7 +45,9 @@ impl Socket {
     /// A short read shows that nothing more has come.
     pub fn receive(&self, buffer: &mut impl BufMut) -> io::Result<usize> {
         if let Some(session) = &self.session {
-            return session.read(self, buffer);
+            let read = session.read(self, buffer);
+            self.monitor.iter().for_each(|monitor| monitor.note_read(&read));
+            return read;
         }
         #[allow(unsafe_code)]
         // SAFETY: `recv` only writes to the bytes, and says how many it wrote.

@@ -91,3 +91,60 @@ async fn a_member_whose_name_is_missing_or_anothers_is_reached_over_tcp() {
     let (near, far, _) = tokio::join!(dial(address), accept(&port), decline);
     exercise(near, far.unwrap(), AddressFamily::INET).await;
 }
+
+async fn raft_link(dialler: &Endpoint, (port, address): &(TcpListener, SocketAddr)) -> [Socket; 2] {
+    let (near, far) = tokio::join!(dialler.dial_link(ACCEPTOR, *address, Channel::Raft), accept(port));
+    [near.unwrap().1, far.unwrap()]
+}
+
+/// Has the kernel drop what comes for this socket in packets of over so many bytes.
+fn lose_packets_over(socket: &Socket, bytes: u32) {
+    let [load_length, jump_if_greater, keep] = [0x80, 0x25, 0x06];
+    let program = [(load_length, 0, 0), (jump_if_greater, 1, bytes), (keep, 0, u32::MAX), (keep, 0, 0)];
+    let program = program.map(|(code, skip, operand)| socket2::SockFilter::new(code, skip, 0, operand));
+    socket2::SockRef::from(socket).attach_filter(&program).unwrap();
+}
+
+#[tokio::test]
+async fn either_end_gives_up_a_connection_that_the_network_has_forgotten() {
+    let give_up = async |socket: Socket| {
+        let socket = LinkSocket::new(socket).unwrap();
+        socket.send(b"vote", Duration::MAX).await.unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(20), (&socket).read_u8()).await;
+        assert_eq!(read.expect("it is still open").unwrap_err().kind(), ErrorKind::TimedOut);
+    };
+    let [near, far] = raft_link(&endpoint(MemberId(1), "key"), &port().await).await;
+    [&near, &far].into_iter().for_each(|end| lose_packets_over(end, 0));
+    tokio::join!(give_up(near), give_up(far));
+}
+
+#[tokio::test]
+async fn a_path_that_loses_large_packets_carries_the_next_connection_both_ways() {
+    let (dialler, port) = (endpoint(MemberId(1), "key"), port().await);
+    let carries_within = async |seconds| {
+        let ends = raft_link(&dialler, &port).await;
+        ends.iter().for_each(|end| lose_packets_over(end, 1200));
+        let [near, far] = ends.map(|socket| LinkSocket::new(socket).unwrap());
+        let exchange = async {
+            for (from, mut to) in [(&near, &far), (&far, &near)] {
+                from.send(&[7; 1400], Duration::MAX).await?;
+                to.read_exact(&mut [0; 1400]).await?;
+            }
+            std::io::Result::Ok(())
+        };
+        matches!(tokio::time::timeout(Duration::from_secs(seconds), exchange).await, Ok(Ok(())))
+    };
+    assert!(!carries_within(1).await);
+    assert!(carries_within(20).await);
+}
+
+#[tokio::test]
+async fn packets_stay_large_after_a_connection_that_the_peer_closed() {
+    let (dialler, port) = (endpoint(MemberId(1), "key"), port().await);
+    let [near, far] = raft_link(&dialler, &port).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(far);
+    (&LinkSocket::new(near).unwrap()).read_u8().await.unwrap_err();
+    let [near, _far] = raft_link(&dialler, &port).await;
+    assert!(socket2::SockRef::from(&near).tcp_mss().unwrap() > 1400);
+}

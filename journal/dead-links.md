@@ -1,0 +1,18 @@
+# One rule for connections that stop carrying traffic
+
+**The problem.** Each user of a connection had its own idea of a dead one, and some had none. Tests with a firewall that forgot connections, and with a path that lost large packets, stopped elections and writes for as long as they ran.
+
+**The rule** is in `net`'s `liveness`, through which every TCP connection between a cluster's processes passes.
+
+- The kernel ends a connection whose bytes or probes go unacknowledged. That takes 3 s for replication and Raft, and a minute for the rest.
+- If a dialled connection ends after half a second with no byte received, and the peer didn't close it, that address is dialled with segments of 1,024 bytes for ten minutes. The size goes out with the first packet, so it binds both directions, and a peer of any release.
+
+**Options that were weighed, and not built.**
+
+- 3 s for all. Linux also counts the time for which a peer's window is shut, so a paced copy or a member that holds a gateway back would lose its connection. A closed session also fails its member over at once.
+- Redialling a coordinator whenever it redials. A follower takes the close of its leader's connection for a death, and holds an election.
+- A padded handshake. It needs a new format, and would refuse a path that small packets can use.
+- A detour for lost large packets. It helps only gateways, and not if all of a host's paths have the fault.
+
+**What is left.** A proxy that acknowledges bytes and drops them deceives the kernel, so callers keep their own limits on answers. The coordinators' limit is still reset by the other direction.
+A path that passes each handshake and then nothing, whatever the size, is redialled for ever by a gateway. The design for that: a second hang-up for silence with no answer between starts a detour, whose length doubles each time, and counts as a failed dial.
