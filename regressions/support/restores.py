@@ -49,7 +49,7 @@ def check_restore(lab, home, name, source, historians, members, at=None):
     lab.ebb("wait", name, "--timeout", "90s", home=home)
     took, client = time.monotonic() - began, Client(lab.ebb("endpoint", name, home=home).stdout.strip(), 10)
     expected = [(key, {value_of(key, size)}) for key, size in lab.filled.items()]
-    expected += [(key, one.allowed(key, instant)) for one in historians for key in one.history]
+    expected += [(key, one.allowed(key, instant)) for one in historians for key in list(one.history)]
     wrong = []
     for first in range(0, len(expected), 500):
         lot = expected[first : first + 500]

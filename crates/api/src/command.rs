@@ -187,6 +187,9 @@ pub struct Outcome {
     pub clusters: Vec<Preview>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rollout: Option<Box<crate::RolloutPreview>>,
+    /// The number of an `ebb backup create`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup: Option<u64>,
     /// The hosts that a change of size leaves with no volume.
     pub freed_hosts: Vec<String>,
     /// Sentences to print, such as `deleted 16 pods` or `nothing is running on payments`.

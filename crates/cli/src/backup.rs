@@ -127,9 +127,8 @@ async fn create(
     mode: DryRun,
     format: Format,
 ) -> Result<()> {
-    let outcome = client
-        .command(Command::BackUp { cluster: name.clone(), to: to.clone(), take_over }, mode.dry_run)
-        .await?;
+    let command = Command::BackUp { cluster: name.clone(), to: to.clone(), take_over };
+    let mut outcome = client.command(command.clone(), mode.dry_run).await?;
     if mode.dry_run || outcome.unsaved.is_some() {
         return outcome::show(outcome, format);
     }
@@ -138,6 +137,14 @@ async fn create(
     loop {
         match status.backup_request.take().filter(|it| Some(&it.to) == to.as_ref() && !status.deleted) {
             None => return Err(Error::failed("a later request has taken the place of this backup").into()),
+            // Another request's backup may be from before this one, if the orchestrator's store was put back.
+            Some(BackupRequest { number, outcome: Some(_), .. })
+                if outcome.backup.is_some_and(|own| own != number) =>
+            {
+                outcome = client.command(command.clone(), false).await?;
+                status = client.status(&name).await?;
+                continue;
+            }
             Some(BackupRequest { outcome: Some(BackupOutcome::Failed(why)), .. }) => {
                 return Err(Error::failed(why).into());
             }

@@ -27,7 +27,12 @@ pub fn add_to(
     if cluster.requests.restore.is_some() && !cluster.requests.deleted {
         let restore = status.restore.insert(restore.unwrap_or_default());
         if let Some(cause) = restore.trouble.as_ref().map(|why| format!("the restore can't go on: {why}")) {
-            let help = cluster.requests.restore.as_ref().map(|it| format!("ebb backup verify {}", it.from));
+            let help = cluster
+                .requests
+                .restore
+                .as_ref()
+                .filter(|_| restore.failed)
+                .map(|it| format!("ebb backup verify {}", it.from));
             status.waiting_on.insert(0, cause.clone());
             status.blockers.insert(0, Blocker { cause, help, ..Blocker::default() });
             status.state = State::Blocked;

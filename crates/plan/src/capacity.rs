@@ -106,7 +106,8 @@ fn on_disk(world: &World, member: &Member) -> u64 {
 
 /// After the splits that the spec asks for, since those go first.
 fn grain(world: &World, data: u64) -> Grain {
-    let present = crate::shards::present(world).max(1) as u64;
+    let first = crate::shards::admit(world, &world.cluster.spec).unwrap_or(1) as usize;
+    let present = crate::shards::present(world).max(first).max(1) as u64;
     let count = present.max(crate::shards::required(world) as u64);
     let largest = world.members().filter_map(|it| it.view).map(|it| it.largest_shard).max().unwrap_or(0);
     Grain { mean: data / count, largest: largest / (count / present) }

@@ -137,7 +137,8 @@ impl Target {
         }
         let (shortfall, problem) =
             self.forecast(world, ADMISSION, |after, it| (it.shortfall, it.problem(after)));
-        problem.filter(|_| shortfall > Target::of(world).shortfall(world, ADMISSION))
+        let present = Target::of(world);
+        problem.filter(|_| present.members() == 0 || shortfall > present.shortfall(world, ADMISSION))
     }
 
     pub fn shortfall(&self, world: &World, goal: Goal) -> u64 {

@@ -32,7 +32,7 @@ impl Transaction<'_> {
         let number = self.core.random.random_range(1..1 << 53);
         cluster.requests.backup = Some(BackupRequest { number, to, outcome: None, takes_over });
         self.put_cluster(cluster);
-        Ok(said(message))
+        Ok(Outcome { backup: Some(number), ..said(message) })
     }
 
     pub(super) fn disown_backups(&mut self, name: &str) -> Result<Outcome> {
