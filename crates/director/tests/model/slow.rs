@@ -60,8 +60,22 @@ fn a_slow_disk_or_link_leaves_the_epochs_within_seconds_and_its_shards_are_made_
 
 #[test]
 fn stalls_on_one_link_or_another_are_pinned_on_the_members_that_they_share() {
+    lossy_members_are_found(0);
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn stalls_are_judged_rightly_for_any_seed() {
+    for seed in 1..=40 {
+        lossy_members_are_found(seed);
+        nobody_is_blamed(seed);
+    }
+}
+
+fn lossy_members_are_found(seed: u64) {
     for lossy in [vec![SLOW], vec![SLOW, MemberId(7)]] {
-        let mut cluster = loaded(&[3; 5], MIB);
+        let mut cluster = Cluster::empty(seed, Default::default()).create(&[3; 5], 64, MIB);
+        cluster.timing = Some(Timing::default());
         timing(&mut cluster).stalls = lossy.iter().map(|member| (*member, 0.03)).collect();
         let is_out = |cluster: &Cluster| lossy.iter().all(|member| !serves(cluster, *member));
         assert!(cluster.run_until(is_out) <= seconds(20));
@@ -76,11 +90,15 @@ fn stalls_on_one_link_or_another_are_pinned_on_the_members_that_they_share() {
 
 #[test]
 fn nobody_is_blamed_for_stalls_all_over_the_network() {
+    nobody_is_blamed(0);
+}
+
+fn nobody_is_blamed(seed: u64) {
     // Among 90, some members have so few partners that half of them often stall at once.
     for (in_a_zone, shards, chance) in
         [(3, 64, 0.0003), (3, 64, 0.001), (3, 64, 0.003), (3, 64, 0.01), (9, 64, 0.01), (18, 360, 0.01)]
     {
-        let mut cluster = Cluster::new(&[in_a_zone; 5], shards, MIB);
+        let mut cluster = Cluster::empty(seed, Default::default()).create(&[in_a_zone; 5], shards, MIB);
         cluster.timing = Some(Timing::default());
         timing(&mut cluster).stalls = cluster.ids().into_iter().map(|member| (member, chance)).collect();
         watch(&mut cluster, seconds(180), |cluster| cluster.epoch_changes() == 0);
