@@ -9,6 +9,8 @@
 **Fix.** Each command has an id. The map spends it when the member next registers, and the operator does when it sees the member or its host back. A spent id gives nothing up, whoever repeats it, and
 `status` asks for a new command. Either record alone has a gap: the map may never have heard of the command, and the operator may be down or have an old store.
 
+`ebb recover` had the same mistake, and went on from an old copy while a returned member was only paused. Seed 386 of `--dead-machine` showed that.
+
 **Cost.** One more command, and a new change in format 2. Until an upgrade is finalized, only the operator keeps the record.
 
 **What is left.** The command still counts twice if no operator ran from the command until the second absence. Nothing has then seen both the command and the return.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One bad sector must not keep a cluster from replacing a dead machine (docs/guarantees.md, 5; docs/internals/storage.md).
 
 The sector of one member's `map-version` becomes unreadable. As on a drive, writing it again would heal it, and the file's twin is sound.

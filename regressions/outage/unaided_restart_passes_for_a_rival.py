@@ -14,11 +14,13 @@ with Lab() as lab:
     members, hosts = lab.members(), list(lab.get("hosts"))
     writes = [("SET", f"key:{n}", "x") for n in range(300)]
     takes_writes = lambda: set(Client(lab.url).insist(writes, time.monotonic() + 60)) == {"OK"}
-    for _ in range(2):
+    for is_last in False, True:
         lab.ebb("chaos", "heal")
         lab.converges(40)
         members = lab.members()
         dead = lab.status()["coordinators"][0]
+        if is_last:
+            lab.ebb("pause", "db")  # Or its member would be removed before it could show its copies.
         lab.ebb("chaos", "down", *hosts)
         lab.ebb("chaos", "kill", "all")
         drop_marks(lab.root)
@@ -35,6 +37,8 @@ with Lab() as lab:
     assert takes_writes()
     if "--control" not in sys.argv:
         lab.ebb("chaos", "heal")
+        assert lab.until(lambda: lab.get("pods").get(dead, {}).get("pid"), 20), "its member runs again"
     time.sleep(3)
+    lab.ebb("resume", "db")
     lab.converges(30)
     lab.figure = f"the state is {lab.status()['state']}"

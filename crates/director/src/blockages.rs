@@ -1,6 +1,7 @@
 //! What holds up shards and drains: the cause in words, with the shards and members that it concerns.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::capacity::Shortage;
@@ -15,6 +16,7 @@ use crate::wording::{blockage, list_members};
 
 /// Any more causes that concern single shards are summed up by their kind.
 const CAUSES_AT_MOST: usize = 8;
+const NOTES_TAKE_AT_MOST: Duration = Duration::from_secs(10);
 
 impl Situation<'_> {
     /// Those that the shard misses. Any holder of its data may end an impasse, unless a forced restart caused it.
@@ -53,6 +55,13 @@ impl Situation<'_> {
                 if self.has_only_unproved_copies() { Hindrance::SoleWitness } else { Hindrance::Impasse },
                 impasse,
             ));
+        }
+        if self.live_copies() > 0 && self.senders().next().is_none() {
+            let text = format!(
+                "every copy that is up is known to differ; bring back {}, or `ebb forget` hosts that are gone for good",
+                list_members(&Vec::from_iter(self.sound_holders()))
+            );
+            return Some((Hindrance::MemberDown, text));
         }
         if self.active().is_some_and(|epoch| self.is_best_left(epoch.primary)) {
             if self.unreadable().next().is_some() {
@@ -146,10 +155,23 @@ impl Observer<'_> {
 
     fn blocked_notes(&self) -> Option<Blockage> {
         let view = self.view;
-        view.roster.awaits_notes_since?;
+        let since = view.roster.awaits_notes_since?;
+        if view.map.have_noters_noted(|member| view.roster.is_up(member)) {
+            let is_silent =
+                |it: &MemberId| view.roster.session(*it).is_some_and(|it| it.noted < it.asked_to_note);
+            let silent = Vec::from_iter(view.map.noters().filter(is_silent));
+            let text = format!(
+                "new members, and shards with two replicas, wait for {} to write the file `map-version`; check the disk",
+                list_members(&silent)
+            );
+            return (view.now >= since + NOTES_TAKE_AT_MOST && !silent.is_empty()).then(|| Blockage {
+                members: silent.into_iter().collect(),
+                ..blockage(Hindrance::Unresponsive, text)
+            });
+        }
         let text = "new members, and shards with two replicas, wait for more of the earlier members; bring those back, or \
                     `ebb forget` hosts that are gone for good";
-        (!view.map.have_noters_noted(|member| view.roster.is_up(member))).then(|| Blockage {
+        Some(Blockage {
             shards: view.unfinished.iter().copied().collect(),
             members: view.map.noters().filter(|member| !view.roster.is_up(*member)).collect(),
             ..blockage(Hindrance::Minority, text)
@@ -184,6 +206,9 @@ impl Observer<'_> {
                 }
                 Hindrance::MemberDown => {
                     entry.members.extend(situation.absent(entry.kind).chain(situation.absent_sources()));
+                    entry
+                        .members
+                        .extend(situation.sound_holders().filter(|_| situation.senders().next().is_none()));
                 }
                 kind => entry.members.extend(situation.absent(kind)),
             }

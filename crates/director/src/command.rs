@@ -103,6 +103,8 @@ pub(crate) enum Step {
         shard: ShardId,
         odd: BTreeSet<MemberId>,
     },
+    /// A member is to take another's rows, and not only the log that it missed. From format 2.
+    Sourced(ShardId, CopyOrder),
 }
 
 /// A shard that goes on without witnesses.

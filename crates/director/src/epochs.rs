@@ -185,6 +185,8 @@ impl Situation<'_> {
                 claim,
                 turn.filter(|_| !is_replica),
                 !self.home.contains(&member),
+                // Of those that are to go, the one whose rows a learner has taken goes first.
+                self.known.filled.iter().any(|learner| self.replaced_by(*learner) == Some(member)),
                 self.is_leaving(member),
                 !is_replica,
             )
@@ -260,6 +262,10 @@ impl Situation<'_> {
         }
         if has_caught_up {
             return (!self.waits_for_other_copies()).then_some(Claim::Current);
+        }
+        // Only odd replicas could teach it as a learner.
+        if self.is_returning(member) && self.live_copies() > 0 && self.senders().next().is_none() {
+            return Some(Claim::Returning);
         }
         // While the shard can take writes, a newcomer catches up as a learner, off the clients' path.
         if self.is_writable() && self.replicas().iter().all(|replica| !self.has_stalled(replica.member)) {

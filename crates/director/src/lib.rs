@@ -39,6 +39,7 @@ mod recover;
 mod room;
 mod roster;
 mod situation;
+mod soundness;
 mod sparing;
 mod wording;
 

@@ -21,6 +21,12 @@ impl Situation<'_> {
         self.map.is_unrecovered(self.record.id)
     }
 
+    /// An unrecovered shard's members serve on as they were, but not in an epoch below this, since another has taken its place.
+    pub fn ended_below(&self) -> EpochNumber {
+        let latest = self.known.holders.values().map(|holder| holder.last.epoch).max().unwrap_or(0);
+        if self.map.rival.is_some() { self.map.epoch_floor - 1 } else { latest.min(self.map.epoch_floor - 1) }
+    }
+
     /// The last epoch in the member's log, if it is up.
     fn epoch_held_by(&self, member: MemberId) -> Option<EpochNumber> {
         self.known.holders.get(&member).filter(|_| self.roster.is_up(member)).map(|holder| holder.last.epoch)

@@ -180,19 +180,6 @@ impl<'a> Situation<'a> {
         self.full_replicas().filter(|member| self.has_files(*member))
     }
 
-    /// Whether a comparison has found that its rows agree with no other replica's.
-    pub fn is_odd(&self, member: MemberId) -> bool {
-        self.map.comparisons.mismatches.get(&self.record.id).is_some_and(|odd| odd.contains(&member))
-    }
-
-    /// The sources, or else a primary with holes, so that its sound blocks don't stay on one disk.
-    pub fn senders(&self) -> impl Iterator<Item = MemberId> {
-        let primary = self.active().map(|epoch| epoch.primary);
-        let has_sound_source = self.sources().any(|source| !self.is_odd(source));
-        let sources = self.sources().filter(move |source| !(has_sound_source && self.is_odd(*source)));
-        sources.chain(primary.filter(|primary| self.is_best_left(*primary)))
-    }
-
     pub fn live_copies(&self) -> usize {
         self.sources().count()
     }

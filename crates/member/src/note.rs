@@ -136,11 +136,14 @@ impl<T: Default + Serialize + DeserializeOwned> Note<T> {
         if self.path.exists() {
             self.write(value);
             self.file.take_if(|file| file.sync_data().is_err());
-            self.file.is_some()
-        } else {
-            // This syncs the folder too.
-            ebb_files::replace(&self.path, &BLOCK.encode(value)).is_ok()
+            if self.file.is_some() {
+                return true;
+            }
         }
+        // A new file needs no bad sector of the old one read, and this syncs the folder too.
+        self.file = None;
+        let written = ebb_files::replace(&self.path, &BLOCK.encode(value));
+        written.inspect_err(|error| tracing::warn!(%error, path = ?self.path, "can't write a note")).is_ok()
     }
 }
 

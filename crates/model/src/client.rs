@@ -60,6 +60,11 @@ impl<H: Hardware> World<H> {
         self.after(delay, Event::Request(Request { slot, is_write: true }));
     }
 
+    /// For a primary that the map doesn't name yet.
+    pub fn write_at(&mut self, member: ebb_protocol::MemberId, slot: u16) {
+        self.send(member, Duration::ZERO, Input::Request(Request { slot, is_write: true }));
+    }
+
     pub fn read_after(&mut self, slot: u16, delay: Duration) {
         self.after(delay, Event::Request(Request { slot, is_write: false }));
     }

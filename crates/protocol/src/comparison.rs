@@ -57,6 +57,13 @@ impl Comparisons {
         }
     }
 
+    /// A copy of an odd replica is no better.
+    pub fn note_copy(&mut self, shard: ShardId, from: MemberId, to: MemberId) {
+        for odd in [&mut self.found, &mut self.mismatches].into_iter().filter_map(|it| it.get_mut(&shard)) {
+            odd.extend(odd.contains(&from).then_some(to));
+        }
+    }
+
     pub fn note(&mut self, round: i64, shard: ShardId, odd: BTreeSet<MemberId>, shards: usize) {
         if !odd.is_empty() {
             self.found.insert(shard, odd.clone());

@@ -247,6 +247,10 @@ pub enum Caveat {
     /// Its active epoch has too few replicas to outlast an unaided restart, and too few members have noted it yet. No answer
     /// may rest on it.
     Unnoted,
+    /// This member's rows [differ](crate::comparison), so it gives them to no client or peer. From format 2.
+    Odd(MemberId),
+    /// The record is blank, but earlier epochs than this are known to be over. From format 2.
+    EndedBelow(EpochNumber),
 }
 
 /// An era that an unaided restart began. No recovery came between, so earlier copies needn't be set aside for it. Part of

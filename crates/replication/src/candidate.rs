@@ -334,6 +334,8 @@ impl Candidate {
         };
         let heard = self.testimonies.values().map(Testimony::witness);
         let commits = heard.map(|it| it.latest_commit).chain([local.commits.of(self.term.shard)]);
+        // An escorted proposal commits before it is activated. Its entries may be on its new replicas too.
+        let latest = commits.clone().filter(|committed| committed.epoch >= old.epoch.number).max();
         let context = Context {
             best_log: self.testimonies.values().map(|theirs| theirs.log.last()).max().unwrap_or_default(),
             committed: commits.filter(|committed| committed.epoch == old.epoch.number).max(),
@@ -347,13 +349,16 @@ impl Candidate {
             };
             lacks(local.log(self.term.shard)) && self.testimonies.values().all(|theirs| lacks(&theirs.log))
         };
-        if context.committed.is_some_and(is_lacked) && Guard::WitnessesReachKnownCommit.holds() {
+        if context.committed.into_iter().chain(latest).any(is_lacked)
+            && Guard::WitnessesReachKnownCommit.holds()
+        {
             return None;
         }
         let besides = local.commits.must_reach.get(&self.term.shard).copied().unwrap_or_default();
         let witnessed =
             witnesses::required_position(old, word_of, context).filter(|_| !self.lacks_recorded_commit)?;
-        Some(witnessed.max(besides))
+        let proposed = latest.filter(|committed| committed.epoch > old.epoch.number).unwrap_or_default();
+        Some(witnessed.max(besides).max(proposed))
     }
 
     fn best_full_copy_before(&self, epoch: EpochNumber) -> Position {

@@ -38,6 +38,10 @@ pub struct Commits {
     pub(crate) continued: BTreeMap<ShardId, Continued>,
     /// See [`Caveat::Unnoted`].
     pub(crate) unnoted: BTreeSet<ShardId>,
+    /// See [`Caveat::Odd`].
+    odd: BTreeMap<ShardId, Vec<MemberId>>,
+    /// See [`Caveat::EndedBelow`].
+    pub(crate) ended_below: BTreeMap<ShardId, EpochNumber>,
     /// Since when a commit of this session's leader has been slow.
     pub slow_since: Option<Time>,
 }
@@ -80,6 +84,7 @@ impl Commits {
             self.passed_over.remove(&shard);
             self.must_reach.remove(&shard);
             self.continued.remove(&shard);
+            self.odd.remove(&shard);
             // A record that has been blanked doesn't end the epoch, and is no word that it was noted.
             if active.is_some() {
                 self.unnoted.remove(&shard);
@@ -87,6 +92,8 @@ impl Commits {
         }
         for (shard, caveat) in caveats {
             match caveat {
+                Caveat::Odd(member) => self.odd.entry(shard).or_default().push(member),
+                Caveat::EndedBelow(epoch) => _ = self.ended_below.insert(shard, epoch),
                 Caveat::CommitsLag => _ = self.may_lag.insert(shard),
                 Caveat::Unnoted => _ = self.unnoted.insert(shard),
                 Caveat::PassedOver(replica) => self.passed_over.entry(shard).or_default().push(replica),
@@ -94,6 +101,10 @@ impl Commits {
                 Caveat::MustReach(entry) => _ = self.must_reach.insert(shard, entry),
             }
         }
+    }
+
+    pub(crate) fn is_odd(&self, shard: ShardId, member: MemberId) -> bool {
+        self.odd.get(&shard).is_some_and(|odd| odd.contains(&member))
     }
 
     pub(crate) fn passed_over(&self, shard: ShardId, member: MemberId) -> Option<&PassedOver> {

@@ -220,6 +220,7 @@ impl Leader {
             .contains(self.term.shard, before.map_or(self.term.epoch, |it| it.position.epoch));
         (local.lease.holds(local.now) || !Guard::ServingNeedsALease.holds())
             && !is_revoked
+            && !local.commits.is_odd(self.term.shard, local.me)
             && !local.commits.unnoted.contains(&self.term.shard)
     }
 

@@ -16,6 +16,8 @@ use crate::message::{Body, Message};
 /// So that two are not replicas of the shard.
 const NEIGHBOURS: usize = COPIES + 1;
 const TELL_EVERY: Time = Time::from_secs(1);
+/// A message may be lost, and neighbours change.
+const REPEAT_EVERY: Time = Time::from_secs(10);
 
 #[derive(Default)]
 pub struct Neighbours {
@@ -23,6 +25,7 @@ pub struct Neighbours {
     is_unsaved: bool,
     told: BTreeMap<ShardId, Position>,
     told_at: Time,
+    repeated_at: Time,
 }
 
 impl Neighbours {
@@ -52,6 +55,9 @@ impl<S: Store, Reply> Local<S, Reply> {
             return;
         }
         self.neighbours.told_at = self.now;
+        if self.since(self.neighbours.repeated_at) >= REPEAT_EVERY {
+            (self.neighbours.told, self.neighbours.repeated_at) = (BTreeMap::new(), self.now);
+        }
         let is_news =
             |&(shard, committed): &_| self.neighbours.told.insert(shard, committed) < Some(committed);
         let news = Vec::from_iter(self.commits.all().clone().into_iter().filter(is_news));

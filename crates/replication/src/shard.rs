@@ -30,6 +30,7 @@ use crate::timing;
 
 const NO_PRIMARY: &str = "the shard has no primary that can serve; `ebb status` says what it waits for";
 const NO_LEASE: &str = "the shard's primary can't reach most of the cluster; see `ebb status`";
+const ODD_PRIMARY: &str = "the shard's replicas differ, and none that is up can be trusted; see `ebb status`";
 /// Any others are asked again.
 const MOST_UNANSWERED: usize = 8;
 
@@ -185,6 +186,9 @@ impl<O: Operation> Shard<O> {
     pub fn learn<S: Store>(&mut self, local: &mut Local<S, O::Reply>, record: ShardRecord) {
         Self::follow_copy_orders(&mut self.copying, local, &record);
         sending::follow_orders(local, &self.record, &record);
+        if let Some(epoch) = local.commits.ended_below.remove(&self.id) {
+            self.promise(local, epoch);
+        }
         if let Some(active) = &record.active {
             self.promise(local, active.epoch.number);
             if !local.commits.unnoted.contains(&self.id) {
@@ -368,6 +372,11 @@ impl<O: Operation> Shard<O> {
                 self.settle(local, activation, true);
                 local.routing.redirect(self.id, from);
             }
+            // A salvage would delete the keys instead.
+            Ask::Rows(hole)
+                if !hole.is_salvage
+                    && local.commits.is_odd(self.id, local.me)
+                    && !local.commits.is_odd(self.id, from) => {}
             Ask::Rows(hole) => self.helping.give_rows(local, &self.record, (from, term), &hole),
             Ask::Committed { log, committed, era } => {
                 mending::give_entries(local, (from, term), (&log, committed), era)
@@ -627,7 +636,11 @@ impl<O: Operation> Shard<O> {
         self.waiters.expire(local);
         // All go together: a later request on a key must not overtake an earlier one that was refused.
         if self.held.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
-            let why = if self.is_serving() && !local.lease.holds(local.now) { NO_LEASE } else { NO_PRIMARY };
+            let why = match self.is_serving() {
+                true if !local.lease.holds(local.now) => NO_LEASE,
+                true if local.commits.is_odd(self.id, local.me) => ODD_PRIMARY,
+                _ => NO_PRIMARY,
+            };
             for request in self.held.drain(..) {
                 local.reply(request.cookie, Outcome::ClusterDown(why));
             }

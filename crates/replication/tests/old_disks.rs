@@ -4,7 +4,8 @@ mod support;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Obstacle, ShardNews};
-
+use ebb_protocol::guard::Guard;
+use ebb_protocol::map::{Caveat, PassedOver};
 use ebb_protocol::operation::Outcome::Done;
 use support::Cluster;
 use support::Op::{Increment, Read};
@@ -23,6 +24,28 @@ fn two_witnesses_with_no_marks_wait_for_the_third() {
     cluster.wait_seconds(1);
     assert!(cluster.activate());
     assert_eq!(cluster.ask(2, Read), Some(Done(1)));
+}
+
+/// Release 0.4.0 passed a replica over without beginning an era, and its maps are still read.
+#[test]
+fn a_third_that_was_passed_over_within_an_era_sets_aside_whatever_more_it_has() {
+    for guard in [None, Some(Guard::ThirdKeepsItsEntries)] {
+        Guard::switch_off(guard);
+        let mut cluster = Cluster::new();
+        let old_disks = [2, 3].map(|member| (member, cluster.store(member).disk().clone()));
+        let reached = cluster.state(2).log.last();
+        cluster.ask(1, Increment);
+        old_disks.into_iter().for_each(|(member, disk)| cluster.restart_on(member, disk));
+        cluster.cut_off = [1].into();
+        assert!(cluster.change_epoch(&[2, 3, 4]));
+        let epoch = cluster.state(2).log.last().epoch;
+        cluster.caveats.push(Caveat::PassedOver(PassedOver { member: MemberId(1), reached, epoch }));
+        cluster.cut_off.clear();
+        cluster.restart(1);
+        cluster.order_copy(1, 2);
+        cluster.wait_seconds(5);
+        assert_eq!(cluster.store(1).set_aside.len(), usize::from(guard.is_none()));
+    }
 }
 
 #[test]

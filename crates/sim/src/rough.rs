@@ -41,6 +41,7 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
     scenario.plot = Plot::Storm { faults, length, mean_gap: length, during_creation: false };
 
     let (mut loss, mut needs_restart, mut is_repaired) = (None, false, false);
+    let mut awaits_a_person = false;
     let before_step = move |world: &mut World| {
         let Some(record) = world.checks.records.first().filter(|_| !is_repaired) else { return };
         let (is_settled, Some(active)) = (record.is_settled(), &record.active) else { return };
@@ -62,9 +63,16 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
                 loss = Some((now, old_epoch));
             }
             Some((_, old_epoch)) if epoch == old_epoch && world.has_too_few_witnesses(record) => {
+                require!(Saved, !world.is_served(record.id), "two rebooted disks serve beside an empty one");
+                awaits_a_person = record.proposed.as_ref().is_none_or(|it| it.decision().is_none());
                 loss = Some((now, old_epoch));
             }
             Some((lost_at, old_epoch)) => {
+                require!(
+                    Saved,
+                    !awaits_a_person || epoch == old_epoch,
+                    "the shard went on with no person's word"
+                );
                 is_repaired = epoch > old_epoch && is_settled;
                 require!(
                     Convergence,

@@ -132,7 +132,11 @@ impl World {
         for (_, key) in self.clients.keys.iter().filter(|(_, key)| has(&shown, key)) {
             info!("{key:?} is given up");
             self.checks.history.give_up(key);
-            if has(&doubtful, key) {
+            // A log may have the key's value as of an entry that the person accepts as the last, though it wasn't.
+            let decided = self.checks.logs.last_decided(ebb_protocol::slots::slot_of(key));
+            let goes_back =
+                plan.shards.iter().any(|it| has(&it.lost, key) && it.best.log.last().index < decided);
+            if has(&doubtful, key) || goes_back {
                 self.checks.history.allow_older_value(key);
             }
         }

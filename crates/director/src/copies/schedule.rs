@@ -1,5 +1,5 @@
 //! Starts waiting copies. Each machine says at what pace it can go, and a receiver that has room takes the shard whose
-//! source is least busy.
+//! source is least busy. A planned move begins from [the replica that it replaces](crate::soundness).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,7 @@ use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use super::Copies;
 use super::queue::Waiting;
+use super::speeds::FAR_QUICKER;
 use crate::Action;
 use crate::facts::View;
 use crate::room::{Holdings, Rooms};
@@ -147,7 +148,12 @@ impl Copies {
     ) -> Option<(ShardId, MemberId)> {
         let has_room = |from| usage.outflow(from).has_room(STREAMS_OUT);
         let mut offers = queue.filter_map(|next| {
-            let (cost, from) = self.best_source(view.situation(next.shard), usage, to, has_room)?;
+            let situation = view.situation(next.shard);
+            let keeps_up =
+                |it: &MemberId| situation.senders().all(|other| !self.speeds.is_far_quicker(other, *it));
+            let replaced = situation.replaced_by(to).filter(keeps_up);
+            let may_send = |from| has_room(from) && replaced.is_none_or(|it| it == from);
+            let (cost, from) = self.best_source(situation, usage, to, may_send)?;
             Some((next, cost, from))
         });
         let first = offers.next()?;
@@ -172,6 +178,7 @@ impl Copies {
             let streams = 1 + usage.outflow(from).copies + usage.inflow(from).copies;
             let cost =
                 (streams as f64 + alongside as f64 * COST_OF_SAME_PAIR) / self.speeds.room_to_send(from);
+            let cost = if situation.has_twin(from) { cost * FAR_QUICKER } else { cost };
             if situation.is_leaving(from) { cost } else { cost * COST_OF_STAYING }
         };
         let costs = situation.senders().filter(|from| may_send(*from)).map(|from| (cost(from), from));

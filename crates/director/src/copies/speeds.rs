@@ -20,6 +20,8 @@ const ROUNDS_TO_BELIEVE: usize = 6;
 
 /// How many copies a source is taken to send at the usual speed, until it is found at its limit.
 const USUAL_ROOM: f64 = 6.0;
+/// It takes a source that is this many times as quick to put the same rows on two replicas in a planned move.
+pub(super) const FAR_QUICKER: f64 = 3.0;
 
 #[derive(Clone, Copy, Default)]
 struct Meter {
@@ -184,6 +186,13 @@ impl Speeds {
             longest,
             latest_receiver,
         })
+    }
+
+    /// As a source.
+    pub fn is_far_quicker(&self, member: MemberId, than: MemberId) -> bool {
+        let Some(limit) = self.sources.get(&than).and_then(|slow| slow.limit) else { return false };
+        self.sources.get(&member).and_then(|it| it.sent.rate()) > Some(limit * FAR_QUICKER)
+            || self.room_to_send(member) > self.room_to_send(than) * FAR_QUICKER
     }
 
     /// How many copies the member can send at the usual speed.

@@ -283,7 +283,7 @@ impl Director {
         }
         for (shard, new) in self.copies.start(self.facts.view(map), &self.rooms, &mut self.actions) {
             let orders = map.shard(shard).record.copies.iter().copied().chain(new).collect();
-            self.propose_for_shard(shard, ShardStep::SetCopies(orders));
+            self.propose_for_shard(map, shard, ShardStep::SetCopies(orders));
         }
         let view = self.facts.view(map);
         if let Some(backlogs) = self.copies.review_late_copies(view) {

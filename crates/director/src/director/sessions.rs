@@ -218,6 +218,11 @@ impl Director {
             let shards = Vec::from_iter(descendants.chain([holding.shard]));
             for &shard in &shards {
                 self.facts.watch(member, shard);
+                if map.is_unrecovered(shard)
+                    && holding.last.epoch > self.facts.view(map).situation(shard).ended_below()
+                {
+                    self.publisher.note_record(shard);
+                }
                 let holder = Holder { full: holding.full, last: holding.last, ..Holder::default() };
                 let known = self.facts.known_mut(shard);
                 known.holders.insert(member, holder);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ebb_protocol::control::{HUNG_DISK, Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Epoch;
-use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, format};
 
 use super::Director;
 use crate::ClusterMap;
@@ -98,7 +98,7 @@ impl Director {
             }
         }
         if let Some(step) = step.or_else(|| self.copies.step(self.facts.view(map), shard)) {
-            self.propose_for_shard(shard, step);
+            self.propose_for_shard(map, shard, step);
         } else if at_rest {
             self.facts.unfinished.remove(&shard);
             self.facts.known_mut(shard).clear_faults(|_, _| true);
@@ -122,7 +122,16 @@ impl Director {
         step
     }
 
-    pub(super) fn propose_for_shard(&mut self, shard: ShardId, step: ShardStep) {
+    pub(super) fn propose_for_shard(&mut self, map: &ClusterMap, shard: ShardId, step: ShardStep) {
+        if let ShardStep::SetCopies(orders) = &step
+            && format::is_finalized()
+        {
+            let situation = self.facts.view(map).situation(shard);
+            let new = orders.iter().filter(|it| !situation.record.copies.contains(it));
+            for order in new.filter(|it| !situation.is_returning(it.to)) {
+                self.proposer.push(Step::Sourced(shard, *order));
+            }
+        }
         if let ShardStep::Propose(proposal) = &step {
             self.facts.count_leader(shard, proposal.epoch.primary);
         }
@@ -207,8 +216,16 @@ impl Director {
                 known.damaged.remove(&from);
                 let holder = known.holders.entry(from).or_default();
                 (holder.has_installed, holder.last) = (true, last);
+                // A former replica may have needed the files after all.
+                if let Some(order) = record.copies.iter().find(|it| it.to == from)
+                    && record.former.contains(&from)
+                    && format::is_finalized()
+                {
+                    self.proposer.push(Step::Sourced(shard, *order));
+                }
             }
             ShardNews::Compared { round, odd } if active.is_some() => {
+                let odd = self.facts.view(map).situation(shard).doubted(odd);
                 self.proposer.push(Step::Compared { round, shard, odd });
             }
             ShardNews::Proved { nonce } => {

@@ -5,6 +5,7 @@ mod changes;
 mod forgets;
 pub(crate) mod member;
 mod noters;
+mod origins;
 mod passed_over;
 mod recovery;
 mod rivals;
@@ -96,6 +97,7 @@ pub struct ClusterMap {
     pub(crate) noters: Option<noters::Noters>,
     pub(crate) comparisons: Comparisons,
     pub(crate) forgets: forgets::Forgets,
+    origins: BTreeMap<ShardId, BTreeMap<MemberId, MemberId>>,
 }
 
 /// A recovered shard that has yet to take a write.
@@ -284,9 +286,8 @@ impl ClusterMap {
                 proposed.filter(|proposal| proposal.decision() == Some(decision)).ok_or(Refusal::Conflict)?;
                 self.given_up_ranks.insert(shard, ranks);
             }
-            Step::Compared { round, shard, odd } => {
-                self.comparisons.note(round, shard, odd, self.shards.len())
-            }
+            Step::Compared { round, shard, odd } => self.note_comparison(round, shard, odd, outcome),
+            Step::Sourced(shard, order) => self.note_source(shard, order),
             Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::CommittedPositions(commits) => {
                 self.note_commits(commits.into_iter().map(|(id, it)| (id, it.into())))

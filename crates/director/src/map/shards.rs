@@ -38,7 +38,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// The latest entry of the active epoch that is known to be committed, other than its first.
+    /// The latest entry after the active epoch's first that is known to be committed. An escorted proposal commits too.
     pub(crate) fn committed(&self, id: ShardId) -> Option<Position> {
         let start = self.shard(id).record.active.as_ref()?.activation.start;
         self.commits.get(&id).copied().filter(|committed| *committed > start)
@@ -52,7 +52,8 @@ impl ClusterMap {
     pub(crate) fn is_later_commit(&self, id: ShardId, committed: Position) -> bool {
         let active = self.shards.get(usize::from(id.0)).and_then(|shard| shard.record.active.as_ref());
         active.map(|active| active.activation.start).is_some_and(|start| {
-            committed.epoch == start.epoch && committed > self.committed(id).unwrap_or(start)
+            committed.epoch <= latest_epoch(&self.shard(id).record)
+                && committed > self.committed(id).unwrap_or(start)
         })
     }
 

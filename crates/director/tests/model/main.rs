@@ -16,4 +16,5 @@ mod repairs;
 mod scale;
 mod settling;
 mod slow;
+mod soundness;
 mod support;

@@ -23,7 +23,9 @@ fn any_run_of_faults_and_requests_converges_and_loses_no_shard() {
 fn run(seed: u64) {
     let zones = [&[1, 1, 1][..], &[2, 2, 2], &[4, 2, 1, 1], &[3; 5]][seed as usize % 4];
     let mut cluster = Cluster::empty(seed, Settings::default()).create(zones, 32, 8 * MIB);
+    let mut disks = BTreeSet::new();
     for _ in 0..25 {
+        disks.extend(cluster.map.disks().filter_map(|(spec, disk)| Some((spec.id, disk?))));
         disturb(&mut cluster);
         let longest = *[20, 300, 300, 3000, 20_000].choose(&mut cluster.random).unwrap();
         let pause = millis(cluster.random.random_range(0..longest));
@@ -38,14 +40,25 @@ fn run(seed: u64) {
     // Reports of the last faults are still on their way.
     cluster.run_for(millis(100));
     // A wipe just before a reboot leaves disks that only a person can vouch for.
-    let until = cluster.now + seconds(30);
+    let (healed, until) = (cluster.now, cluster.now + seconds(30));
     cluster.run_until(|cluster| cluster.is_readable() || cluster.now >= until);
     if !cluster.is_readable() {
         cluster.assert_blocked_by("came back without its latest writes");
+        for ruling in crate::recovery::recover(&mut cluster, true) {
+            let replicas = &cluster.epochs().nth(ruling.shard.0.into()).unwrap().replicas;
+            let was_wiped = |&(member, disk): &_| {
+                replicas.iter().any(|it| it.member == member)
+                    && cluster.process(member).core.store().disk().id() != disk
+            };
+            assert!(disks.iter().any(was_wiped), "{ruling:?} waits with no cause");
+            let committed = cluster.members.values().map(|member| member.state(ruling.shard).committed).max();
+            assert!(ruling.decision.source.is_some() && Some(ruling.decision.position.index) >= committed);
+        }
         crate::recovery::recover(&mut cluster, false);
     }
     let leavers = with_standing(&cluster, Standing::Excluded);
     cluster.run_until(|cluster| cluster.is_whole() && cluster.bytes_on(&leavers) == 0);
+    assert!(cluster.now <= healed + seconds(200));
     cluster.settle();
     let reply = cluster.try_change(Change::ProveAndRetire(leavers));
     assert!(matches!(reply, AdminReply::Proved(_)), "{reply:?}, {:?}", cluster.observe().blocked);

@@ -105,6 +105,44 @@ fn two_disks_go_on_once_a_person_gives_up_the_third() {
     cluster.settle();
 }
 
+/// Every disk then has the bytes that a power cut just before the write would have left.
+#[test]
+#[ignore = "an open bug: README.md"]
+fn three_disks_that_lack_only_the_last_moments_write_are_noticed() {
+    let (mut cluster, members, written) = power_cut_after(millis(30), 3, ORDERS[0]);
+    members.into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(60));
+    assert!(!cluster.is_readable() || primary_has(&cluster, written));
+}
+
+#[test]
+fn commits_of_an_epoch_that_was_never_activated_expose_old_disks() {
+    let mut cluster = Cluster::new(&[2; 5], 1, MIB);
+    let members = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
+    cluster.commit_delay = millis(200);
+    cluster.set_policy(ebb_protocol::admin::Policy { resting: [members[0]].into(), ..Default::default() });
+    cluster.run_until(|cluster| cluster.map.records().any(|it| it.proposed.is_some()));
+    let proposed = cluster.map.clone();
+    cluster.run_for(millis(50));
+    cluster.lose_leader(seconds(8));
+    // The activation is lost with the leader.
+    cluster.map = proposed;
+    let disks = Vec::from_iter(members.iter().map(|member| cluster.store(*member).disk().clone()));
+    let proposal = cluster.map.records().next().unwrap().proposed.clone().unwrap().epoch;
+    cluster.write_at(proposal.primary, 0);
+    cluster.run_for(seconds(4));
+    let state = cluster.members[&proposal.primary].state(SHARD);
+    assert!(
+        state.log.last().epoch == proposal.number && state.committed > disks[0].state(SHARD).log.last().index
+    );
+    members.iter().for_each(|member| cluster.kill(*member));
+    members.iter().zip(disks).for_each(|(member, disk)| cluster.member(*member).disk = disk);
+    members.iter().for_each(|member| cluster.start(*member));
+    cluster.run_for(seconds(60));
+    assert!(!cluster.is_readable());
+    cluster.assert_blocked_by("old disks");
+}
+
 #[test]
 fn a_replica_that_has_been_back_must_be_given_up_again() {
     let mut cluster = Cluster::new(&[1; 3], 1, MIB);
@@ -371,8 +409,8 @@ fn keeps_a_write_whose_epoch_is_only_proposed() -> bool {
     cluster.change_leader();
     cluster.ids().into_iter().filter(|member| *member != dead).for_each(|member| cluster.start(member));
     cluster.run_for(seconds(30));
-    assert!(cluster.is_writable());
-    cluster.members[&cluster.epochs().next().unwrap().primary].state(SHARD).log.last().index > written.index
+    let primary = cluster.epochs().next().unwrap().primary;
+    cluster.is_writable() && cluster.members[&primary].state(SHARD).log.last().index > written.index
 }
 
 #[test]

@@ -23,6 +23,37 @@ fn restart_quorum(cluster: &mut Cluster, mut map: ClusterMap) {
     cluster.change_leader();
 }
 
+#[test]
+fn a_side_that_was_given_up_stops_serving_once_it_meets_the_other() {
+    let mut cluster = Cluster::new(&[2; 3], SHARDS, MIB);
+    let (map, first) = (cluster.map.clone(), cluster.pick(&[1; 3]));
+    let second = &BTreeSet::from_iter(cluster.ids()) - &first;
+    let serving = |cluster: &Cluster, side: &BTreeSet<MemberId>| {
+        let serves = |shard| side.iter().any(|it| cluster.process(*it).core.is_serving(ShardId(shard)));
+        (0..SHARDS as u16).filter(|shard| serves(*shard)).count()
+    };
+    for (lineage, far) in [(100 << 32, &second), (200 << 32, &first)] {
+        for id in cluster.ids() {
+            cluster.member(id).frozen = far.contains(&id);
+        }
+        let members = cluster.members.values().map(|member| member.spec.clone()).collect();
+        cluster.change_leader();
+        cluster.map = map.clone();
+        cluster.map.restart(0, Inventory { members, shards: SHARDS, lineage, ..Inventory::default() });
+        cluster.change_leader();
+        cluster.run_for(seconds(30));
+        cluster.request(AdminRequest::SwitchedOff(far.clone()));
+        let rulings = plan(&mut cluster);
+        assert_eq!(cluster.request(AdminRequest::Recover { rulings, needed: Vec::new() }), AdminReply::Done);
+        cluster.run_for(seconds(10));
+    }
+    assert!(serving(&cluster, &first) > 0 && serving(&cluster, &second) > 0);
+    first.iter().for_each(|id| cluster.member(*id).frozen = false);
+    cluster.run_for(seconds(10));
+    cluster.assert_blocked_by("two recoveries");
+    assert_eq!([&first, &second].map(|side| serving(&cluster, side)), [0; 2]);
+}
+
 /// What each shard that is at an impasse would go on from, if the members that are down are given up.
 #[track_caller]
 fn plan(cluster: &mut Cluster) -> Vec<Ruling> {
@@ -30,7 +61,8 @@ fn plan(cluster: &mut Cluster) -> Vec<Ruling> {
     else {
         panic!("the leader is not ready")
     };
-    let running = cluster.members.iter().filter_map(|(id, member)| Some((*id, member.process.as_ref()?)));
+    let running = cluster.members.iter().filter(|(_, member)| member.runs());
+    let running = running.filter_map(|(id, member)| Some((*id, member.process.as_ref()?)));
     let surveys = Vec::from_iter(running.map(|(id, process)| (id, Survey::of(process.core.store()))));
     let ruling = |Impasse { record, .. }| {
         let copies =

@@ -203,7 +203,7 @@ impl<'a> Plan<'a> {
     /// A forgotten host leaves the store with its last member, and only its tombstones stay.
     fn is_forgotten(&self, member: MemberId) -> bool {
         match self.snapshot.hosts.get(&self.roster[&member].host) {
-            Some(host) => host.forgotten,
+            Some(host) => self.snapshot.cluster.state.forget_covering(member, host).is_some(),
             None => self.snapshot.tombstones.iter().any(|gone| gone.member == member),
         }
     }

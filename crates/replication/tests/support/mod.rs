@@ -128,6 +128,7 @@ pub struct Cluster {
     held: Vec<(u32, (MemberId, BootId), Message)>,
     pub news: Vec<ShardNews>,
     pub copies_made: usize,
+    pub caveats: Vec<ebb_protocol::map::Caveat>,
     pub recorded_commit: Option<EntryId>,
     /// With one, members sweep at each tick.
     pub once_window: Option<Time>,
@@ -333,6 +334,7 @@ impl Cluster {
             peers: peers.collect(),
             shards,
             commits: Vec::from_iter(self.recorded_commit.map(|id| (SHARD, id))),
+            caveats: self.caveats.iter().map(|caveat| (SHARD, *caveat)).collect(),
             ..MapUpdate::default()
         };
         for (_, (_, node)) in self

@@ -210,6 +210,12 @@ impl Logs {
         }
     }
 
+    /// The last index that anyone has committed or acknowledged.
+    pub fn last_decided(&self, slot: u16) -> u64 {
+        let shard = self.sharding.shard_of(slot).expect("there are shards");
+        self.decided[usize::from(shard.0)].last_key_value().map_or(0, |(index, _)| *index)
+    }
+
     pub fn instant(&self) -> Instant {
         let decided = self.decided.iter().map(|it| it.keys().next_back().copied().unwrap_or(0)).collect();
         Instant { sharding: self.sharding, decided, newest: self.newest.clone() }

@@ -73,6 +73,8 @@ pub struct Losses {
     pub has_grown: bool,
     /// A power cut came before either, so too little may be left to prove the latest state.
     pub may_be_stuck: bool,
+    /// A disk went back or was emptied, so the best log that is left may lack commits.
+    pub has_spoilt_disks: bool,
 }
 
 /// The second step of a fault that has a bare majority commit.
@@ -145,7 +147,8 @@ impl Group {
                 for id in Vec::from_iter(hit) {
                     self.kill(id, length);
                     self.machine(id).mark.clear();
-                    self.losses.may_be_stuck = true;
+                    // Four of five confirm each other.
+                    self.losses.may_be_stuck |= self.size == 3;
                 }
                 let new = self.machines.keys().max().expect("there are machines") + 1;
                 self.machines.remove(&id);
@@ -180,7 +183,7 @@ impl Group {
     fn may_lose_disk(&mut self) -> bool {
         let may = self.losses.unrepaired.is_none() && self.is_whole();
         if may {
-            self.losses.unrepaired = Some(self.now);
+            (self.losses.unrepaired, self.losses.has_spoilt_disks) = (Some(self.now), false);
             self.tally.disks_lost += 1;
         }
         may
@@ -210,6 +213,7 @@ impl Group {
     fn swap_disk(&mut self, id: MachineId, disk: Disk, keeps_mark: bool) {
         let length = self.up_to(millis(500));
         self.kill(id, length);
+        self.losses.has_spoilt_disks = true;
         let machine = self.machine(id);
         machine.disk = disk;
         if !keeps_mark {

@@ -230,7 +230,10 @@ impl Group {
         let fullest = self.machines.iter().max_by_key(|(_, machine)| machine.disk.log.len());
         let id = *fullest.expect("there are machines").0;
         info!("a person restarts the quorum on {id}");
-        (self.led_at, self.callers) = (self.now, Callers::after_loss(self.now));
+        self.led_at = self.now;
+        if self.losses.has_spoilt_disks || !self.losses.has_grown {
+            self.callers = Callers::after_loss(self.now);
+        }
         self.tally.recoveries += 1;
         self.order(id, Call::Recover { spare: callers::lone_store(), highest: 0 });
     }

@@ -131,6 +131,17 @@ impl MemoryStore {
         }
     }
 
+    /// As bad memory might, so that no checksum shows it.
+    pub fn add_stray_row(&mut self, shard: ShardId, key: &'static [u8]) {
+        let (rank, key) = (ebb_protocol::slots::rank_of(key), bytes::Bytes::from_static(key));
+        let row = crate::memtable::Row { rank, key: key.clone(), value: Some(key.into()) };
+        for replica in
+            [&mut self.visible, &mut self.durable].into_iter().flat_map(|it| it.replicas.get_mut(&shard))
+        {
+            replica.tree.insert([row.clone()].into_iter());
+        }
+    }
+
     /// As if the flipped bits in these places had flipped back.
     pub fn undo_damage(&mut self, places: &Range<Place>) {
         let replicas = self.visible.replicas.values_mut().chain(self.durable.replicas.values_mut());

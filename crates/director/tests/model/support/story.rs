@@ -195,6 +195,14 @@ impl Cluster {
             == self.sizes.len()
     }
 
+    /// Of slot 0.
+    pub fn answers_a_read(&mut self) -> bool {
+        let before = self.latencies.len();
+        self.read(0);
+        self.run_for(seconds(1));
+        self.latencies.len() > before
+    }
+
     pub fn is_writable(&self) -> bool {
         self.epochs().all(Epoch::takes_writes) && self.is_readable()
     }

@@ -1,0 +1,108 @@
+//! One replica's rows differ under sound checksums.
+
+use std::collections::BTreeSet;
+
+use ebb_protocol::admin::Change;
+use ebb_protocol::store::Store;
+use ebb_protocol::{MemberId, ShardId};
+
+use crate::support::{Cluster, MIB, seconds};
+
+const SHARD: ShardId = ShardId(0);
+const STRAY: &[u8] = b"stray";
+
+fn replicas(cluster: &Cluster) -> Vec<MemberId> {
+    cluster.epochs().next().unwrap().replicas.iter().map(|replica| replica.member).collect()
+}
+
+/// The primary comes first.
+fn with_odd_replica(zones: &[usize], place: usize) -> (Cluster, Vec<MemberId>) {
+    let mut cluster = Cluster::new(zones, 1, MIB);
+    let members = replicas(&cluster);
+    cluster.store(members[place]).add_stray_row(SHARD, STRAY);
+    (cluster, members)
+}
+
+fn wrong_replicas(cluster: &mut Cluster) -> usize {
+    replicas(cluster).into_iter().filter(|it| cluster.store(*it).get(SHARD, STRAY).unwrap().is_some()).count()
+}
+
+fn compare(cluster: &mut Cluster) -> BTreeSet<MemberId> {
+    let round = cluster.now.as_millis() as i64;
+    cluster.change(Change::Compare(round));
+    cluster.run_for(seconds(5));
+    let comparisons = cluster.observe().comparisons;
+    assert!(!comparisons.is_under_way());
+    comparisons.mismatches.into_values().flatten().collect()
+}
+
+#[test]
+fn a_drain_makes_no_second_copy_of_a_replica_that_nobody_has_compared() {
+    for zones in [&[2; 3][..], &[1; 6]] {
+        for (odd, leaving) in (0..3).flat_map(|odd| (1..8).map(move |leaving| (odd, leaving))) {
+            let (mut cluster, members) = with_odd_replica(zones, odd);
+            cluster
+                .exclude(&(0..3).filter(|place| leaving >> place & 1 == 1).map(|it| members[it]).collect());
+            cluster.settle();
+            assert_eq!(wrong_replicas(&mut cluster), 1, "{zones:?}, {odd}, {leaving:03b}");
+        }
+    }
+}
+
+#[test]
+fn a_repaired_copy_and_its_source_do_not_outvote_the_third() {
+    let mut doubled = 0;
+    for odd in 0..2 {
+        let (mut cluster, members) = with_odd_replica(&[3; 3], odd);
+        cluster.kill(members[2]);
+        cluster.settle();
+        if wrong_replicas(&mut cluster) == 2 {
+            doubled += 1;
+            let mut doubted = compare(&mut cluster);
+            assert_eq!(doubted.len(), 3);
+            assert!(!cluster.answers_a_read());
+            doubted.remove(&members[1 - odd]);
+            cluster.exclude(&doubted);
+            cluster.run_for(seconds(20));
+            assert_eq!((wrong_replicas(&mut cluster), compare(&mut cluster).len()), (0, 0));
+            assert!(cluster.answers_a_read());
+        }
+    }
+    assert_eq!(doubled, 1);
+}
+
+#[test]
+fn a_primary_that_is_found_to_differ_gives_up_the_lead() {
+    let (mut cluster, members) = with_odd_replica(&[2; 3], 0);
+    assert_eq!(compare(&mut cluster), [members[0]].into());
+    assert_ne!(cluster.epochs().next().unwrap().primary, members[0]);
+    assert!(cluster.answers_a_read());
+}
+
+#[test]
+fn an_odd_replica_neither_serves_nor_is_copied_while_the_sound_ones_are_away() {
+    let (mut cluster, members) = with_odd_replica(&[3; 3], 0);
+    compare(&mut cluster);
+    members[1..].iter().for_each(|member| cluster.kill(*member));
+    cluster.run_for(seconds(120));
+    assert!(!cluster.answers_a_read());
+    assert_eq!(cluster.totals.copied_bytes, 0);
+    cluster.assert_blocked_by("known to differ");
+    cluster.start(members[1]);
+    cluster.run_until(Cluster::is_whole);
+    cluster.run_for(seconds(10));
+    assert!(wrong_replicas(&mut cluster) <= 1 && cluster.answers_a_read());
+}
+
+#[test]
+fn no_hole_is_mended_from_an_odd_replica() {
+    let (mut cluster, members) = with_odd_replica(&[1; 3], 2);
+    compare(&mut cluster);
+    let rank = ebb_protocol::slots::rank_of(STRAY);
+    for (member, hole) in members.iter().zip([rank, rank, rank + 5]) {
+        cluster.store(*member).damage_ranks(SHARD, hole..hole + 1);
+        cluster.store(*member).scrub();
+    }
+    cluster.run_for(seconds(60));
+    assert!(members[..2].iter().all(|it| cluster.store(*it).get(SHARD, STRAY).is_err()));
+}

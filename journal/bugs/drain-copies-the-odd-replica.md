@@ -1,0 +1,24 @@
+# A drain could copy a wrong replica and destroy a right one
+
+**Found by** a review of the design, by a model.
+
+**How it showed.** In the director's model, a shard had one replica with a stray row. After a drain it had two, and the next comparison would have blamed the right one. A replica that was known to differ also
+kept the lead, served reads, and could be copied or mend others.
+
+**Cause.** A copy's source was chosen by load. A comparison counted a copy and its source as two votes, and members never heard its verdict.
+
+**Fix.**
+
+- A planned move copies from the replica that it replaces, so a shard keeps the same three sets of rows.
+- A repair must double one. The map records each copy's origin until the next clean comparison, and twins don't outvote the third: all three are then in doubt.
+- Members are told the verdict. An odd replica gives up the lead, answers no client, and mends no sound one. It is copied only once no sound holder can return, and its copies are odd too.
+  So if `ebb recover` goes on from one, it serves nothing, and a sound holder takes over.
+
+**Attempts that failed.** Always insisting on the replaced replica made a drain with one slow leaver take 39 s, where its test allows 32 s. So did forbidding a third copy of one origin, in a growth from slow members.
+Another source is now taken if the replaced one is sidelined, fails, or is measured to be three times as slow. Comparing each shard before its move wasn't built: it reads three replicas for each one copied.
+
+**What is left.** In those cases a right copy can still be destroyed. If that happens to both right replicas between two comparisons, nothing shows it.
+
+**Cost.** A lone leaver sends all of its own data. A shard with no replica beyond doubt refuses requests until a person chooses. The origins and the members' part begin at `--finalize`.
+
+**Tests.** `crates/director/tests/model/soundness.rs`.
