@@ -1,7 +1,13 @@
-# A half-closed client holds up an upgrade
+# A half-closed client held up an upgrade
 
-Open. **Found by** an independent test of upgrades, by a model.
+**Found by** an independent test, by a model.
 
-Its gateway was replaced only after 60 s, and it was cut off in mid-pipeline.
+**How it showed.** A job that half-closed and read slowly kept the old gateway for a minute, and then lost its other replies.
 
-**Test.** The script `half_closed_client_holds_up_an_upgrade`, which is expected to fail.
+**Cause.** Such a connection was never passed to the successor.
+
+**Fix.** It moves after 5 s, like any that is amid a pipeline. Its snapshot says that its stream had ended, so the successor does not take it for a client that has given up.
+
+**Test.** `half_closed_client_holds_up_an_upgrade`.
+
+**Cost.** None known. A connection that has sent `QUIT` still stays, since an older successor would read on.

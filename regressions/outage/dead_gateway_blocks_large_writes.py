@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After one machine of five loses its power, clients of the other machines can write values of any size (H1, L27).
 
 A batch job on that machine was using `MGET` and `MSET` on values of 1 MiB, over a link of 1 Gbit/s. Not every

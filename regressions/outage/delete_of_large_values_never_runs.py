@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A request may read 1 GiB of values, even for DEL or EXISTS, and other clients are served meanwhile (docs/clients.md, Limits).
 
 On an idle, healthy cluster one DEL names 500 keys of 300 kB, 143 MiB in all, that are in tables. Another client asks for the length of other keys.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An upgrade closes no connection (docs/upgrades.md), and a nameless client may half-close and get its replies (docs/clients.md).
 
 A batch job sends 60 pairs of a large `GET` and an `INCR`, half-closes as `nc -N` does, and takes 1.6 s over each value.

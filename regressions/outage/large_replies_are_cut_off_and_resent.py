@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Reads within the limits are answered by a healthy cluster, or refused at once as an overload (L30, H6).
 
 On each of five machines, four clients fetch the same 60 values of 1 MiB with `MGET`, twice. The hosts' links carry 1 Gbit/s,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A member needs `cacheSize` plus 256 MiB (H13, docs/deploy.md).
 
 On each of five machines, four clients fetch the same 48 values of 1 MiB with `MGET`, twice, and read every reply at once.

@@ -520,6 +520,15 @@ fn event_loops_share_one_room_and_only_a_writes_reply_is_read_without_it() {
 }
 
 #[test]
+fn a_link_stays_for_as_long_as_a_long_answer_keeps_arriving() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(1, Patience::of(Duration::from_secs(30)));
+    gateway.submit(1, [Op::Get(1)], &[]);
+    assert_eq!(gateway.wait(Duration::from_secs(15), |gateway| gateway.core.link_heard(HERE)), 0);
+    assert!(gateway.wait(Duration::from_secs(7), |_| ()) > 0);
+}
+
+#[test]
 fn a_gateway_that_lives_long_keeps_up_with_newer_ones() {
     let mut gateway = Gateway::new();
     [1, 3600].into_iter().for_each(|seconds| _ = gateway.wait(Duration::from_secs(seconds), |_| {}));

@@ -25,6 +25,9 @@ const INTAKE_BYTES: usize = 12 << 20;
 /// A gateway that stops in the middle of one holds up the others for no longer.
 const LONGEST_INTAKE: Duration = Duration::from_secs(1);
 
+/// A gateway that takes none of its answers for this long loses its link, which frees them.
+const LONGEST_STALL: Duration = Duration::from_secs(6);
+
 struct Intake(Semaphore);
 
 impl Default for Intake {
@@ -148,9 +151,9 @@ async fn write_answers(
     loop {
         link.has_queued.notified().await;
         std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
-        socket.send(&sending, Duration::MAX).await?;
+        socket.send(&sending, LONGEST_STALL).await?;
         member.gateways.sent_bytes.update(|bytes| bytes + sending.len() as u64);
-        let was_held_up = !member.node.borrow().has_room_for(id);
+        let was_held_up = sending.len() > LARGE_BYTES || !member.node.borrow().has_room_for(id);
         // Most often nothing waits for this, and the pump needn't run.
         let mut core = if was_held_up { member.feed() } else { member.node.borrow_mut() };
         core.note_unsent(id, link.queued.borrow().len());

@@ -10,7 +10,7 @@ use crate::Time;
 use crate::expiry::Now;
 use crate::store::{KeyPage, ReadError};
 use crate::token::Token;
-use crate::value::Value;
+use crate::value::{Metadata, Value};
 
 /// How long a member keeps a gateway's request while its shard has no primary. The gateway then sends it again.
 pub const HOLD: Duration = Duration::from_millis(500);
@@ -28,6 +28,9 @@ pub const SMALL_REPLY_BYTES: usize = 4 << 10;
 pub trait Keys {
     /// `None` if the key has expired, too.
     fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError>;
+    fn metadata(&mut self, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
+        Ok(self.value(key)?.as_ref().map(Value::metadata))
+    }
     /// `None` deletes.
     fn put(&mut self, key: Bytes, value: Option<Value>);
     /// These two do the same without the header.

@@ -14,7 +14,7 @@ use crate::fragments::Fragments;
 use crate::log::{Checksum, Entry, LogShape, Position};
 use crate::read_back::Exclusion;
 use crate::sharding::Sharding;
-use crate::value::Value;
+use crate::value::{Metadata, Value};
 use crate::{BootId, DiskId, ShardId, Time};
 
 pub const HELD_LOG_BYTES: u64 = 64 << 20;
@@ -40,6 +40,8 @@ pub type PendingRead = Arc<dyn BackgroundRead>;
 pub trait BackgroundRead: Send + Sync {
     /// Those whose callers have waited longest go first.
     fn start(self: Arc<Self>, waiting_since: Time);
+    /// Its caller holds other results, which it can't use without this one.
+    fn hurry(&self) {}
     fn is_queued(&self) -> bool;
     fn is_done(&self) -> bool;
 }
@@ -222,6 +224,10 @@ pub trait Store {
     /// The same without the header.
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         Ok(self.value(shard, key)?.map(|value| value.bytes))
+    }
+    /// The same without the bytes, which a pending read so needn't hold.
+    fn metadata(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
+        Ok(self.value(shard, key)?.as_ref().map(Value::metadata))
     }
     /// The same for a row of receipts, which no key can name, and which scans and counts of keys leave out.
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;

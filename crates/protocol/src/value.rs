@@ -25,6 +25,13 @@ pub struct Value {
     pub bytes: Bytes,
 }
 
+/// All of a value but its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metadata {
+    pub header: Header,
+    pub size: usize,
+}
+
 impl Value {
     pub fn new(bytes: Bytes, deadline: Option<Deadline>) -> Self {
         Self { header: Header { deadline, ..Header::default() }, bytes }
@@ -37,6 +44,10 @@ impl Value {
 
     pub fn size(&self) -> usize {
         self.bytes.len()
+    }
+
+    pub fn metadata(&self) -> Metadata {
+        Metadata { header: self.header, size: self.size() }
     }
 
     pub fn has_default_header(&self) -> bool {

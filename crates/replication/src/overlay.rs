@@ -15,7 +15,7 @@ use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stam
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{KeyPage, ReadError, Store};
 use ebb_protocol::token::Token;
-use ebb_protocol::value::Value;
+use ebb_protocol::value::{Header, Metadata, Value};
 use ebb_protocol::{ShardId, Time};
 
 use self::fences::Fences;
@@ -162,21 +162,31 @@ impl<'a, S: Store, R> View<'a, S, R> {
     }
 
     fn look_up(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
+        self.look_up_part(key, S::value, Value::clone, |value| value.header)
+    }
+
+    fn look_up_part<T>(
+        &mut self,
+        key: &[u8],
+        stored: impl Fn(&mut S, ShardId, &[u8]) -> Result<Option<T>, ReadError>,
+        part: impl Fn(&Value) -> T,
+        header: impl Fn(&T) -> Header,
+    ) -> Result<Option<T>, ReadError> {
         if let Some(value) = self.writes.get(key) {
-            return Ok(value.clone());
+            return Ok(value.as_ref().map(part));
         }
         if self.is_rehearsal {
-            let _ = self.local.store.value(self.shard, key);
+            let _ = stored(&mut self.local.store, self.shard, key);
             return Ok(None);
         }
         let value = match self.overlay.latest.get(key) {
             Some((index, value)) => {
                 self.observed = self.observed.max(*index);
-                value.clone()
+                value.as_ref().map(part)
             }
-            None => self.local.store.value(self.shard, key)?,
+            None => stored(&mut self.local.store, self.shard, key)?,
         };
-        match value.as_ref().and_then(|value| value.header.deadline) {
+        match value.as_ref().and_then(|value| header(value).deadline) {
             Some(deadline) if self.has_passed(deadline)? => Ok(None),
             _ => Ok(value),
         }
@@ -250,6 +260,12 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         let value = self.look_up(key)?;
         self.bytes_read += value.as_ref().map_or(0, Value::size);
         Ok(value)
+    }
+
+    fn metadata(&mut self, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
+        let metadata = self.look_up_part(key, S::metadata, Value::metadata, |metadata| metadata.header)?;
+        self.bytes_read += metadata.map_or(0, |metadata| metadata.size);
+        Ok(metadata)
     }
 
     fn put(&mut self, key: Bytes, value: Option<Value>) {

@@ -131,7 +131,7 @@ impl Command {
                 let old = old.map(|old| old.bytes);
                 let allowed = condition.holds(old.as_ref());
                 // A time that has come deletes the key. If there was none, that is no change to a watcher.
-                if allowed && (new.is_some() || keys.get(key)?.is_some()) {
+                if allowed && (new.is_some() || keys.metadata(key)?.is_some()) {
                     keys.set(key.clone(), new);
                 }
                 match (returns_old, allowed) {
@@ -160,18 +160,22 @@ impl Command {
                 keys.reply_with(Some(edit::range_of(&value.bytes, *first, *last)))?
             }
             Self::SetRange(key, offset, part) => edit::set_range(keys, key, *offset, part)?,
-            Self::Del(names) => Reply::Integer(delete(keys, names, |_| true)?),
+            Self::Del(names) => Reply::Integer(delete(keys, names)?),
             Self::DelIfEq(key, expected) => {
-                Reply::Integer(delete(keys, std::slice::from_ref(key), |value| value.bytes == expected)?)
+                let is_equal = keys.get(key)?.is_some_and(|value| value.bytes == expected);
+                if is_equal {
+                    keys.set(key.clone(), None);
+                }
+                Reply::Integer(is_equal.into())
             }
             Self::Exists(names) => Reply::Integer(count_present(keys, names.iter())?),
-            Self::StrLen(key) => Reply::Integer(keys.get(key)?.map_or(0, |value| value.size() as i64)),
-            Self::Type(key) => Reply::Status(keys.get(key)?.map_or("none", |_| "string")),
+            Self::StrLen(key) => Reply::Integer(keys.metadata(key)?.map_or(0, |value| value.size as i64)),
+            Self::Type(key) => Reply::Status(keys.metadata(key)?.map_or("none", |_| "string")),
             Self::Add(key, amount) => edit::add(keys, key, *amount)?,
             Self::AddFloat(key, amount) => edit::add_float(keys, key, amount)?,
             Self::Expire(key, when, only_if) => expiry::expire(keys, key, *when, *only_if)?,
             Self::Persist(key) => Reply::Integer(expiry::persist(keys, key)?.into()),
-            Self::Ttl(key, unit) => Reply::Integer(expiry::time_to_live(keys, key, *unit)?),
+            Self::Ttl(key, unit) => expiry::time_to_live(keys, key, *unit)?,
             Self::MGet(names) => {
                 Reply::Array(names.iter().map(|key| get(keys, key)).collect::<Result<_, _>>()?)
             }
@@ -202,10 +206,10 @@ impl Condition {
     }
 }
 
-fn delete(keys: &mut Draft, names: &[Bytes], is_to_go: impl Fn(Value) -> bool) -> Result<i64, Stop> {
+fn delete(keys: &mut Draft, names: &[Bytes]) -> Result<i64, Stop> {
     let mut deleted = 0;
     for key in names {
-        if keys.get(key)?.is_some_and(&is_to_go) {
+        if keys.metadata(key)?.is_some() {
             keys.set(key.clone(), None);
             deleted += 1;
         }
@@ -214,7 +218,7 @@ fn delete(keys: &mut Draft, names: &[Bytes], is_to_go: impl Fn(Value) -> bool) -
 }
 
 fn count_present<'a>(keys: &mut Draft, names: impl Iterator<Item = &'a Bytes>) -> Result<i64, Stop> {
-    names.map(|key| Ok(i64::from(keys.get(key)?.is_some()))).sum()
+    names.map(|key| Ok(i64::from(keys.metadata(key)?.is_some()))).sum()
 }
 
 fn get(keys: &mut Draft, key: &Bytes) -> Result<Reply, Stop> {

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use ebb_protocol::expiry::Deadline;
 use ebb_protocol::operation::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,11 @@ pub enum Reply {
     /// Begins with its code, such as `ERR`.
     Error(Cow<'static, str>),
     Integer(i64),
+    /// An integer that follows from a key's deadline and the time.
+    Deadline {
+        shown: i64,
+        deadline: Deadline,
+    },
     Bulk(Bytes),
     /// Lines for a person to read.
     Text(String),
@@ -70,6 +76,26 @@ pub fn command<W: AsRef<[u8]>>(words: &[W]) -> Bytes {
 }
 
 impl Reply {
+    /// Of the values in it.
+    pub fn value_bytes(&self) -> usize {
+        match self {
+            Self::Bulk(bytes) | Self::Encoded(bytes) => bytes.len(),
+            Self::Array(items) => items.iter().map(Self::value_bytes).sum(),
+            _ => 0,
+        }
+    }
+
+    /// A transaction's reply in a form that the passing of time doesn't change, if that differs.
+    pub fn timeless(&self) -> Option<Self> {
+        let Self::Array(items) = self else { return None };
+        let timeless = |item: &Self| match *item {
+            Self::Deadline { deadline, .. } => Self::Integer(deadline.get().cast_signed()),
+            _ => item.clone(),
+        };
+        let has_deadline = items.iter().any(|item| matches!(item, Self::Deadline { .. }));
+        has_deadline.then(|| Self::Array(items.iter().map(timeless).collect()))
+    }
+
     pub(crate) fn error(message: impl Into<Cow<'static, str>>) -> Self {
         Self::Error(message.into())
     }
@@ -106,7 +132,7 @@ impl Reply {
             Self::Status(status) => write_line(b'+', status.as_bytes(), out),
             // An error may quote a client's bytes, which must not end the line early.
             Self::Error(message) => write_line(b'-', message.replace(['\r', '\n'], " ").as_bytes(), out),
-            Self::Integer(number) => write_number(b':', *number, out),
+            Self::Integer(number) | Self::Deadline { shown: number, .. } => write_number(b':', *number, out),
             Self::Bulk(bytes) => write_blob(b'$', bytes, out),
             Self::Text(text) if resp3 => write_blob(b'=', format!("txt:{text}").as_bytes(), out),
             Self::Text(text) => write_blob(b'$', text.as_bytes(), out),
@@ -114,6 +140,8 @@ impl Reply {
             Self::Aborted => out.put_slice(if resp3 { b"_\r\n" } else { b"*-1\r\n" }),
             Self::Array(items) | Self::Set(items) => {
                 let marker = if resp3 && matches!(self, Self::Set(_)) { b'~' } else { b'*' };
+                // A buffer that grew step by step would take twice the room.
+                out.reserve(self.value_bytes() + (items.len() + 1) * "$8388608\r\n\r\n".len());
                 write_number(marker, items.len(), out);
                 items.iter().for_each(|item| item.write(protocol, out));
             }

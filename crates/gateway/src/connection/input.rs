@@ -13,6 +13,8 @@ pub struct Input {
     front: BytesMut,
     pieces: VecDeque<Vec<u8>>,
     bytes_in_pieces: usize,
+    /// The client's stream ends after these.
+    pub is_complete: bool,
 }
 
 impl Input {

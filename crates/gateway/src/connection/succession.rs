@@ -31,6 +31,8 @@ pub struct Snapshot {
     has_been_answered: bool,
     ignores_redirects: bool,
     is_in_a_pipeline: bool,
+    has_hung_up: bool,
+    is_input_complete: bool,
     /// Its timeout has run for this long already.
     read_ago: Duration,
     held_for: Option<Duration>,
@@ -72,13 +74,15 @@ impl<S> Connection<S> {
     /// A hand-over, or the pipeline of a client that has one timeout for all of it, may end here unless it `is_overdue`.
     pub fn prepare_to_move(&mut self, is_overdue: bool) -> bool {
         let has_more = self.is_in_a_pipeline && (self.is_readable || !self.input.is_empty());
-        let had_better_stay =
-            self.departure.is_some() || self.gathering.is_some() || self.library.is_pooled && has_more;
+        let had_better_stay = self.has_hung_up
+            || self.departure.is_some()
+            || self.gathering.is_some()
+            || self.library.is_pooled && has_more;
         let must_stay = self.deferred.as_ref().is_some_and(|it| !it.request.is_self_contained())
             || self.is_refusing() && !(is_overdue && self.replies.awaits_none())
-            || self.is_ending
+            || self.is_ending && !(is_overdue && self.input.is_complete)
             || self.dismissal.is_some()
-            || self.has_hung_up
+            || self.has_left
             || self.lent_bytes.is_some();
         self.is_moving = !must_stay && (is_overdue || !had_better_stay);
         self.is_moving && self.replies.awaits_none()
@@ -95,7 +99,8 @@ impl<S> Connection<S> {
         (self.was_in_transit, self.last_written) = (true, now.saturating_sub(sent_ago));
         self.welcome = super::Welcome::Resident;
         let waited = received_ago.min(sent_ago);
-        if waited > PAUSE && !self.input.is_empty() {
+        // One that was only done sending would pass for one that has given up.
+        if waited > PAUSE && !self.input.is_empty() && !self.has_hung_up {
             self.hold.note(now.saturating_sub(waited));
         }
     }
@@ -128,6 +133,8 @@ impl<S> Connection<S> {
             has_been_answered: self.has_been_answered,
             ignores_redirects: self.ignores_redirects,
             is_in_a_pipeline: self.is_in_a_pipeline,
+            has_hung_up: self.has_hung_up,
+            is_input_complete: self.input.is_complete,
             read_ago: now.saturating_sub(self.last_read),
             held_for: self.hold.since.map(|since| now.saturating_sub(since)),
             deferred: self.deferred.map(|it| (it.request, now.saturating_sub(it.since))),
@@ -156,6 +163,8 @@ impl<S> Connection<S> {
         let defer = |(request, age)| Deferred { request, since: now.saturating_sub(age), until: None };
         self.deferred = snapshot.deferred.map(defer).map(Box::new);
         self.input.push(&snapshot.unparsed);
+        self.has_hung_up = snapshot.has_hung_up;
+        [self.is_ending, self.input.is_complete] = [snapshot.is_input_complete; 2];
         // A request of no bytes would count as past every barrier.
         self.bytes_read = snapshot.unparsed.len() as u64 + u64::from(self.deferred.is_some());
         self.needs_bytes = snapshot.unparsed.is_empty();

@@ -26,7 +26,7 @@ impl<S: Socket> Connection<S> {
         match self.socket.read(scratch) {
             Ok(0) => {
                 self.watching.is_let_go |= !self.has_hung_up;
-                self.is_ending = true;
+                (self.is_ending, self.input.is_complete) = (true, true);
             }
             Ok(count) => {
                 self.note_pause(now);

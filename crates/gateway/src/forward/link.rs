@@ -7,7 +7,7 @@ use ebb_protocol::operation::{Lifetime, Serials};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(8);
 const LONGEST_PAUSE: Duration = Duration::from_millis(256);
-/// A link that owes answers and gives none for this long is closed, which frees what is queued on it.
+/// A link that owes answers and brings no byte for this long is closed, which frees what is queued on it.
 const SILENCE: Duration = Duration::from_secs(6);
 
 /// The time for the next try after some failures in a row. Tries fall on the beats of one rhythm, so those that are
@@ -115,6 +115,13 @@ impl Link {
     pub fn serials(&self, arrival: Option<Arrival>) -> Serials {
         let arrival = arrival.filter(|arrival| arrival.connection == self.connection);
         Serials { arrived: arrival.map_or(0, |arrival| arrival.serial), wanted: self.serial }
+    }
+
+    /// A long answer may take longer than any silence.
+    pub fn heard(&mut self, now: Time) {
+        if let State::Up { quiet_since, .. } = &mut self.state {
+            *quiet_since = now;
+        }
     }
 
     pub fn answered(&mut self, now: Time, clock: Time, serials: Serials) -> Arrival {

@@ -502,6 +502,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.retry_streams(|stream| stream.is_behind && stream.member == Some(member));
     }
 
+    /// Due whenever bytes have come from the member.
+    pub fn link_heard(&mut self, member: MemberId) {
+        self.links.entry(member).and_modify(|link| link.heard(self.now));
+    }
+
     /// Decides whether a long reply is to be read. Its answer then goes to [`Self::receive_long`].
     pub fn announce(&mut self, id: CopyId, is_preview: bool, bytes: usize) -> LongReply {
         let reservation = self.requests.get_mut(&id.request).and_then(|request| {

@@ -15,6 +15,10 @@ use ebb_protocol::slots::MAX_VALUE_BYTES;
 pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
 /// Nearly all that is reserved for any value goes unused, so that gets only one part in so many of the free room.
 const PARTS: usize = 3;
+/// A reply that has begun to leave can't be dropped, and with a full disk it stays for as long as its client is stopped.
+/// So those of over this size leave one part in so many to other clients' requests and smaller replies.
+const BULKY_BYTES: usize = 1 << 20;
+const SPARED_PARTS: usize = 10;
 
 pub struct ReplyRoom {
     most: usize,
@@ -49,7 +53,8 @@ impl ReplyRoom {
     }
 
     pub(super) fn try_reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
-        self.reserve_within(bytes, || self.uncharged())
+        let spared = if bytes > BULKY_BYTES { self.most / SPARED_PARTS } else { 0 };
+        self.reserve_within(bytes, || self.uncharged().saturating_sub(spared))
     }
 
     pub(super) fn try_reserve_any_value(self: &Arc<Self>) -> Option<Reservation> {
@@ -73,5 +78,17 @@ impl ReplyRoom {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.room.reserved.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulky_replies_leave_room_for_others() {
+        let room = ReplyRoom::new(400 << 20);
+        let _stuck = Vec::from_iter(std::iter::from_fn(|| room.try_reserve(MAX_VALUE_BYTES)));
+        assert!(room.free() >= 32 << 20 && room.try_reserve(BULKY_BYTES).is_some());
     }
 }

@@ -107,8 +107,8 @@ impl Link {
         Ok(())
     }
 
-    /// Reads once.
-    pub fn read(&mut self, scratch: &mut [u8], receiver: &mut impl Receiver) -> io::Result<()> {
+    /// Reads once, and returns how much.
+    pub fn read(&mut self, scratch: &mut [u8], receiver: &mut impl Receiver) -> io::Result<usize> {
         let count = match self.socket.receive(&mut &mut *scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => count,
@@ -116,6 +116,6 @@ impl Link {
             Err(error) => return Err(error),
         };
         self.is_readable = count == scratch.len() || count > 0 && self.has_hung_up;
-        self.answers.feed(&scratch[..count], receiver)
+        self.answers.feed(&scratch[..count], receiver).map(|()| count)
     }
 }

@@ -1,11 +1,12 @@
 //! When a gateway's request may start.
 //!
-//! It starts at once, unless it needs something from the disk, too many bytes are under way, or its link has
+//! It starts at once, unless it needs something from the disk, too many bytes are under way, or there are
 //! too many answers to send. Then it waits, and so do its link's later requests on that slot. Other slots pass it,
 //! since one link carries many clients.
 //!
 //! Only its gateway knows whether a request is still awaited. So one that has waited for [`HOLD`] is given back before it
 //! costs a read, and comes again if it is. A write that needs no read keeps its place for its whole lifetime.
+//! One that is partway through many reads finds them again when it comes back, or it might never end.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,6 +40,14 @@ const BUSY_HALVINGS: f64 = 12.0;
 const LINK_BYTES: usize = 8 << 20;
 /// Links are many, so past this many in all of them no large request is read.
 const WAITING_BYTES: usize = 12 << 20;
+/// For all links' unsent answers. A link that is stuck with the largest reply leaves room for some values.
+const UNSENT_BYTES: usize = 88 << 20;
+/// A reply of this size needs none of that.
+const FREE_REPLY_BYTES: usize = 256 << 10;
+/// Whatever it waits for, a request is given back after this, which is more than any write's lifetime.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// So many are made side by side, and end together.
+const FEW_READS: usize = 16;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// So that a long line doesn't hold up heartbeats.
 const STARTS_IN_A_BATCH: usize = 1024;
@@ -61,10 +70,16 @@ pub(super) struct Admission<C> {
     read_bytes: usize,
     started_bytes_of: FxHashMap<Option<ShardId>, usize>,
     links: FxHashMap<LinkId, Link>,
+    /// Of the requests that wait for room for their replies, when the oldest came to its gateway, and how much it wants.
+    first_for_room: Option<(Time, usize)>,
+    /// Of all links.
+    unsent_bytes: usize,
     lines: FxHashMap<(LinkId, u16), VecDeque<Waiting<C>>>,
     /// Each line once. The one that has waited longest for a start is first.
     turns: VecDeque<(LinkId, u16)>,
     starts_left: usize,
+    /// The reads of requests that were given back partway, by link and request, and until when they are kept.
+    unfinished: FxHashMap<(LinkId, u64), (Vec<PendingRead>, Time)>,
 }
 
 #[derive(Default)]
@@ -77,6 +92,10 @@ struct Waiting<C> {
     forward: Forward<C>,
     /// All that it has needed from the disk so far.
     reads: Vec<PendingRead>,
+    /// What its earlier copies have read.
+    earlier_reads: Vec<PendingRead>,
+    /// The size of its reply, if there was no room for that.
+    wanted_room: usize,
     /// When the request reached the socket.
     arrived: Time,
 }
@@ -95,6 +114,7 @@ struct Started {
     age: Duration,
     /// Kept only until it is known whether it is handed back at once.
     reads: Vec<PendingRead>,
+    earlier_reads: Vec<PendingRead>,
 }
 
 impl<C> Default for Admission<C> {
@@ -115,6 +135,9 @@ impl<C> Default for Admission<C> {
             lines,
             turns,
             starts_left,
+            first_for_room: None,
+            unsent_bytes: 0,
+            unfinished: FxHashMap::default(),
         }
     }
 }
@@ -139,7 +162,8 @@ impl<C: Command> Admission<C> {
         }
         let sent = forward.sent.or(forward.stamp.turn.map(|turn| turn.lifetime.sent)).unwrap_or_default();
         let arrived = node.now().saturating_sub(self.unread_for.min(self.clock.now().saturating_sub(sent)));
-        let mut request = Waiting { forward, reads: Vec::new(), arrived };
+        let (earlier_reads, _) = self.unfinished.remove(&(link, forward.id.request)).unwrap_or_default();
+        let mut request = Waiting { forward, reads: Vec::new(), earlier_reads, wanted_room: 0, arrived };
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
             return self.start(node, link, request);
         }
@@ -157,10 +181,10 @@ impl<C: Command> Admission<C> {
 
     /// Puts the requests that the node hands back at the heads of their lines.
     pub fn take_back<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>) {
-        for Deferred { cookie, operation: Forwarded { stamp, command, .. }, reads } in
+        for Deferred { cookie, operation: Forwarded { stamp, command, wanted_room, .. }, reads } in
             node.take_deferred().into_iter().rev()
         {
-            let Started { link, id, arrived, age, reads: earlier, .. } = self.end(cookie);
+            let Started { link, id, arrived, age, reads: earlier, earlier_reads, .. } = self.end(cookie);
             let mut request = Waiting {
                 forward: Forward {
                     id,
@@ -170,8 +194,14 @@ impl<C: Command> Admission<C> {
                     operation: command,
                 },
                 reads: earlier,
+                earlier_reads,
+                wanted_room: wanted_room.get(),
                 arrived,
             };
+            if request.wanted_room > 0 {
+                // They take as much memory as its reply would.
+                (request.reads, request.earlier_reads) = Default::default();
+            }
             let Some(open) = self.links.get_mut(&link) else { continue };
             open.waiting_bytes += request.bytes();
             request.wait_for(reads);
@@ -199,10 +229,23 @@ impl<C: Command> Admission<C> {
     }
 
     pub fn note_unsent(&mut self, link: LinkId, bytes: usize) {
-        self.links.entry(link).or_default().unsent_bytes = bytes;
+        let before = std::mem::replace(&mut self.links.entry(link).or_default().unsent_bytes, bytes);
+        self.unsent_bytes = self.unsent_bytes - before + bytes;
+    }
+
+    /// How long its reply may be if it starts now. It must fit beside that of an older request that waits.
+    fn reply_room(&self, request: &Waiting<C>) -> usize {
+        let older = self.first_for_room.filter(|(began, _)| *began < request.began());
+        let taken = (self.unsent_bytes + self.read_bytes).max(older.map_or(0, |(_, wanted)| wanted));
+        UNSENT_BYTES.saturating_sub(taken).max(FREE_REPLY_BYTES)
+    }
+
+    fn is_backed_up(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| link.unsent_bytes >= LINK_BYTES)
     }
 
     pub fn link_closed(&mut self, closed: LinkId) {
+        self.note_unsent(closed, 0);
         self.links.remove(&closed);
         self.lines.retain(|(link, _), _| *link != closed);
         self.turns.retain(|(link, _)| *link != closed);
@@ -222,6 +265,11 @@ impl<C: Command> Admission<C> {
         node: &mut Node<S, Forwarded<C>>,
         has_time: impl Fn() -> bool,
     ) -> bool {
+        self.unfinished.retain(|_, (_, until)| node.now() < *until);
+        let unblocked = self.turns.iter().filter(|(link, _)| !self.is_backed_up(*link));
+        let wanting =
+            unblocked.filter_map(|turn| self.lines[turn].front()).filter(|first| first.wanted_room > 0);
+        self.first_for_room = wanting.map(|first| (first.began(), first.wanted_room)).min();
         let (starts_before, mut served) = (self.starts_left, Vec::new());
         for _ in 0..self.turns.len() {
             let turn @ (link, _) = self.turns.pop_front().expect("counted");
@@ -262,17 +310,29 @@ impl<C: Command> Admission<C> {
                 && (self.started_bytes < MOST_BYTES || request.bytes() <= SMALL_REQUEST_BYTES)
         };
         (!request.awaits_disk() || request.is_overdue(node.now()))
-            && self.links.get(&link).is_none_or(|link| link.unsent_bytes < LINK_BYTES)
+            && !self.is_backed_up(link)
+            && request.wanted_room <= self.reply_room(request)
             && (self.started_bytes < busy_bytes || has_share())
+            || node.now() >= request.arrived + LONGEST_WAIT
     }
 
     fn start<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>, link: LinkId, request: Waiting<C>) {
         let (bytes, arrived, awaits_disk) = (request.bytes(), request.arrived, request.awaits_disk());
+        let reply_room = self.reply_room(&request);
         let Forward { id, stamp, age_micros, operation: command, .. } = request.forward;
         let (may_write, queued) = (command.as_ref().map(C::may_write), node.now().saturating_sub(arrived));
         let arrival = stamp.turn.unwrap_or_default().serials.arrived;
         let is_plain_read = request.reads.is_empty() && stamp.turn.is_none() && may_write == Some(false);
-        if awaits_disk || is_plain_read && queued >= HOLD {
+        if awaits_disk
+            || is_plain_read && queued >= HOLD && request.wanted_room == 0
+            || queued >= LONGEST_WAIT
+        {
+            let (mut reads, latest) = (request.earlier_reads, request.reads);
+            if !reads.is_empty() || latest.len() > FEW_READS && !latest[0].is_queued() {
+                latest.iter().for_each(|read| read.hurry());
+                reads.extend(latest);
+                self.unfinished.insert((link, id.request), (reads, node.now() + HOLD));
+            }
             return self.give(link, id, arrival, queued, Verdict::Late);
         }
         let shard = node.routing().shard_of(stamp.slot);
@@ -287,7 +347,15 @@ impl<C: Command> Admission<C> {
             return self.give(link, id, 0, queued, Verdict::NoRoom);
         }
         let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
-        let forwarded = Forwarded { stamp, command, lacks_room, is_shard_full, clock: self.clock.clone() };
+        let forwarded = Forwarded {
+            stamp,
+            command,
+            lacks_room,
+            is_shard_full,
+            clock: self.clock.clone(),
+            reply_room,
+            wanted_room: 0.into(),
+        };
         let place = self.started.vacant_entry();
         let cookie = place.key();
         let read_bytes = node.request(cookie as Cookie, forwarded);
@@ -295,6 +363,7 @@ impl<C: Command> Admission<C> {
         let age = Duration::from_micros(age_micros.into());
         place.insert(Started {
             reads: request.reads,
+            earlier_reads: request.earlier_reads,
             link,
             id,
             shard,
@@ -310,7 +379,9 @@ impl<C: Command> Admission<C> {
         self.started_bytes += bytes;
         *self.started_bytes_of.entry(shard).or_default() += bytes;
         self.take_back(node);
-        self.started.get_mut(cookie).into_iter().for_each(|started| started.reads = Vec::new());
+        if let Some(started) = self.started.get_mut(cookie) {
+            (started.reads, started.earlier_reads) = Default::default();
+        }
     }
 
     pub fn answer<S: MemberStore>(
@@ -336,6 +407,7 @@ impl<C: Command> Admission<C> {
             (&verdict, self.links.get_mut(&link))
         {
             link.unsent_bytes += reply.len();
+            self.unsent_bytes += reply.len();
         }
         self.give(link, id, arrival, queued, verdict);
     }
@@ -347,6 +419,10 @@ impl<C: Command> Admission<C> {
 }
 
 impl<C: Command> Waiting<C> {
+    fn began(&self) -> Time {
+        self.arrived.saturating_sub(Duration::from_micros(self.forward.age_micros.into()))
+    }
+
     fn awaits_disk(&self) -> bool {
         self.reads.iter().rev().any(|read| !read.is_done())
     }

@@ -5,6 +5,8 @@
 //! takes effect if the reply is still the same, and its receipt has only a digest. Any shard tries that once with a huge
 //! reply, or one for which the gateway may have no room, but stores one that has changed meanwhile, which may never stop changing.
 
+use std::cell::Cell;
+
 use bytes::{Bytes, BytesMut};
 use ebb_gateway::wire::Verdict;
 use ebb_protocol::guard::Guard;
@@ -36,6 +38,14 @@ pub trait Command: Operation {
     }
     /// As the client is to get it.
     fn encode(&self, reply: Self::Reply) -> Bytes;
+    /// About how long that will be, if it may be long.
+    fn reply_bytes(_reply: &Self::Reply) -> usize {
+        0
+    }
+    /// What a preview is compared by, if the reply changes as time passes.
+    fn timeless(_reply: &Self::Reply) -> Option<Self::Reply> {
+        None
+    }
     /// The error for a request that needs what no replica can read, if the client knows of one.
     fn damage_error(&self) -> Option<Bytes> {
         None
@@ -68,6 +78,14 @@ impl Command for ebb_resp::Request {
         encoded.freeze()
     }
 
+    fn reply_bytes(reply: &Reply) -> usize {
+        reply.value_bytes()
+    }
+
+    fn timeless(reply: &Reply) -> Option<Reply> {
+        reply.timeless()
+    }
+
     fn damage_error(&self) -> Option<Bytes> {
         Some(Bytes::from_static(
             b"-ERR this needs data that is damaged on every replica that is up; see `ebb status`\r\n",
@@ -82,6 +100,23 @@ pub struct Forwarded<C> {
     pub(super) lacks_room: bool,
     pub(super) is_shard_full: bool,
     pub(super) clock: Clock,
+    /// With a longer reply it has no effect, and is handed back as if it needed the disk.
+    pub(super) reply_room: usize,
+    /// The length of such a reply.
+    pub(super) wanted_room: Cell<usize>,
+}
+
+/// Of one run.
+struct Run {
+    receipt: Receipt,
+    /// That of a preview, unless it is that of the reply's bytes.
+    digest: Option<u64>,
+}
+
+impl From<Receipt> for Run {
+    fn from(receipt: Receipt) -> Self {
+        Self { receipt, digest: None }
+    }
 }
 
 impl<C: Command> Operation for Forwarded<C> {
@@ -96,7 +131,7 @@ impl<C: Command> Operation for Forwarded<C> {
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Verdict, ReadError> {
-        Ok(self.outcome(keys)?.map_or(Verdict::Done(Bytes::new()), verdict))
+        Ok(self.outcome(keys)?.map_or(Verdict::Done(Bytes::new()), |run| verdict(run.receipt)))
     }
 
     fn is_refusal(verdict: &Verdict) -> bool {
@@ -109,7 +144,7 @@ impl<C: Command> Operation for Forwarded<C> {
 
     fn give_up(&self, shard: &mut dyn Receipts) -> Option<Verdict> {
         let error = self.command.as_ref()?.damage_error()?;
-        self.settle_once(shard, |_| Ok(Some(Receipt::Reply(error)))).ok()
+        self.settle_once(shard, |_| Ok(Some(Receipt::Reply(error).into()))).ok()
     }
 }
 
@@ -117,7 +152,7 @@ impl<C: Command> Forwarded<C> {
     fn settle_once(
         &self,
         shard: &mut dyn Receipts,
-        outcome: impl FnOnce(&mut dyn Keys) -> Result<Option<Receipt>, ReadError>,
+        outcome: impl FnOnce(&mut dyn Keys) -> Result<Option<Run>, ReadError>,
     ) -> Result<Verdict, ReadError> {
         let Stamp { after, turn, .. } = self.stamp;
         match if after == 0 && turn.is_none() { Recall::Due } else { shard.recall(&self.stamp)? } {
@@ -137,13 +172,13 @@ impl<C: Command> Forwarded<C> {
         {
             return Ok(if fenced == Fenced::Waits { Verdict::Early } else { Verdict::Late });
         }
-        let mut receipt = outcome(shard)?;
+        let (mut receipt, digest) = outcome(shard)?.map(|run| (run.receipt, run.digest)).unzip();
         if let Some(turn) = turn {
             if let Some(whole @ Receipt::Reply(reply)) = &receipt
                 && (self.is_shard_full && whole.is_bulky()
                     || reply.len() > if turn.wants_preview { SMALL_REPLY_BYTES } else { HUGE_REPLY_BYTES })
             {
-                let digest = xxh3_64(reply);
+                let digest = digest.flatten().unwrap_or_else(|| xxh3_64(reply));
                 if turn.previewed == Some(digest) {
                     receipt = Some(Receipt::AsPreviewed(digest));
                 } else if self.is_shard_full || turn.previewed.is_none() {
@@ -156,11 +191,20 @@ impl<C: Command> Forwarded<C> {
         Ok(receipt.map_or(Verdict::Done(Bytes::new()), verdict))
     }
 
-    fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Receipt>, ReadError> {
+    fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Run>, ReadError> {
         Ok(match &self.command {
             None => None,
-            Some(command) if self.lacks_room && command.needs_room(keys)? => Some(Receipt::NoRoom),
-            Some(command) => Some(Receipt::Reply(command.encode(command.run(keys)?))),
+            Some(command) if self.lacks_room && command.needs_room(keys)? => Some(Receipt::NoRoom.into()),
+            Some(command) => {
+                let reply = command.run(keys)?;
+                if C::reply_bytes(&reply) > self.reply_room {
+                    self.wanted_room.set(C::reply_bytes(&reply));
+                    return Err(ReadError::Pending);
+                }
+                let timeless = if self.is_shard_full { C::timeless(&reply) } else { None };
+                let digest = timeless.map(|timeless| xxh3_64(&command.encode(timeless)));
+                Some(Run { receipt: Receipt::Reply(command.encode(reply)), digest })
+            }
         })
     }
 }
@@ -274,6 +318,10 @@ mod tests {
         fn encode(&self, reply: Bytes) -> Bytes {
             reply
         }
+
+        fn reply_bytes(reply: &Bytes) -> usize {
+            reply.len()
+        }
     }
 
     const EXPIRES: Duration = Duration::from_secs(4);
@@ -291,6 +339,8 @@ mod tests {
             lacks_room: false,
             is_shard_full: true,
             clock: Clock::default(),
+            reply_room: usize::MAX,
+            wanted_room: Cell::new(0),
         }
     }
 
@@ -307,6 +357,14 @@ mod tests {
         let verdict = on_a_full_shard(previewed).run_once(&mut shard).unwrap();
         assert_eq!(Some(verdict), previewed.map(Verdict::AsPreviewed));
         assert!(shard.is_deleted && shard.kept == previewed.map(Receipt::AsPreviewed));
+    }
+
+    #[test]
+    fn a_request_whose_reply_has_no_room_leaves_no_receipt() {
+        let mut shard = Shard { value: Some(vec![1; 1000].into()), ..Shard::default() };
+        let request = Forwarded { is_shard_full: false, reply_room: 999, ..on_a_full_shard(None) };
+        assert_eq!(request.run_once(&mut shard), Err(ReadError::Pending));
+        assert_eq!((request.wanted_room.get(), shard.kept), (1000, None));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::store::ReadError;
 use ebb_protocol::token::Token;
-use ebb_protocol::value::Value;
+use ebb_protocol::value::{Metadata, Value};
 
 use crate::reply::Reply;
 
@@ -43,6 +43,7 @@ pub(crate) struct Draft<'a> {
     keys: &'a mut dyn Keys,
     written: KeyMap<Option<Value>>,
     read: KeyMap<Option<Value>>,
+    metadata: KeyMap<Option<Metadata>>,
     tokens: HashMap<Token, Bytes>,
     kept_bytes: usize,
     rewritten_bytes: usize,
@@ -60,6 +61,7 @@ impl<'a> Draft<'a> {
             keys,
             written: KeyMap::default(),
             read: KeyMap::default(),
+            metadata: KeyMap::default(),
             tokens: HashMap::new(),
             kept_bytes: 0,
             rewritten_bytes: 0,
@@ -89,6 +91,18 @@ impl<'a> Draft<'a> {
             self.read.insert(key.clone(), value.clone());
         }
         Ok(value)
+    }
+
+    pub fn metadata(&mut self, key: &Bytes) -> Result<Option<Metadata>, Stop> {
+        if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
+            return Ok(value.as_ref().map(Value::metadata));
+        } else if let Some(metadata) = self.metadata.get(key) {
+            return Ok(*metadata);
+        }
+        let metadata = self.keys.metadata(key).map_err(Stop::Unread)?;
+        self.count_read(metadata.map_or(0, |metadata| metadata.size))?;
+        self.metadata.insert(key.clone(), metadata);
+        Ok(metadata)
     }
 
     /// `None` deletes.

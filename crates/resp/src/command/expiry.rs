@@ -136,11 +136,11 @@ pub(super) fn persist(keys: &mut Draft, key: &Bytes) -> Result<bool, Stop> {
     keys.rewrite(key, Some(old.bytes.into())).map(|()| true)
 }
 
-pub(super) fn time_to_live(keys: &mut Draft, key: &Bytes, unit: Unit) -> Result<i64, Stop> {
-    let Some(value) = keys.get(key)? else { return Ok(-2) };
-    let Some(deadline) = value.header.deadline else { return Ok(-1) };
+pub(super) fn time_to_live(keys: &mut Draft, key: &Bytes, unit: Unit) -> Result<Reply, Stop> {
+    let Some(value) = keys.metadata(key)? else { return Ok(Reply::Integer(-2)) };
+    let Some(deadline) = value.header.deadline else { return Ok(Reply::Integer(-1)) };
     let now = keys.now()?;
     let start = if unit.is_unix() { -i128::from(now.unix_offset_millis) } else { now.millis.into() };
     let (millis, unit) = ((i128::from(deadline.get()) - start).max(0), i128::from(unit.millis()));
-    Ok(i64::try_from((millis + unit / 2) / unit).unwrap_or(i64::MAX))
+    Ok(Reply::Deadline { shown: i64::try_from((millis + unit / 2) / unit).unwrap_or(i64::MAX), deadline })
 }

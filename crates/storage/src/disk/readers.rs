@@ -16,6 +16,8 @@ const LINGER: Duration = Duration::from_secs(3);
 /// While results of this size wait to be used, each thread rests between two reads. It can't stop, since their callers
 /// may need another result first.
 const MOST_UNUSED_BYTES: usize = 32 << 20;
+/// The same before a read that is hurried. It leaves room for the values of the largest reply.
+const MOST_UNUSED_IN_A_HURRY: usize = MOST_UNUSED_BYTES + (72 << 20);
 const REST: Duration = Duration::from_millis(2);
 const MOST_RESTS: usize = 100;
 
@@ -44,6 +46,7 @@ pub struct Read {
     work: Mutex<Option<Work>>,
     found: Mutex<Option<Found>>,
     is_done: AtomicBool,
+    is_hurried: AtomicBool,
 }
 
 struct Found {
@@ -82,6 +85,7 @@ impl Readers {
             work: Some(work).into(),
             found: None.into(),
             is_done: false.into(),
+            is_hurried: false.into(),
         })
     }
 
@@ -96,10 +100,17 @@ impl Readers {
             read.is_done.store(true, Ordering::Release);
             drop(read);
             (self.wake)();
-            (0..MOST_RESTS)
-                .take_while(|_| self.unused_bytes.load(Ordering::Relaxed) > MOST_UNUSED_BYTES)
-                .for_each(|_| std::thread::sleep(REST));
+            (0..MOST_RESTS).take_while(|_| self.holds_too_much()).for_each(|_| std::thread::sleep(REST));
         }
+    }
+
+    fn holds_too_much(&self) -> bool {
+        let is_next_hurried = || {
+            let next = self.queue.lock().unwrap().reads.values().next().and_then(Weak::upgrade);
+            next.is_some_and(|read| read.is_hurried.load(Ordering::Relaxed))
+        };
+        let unused = self.unused_bytes.load(Ordering::Relaxed);
+        unused > MOST_UNUSED_IN_A_HURRY || unused > MOST_UNUSED_BYTES && !is_next_hurried()
     }
 
     /// A thread that gets `None` no longer counts.
@@ -150,6 +161,10 @@ impl BackgroundRead for Read {
         if has_idle_thread {
             self.readers.has_work.notify_one();
         }
+    }
+
+    fn hurry(&self) {
+        self.is_hurried.store(true, Ordering::Relaxed);
     }
 
     fn is_queued(&self) -> bool {

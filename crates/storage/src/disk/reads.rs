@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{KeyPage, Layer, PendingRead, Place, ReadError, RowPage};
-use ebb_protocol::value::Value;
+use ebb_protocol::value::{Metadata, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::entry::StoredEntry;
@@ -32,6 +32,7 @@ const TABLES_FOR_AN_OPENER: usize = 128;
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Question {
     Value(Place),
+    Metadata(Place),
     Keys { from: u64, end: u64, limit: usize },
     Rows { from: Place, end: u64, max_bytes: usize },
     Entries(u64, usize),
@@ -151,22 +152,41 @@ impl DiskStore {
         rank: u64,
         key: &[u8],
     ) -> Result<Option<Value>, ReadError> {
+        self.look_up_part((shard, rank, key), Question::Value, |value| value, Value::size)
+    }
+
+    pub(super) fn look_up_metadata(
+        &mut self,
+        shard: ShardId,
+        rank: u64,
+        key: &[u8],
+    ) -> Result<Option<Metadata>, ReadError> {
+        self.look_up_part((shard, rank, key), Question::Metadata, |value| value.metadata(), |_| 0)
+    }
+
+    fn look_up_part<T: Any + Clone + Send>(
+        &mut self,
+        (shard, rank, key): (ShardId, u64, &[u8]),
+        question: fn(Place) -> Question,
+        part: impl Fn(Value) -> T + Send + 'static,
+        size: fn(&T) -> usize,
+    ) -> Result<Option<T>, ReadError> {
         self.read(shard, |tree, reads| {
             if let Some(value) = tree.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
-                return Ok(Ok(value));
+                return Ok(Ok(value.map(part)));
             }
             let (wanted, mut tables) = (TableKey::new(rank, key), tree.tables_for(rank));
             while let Some(table) = tables.next() {
                 match table.get_cached(&wanted) {
                     Some(None) => continue,
-                    Some(Some(value)) => return Ok(Ok(value)),
+                    Some(Some(value)) => return Ok(Ok(value.map(part))),
                     None => {}
                 }
                 let rest = Vec::from_iter([table].into_iter().chain(tables).cloned());
-                let question = Question::Value((rank, Bytes::copy_from_slice(key)));
+                let question = question((rank, Bytes::copy_from_slice(key)));
                 return reads.answer((shard, tree.files(), question), move || {
-                    let value = newest_value(&rest, &wanted);
-                    let bytes = value.iter().flatten().map(Value::size).sum();
+                    let value = newest_value(&rest, &wanted).map(|value| value.map(part));
+                    let bytes = value.iter().flatten().map(size).sum();
                     (value, bytes)
                 });
             }

@@ -16,7 +16,7 @@ use ebb_protocol::store::{
     KeyPage, Layer, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, SalvageProgress,
     Store, SyncId,
 };
-use ebb_protocol::value::Value;
+use ebb_protocol::value::{Metadata, Value};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use super::entry::StoredEntry;
@@ -185,6 +185,10 @@ impl Store for DiskStore {
 
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError> {
         self.look_up(shard, rank_of(key), key)
+    }
+
+    fn metadata(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
+        self.look_up_metadata(shard, rank_of(key), key)
     }
 
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {

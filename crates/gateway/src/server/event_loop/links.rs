@@ -58,7 +58,10 @@ impl EventLoop {
         }
         let (member, forwarder) = (link.member, service.feed(self.sockets.now));
         forwarder.set_unread_limit(self.sockets.budget.unread_limit());
-        if link.read(&mut self.scratch[..most_bytes], &mut Inlet { member, forwarder }).is_ok() {
+        if let Ok(count) = link.read(&mut self.scratch[..most_bytes], &mut Inlet { member, forwarder }) {
+            if count > 0 {
+                forwarder.link_heard(member);
+            }
             return link.is_readable;
         }
         self.close_link(key);
