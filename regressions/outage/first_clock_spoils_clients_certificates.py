@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Certificates renew themselves, and no clock puts them out of date (docs/security.md).
 
 The control machine's time of day is two years ahead when `ebb up` first runs, and for an hour more, which the script skips.

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A client that is given what `ebb ca` prints can connect.
 
 One host's agent is stopped, which leaves its gateway serving. The authority is rotated, and the command says "Give clients what
 `ebb ca` now prints". An application is restarted with that. With --control, the agent runs.
 """
-# Expected to fail
 
 import redis
 from harness import *

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If `clients.pem` is wrong, the gateway keeps the last good one.
 
 A renewal leaves the file without its key, and clients go on. The installation is upgraded later. With --control, the file stays good.
 """
-# Expected to fail
 
 import redis
 from harness import *

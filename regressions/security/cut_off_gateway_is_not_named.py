@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A shrink takes the last member off a host, whose gateway goes on serving. That host then loses its link to the orchestrator, and
 15 s later a user is removed.
 

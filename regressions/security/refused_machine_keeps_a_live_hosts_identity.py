@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """While the agent of a-1 is stopped for some seconds, with its members running, a second machine tries to join under that name with a
 join token. It is refused, and exits. The agent of a-1 returns, and the token is revoked and deleted.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Once `ebb user remove` has returned without naming a gateway, that gateway never takes the password again.
 
 Its host's disk is full just then. Later it restarts while the orchestrator is paused. With --control the disk has room.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A host can't reach the orchestrator, while its member and gateway serve on. An admin applies `tls: {clients: required}`.
 
 If `apply` and `wait` then succeed without a word about it, no port may take a plain login. With `--control` the link is sound.

@@ -81,6 +81,9 @@ pub struct Report {
     pub applied: Cursor,
     /// The highest serial in its copy of the record of requests, which is on disk.
     pub saved: Serial,
+    /// The version of each cluster's users that its members would find on disk.
+    #[serde(default)]
+    pub users: Vec<(ClusterId, u64)>,
     pub pods: Vec<PodReport>,
     pub disk: Option<DiskReport>,
     /// Tombstones whose folders are gone.

@@ -54,9 +54,12 @@ pub struct GatewayReport {
     pub from: GatewayName,
     pub clusters: BTreeMap<String, GatewayMetrics>,
     pub traffic: BTreeMap<String, Traffic>,
-    /// The [version](ebb_protocol::users::Users::version) of each cluster's users that it enforces.
+    /// The [version](ebb_protocol::users::Users::version) of each cluster's users that it enforces, and has saved.
     pub users: BTreeMap<String, u64>,
     /// The clusters whose ports it should have open, and hasn't.
     #[serde(default, skip_serializing_if = "std::collections::BTreeSet::is_empty")]
     pub closed: std::collections::BTreeSet<String>,
+    /// With the one that a person has supplied for clients.
+    #[serde(default)]
+    pub certificate_problem: Option<String>,
 }

@@ -7,7 +7,11 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
-use ebb_api::{Credentials, SERVER_NAME};
+use ebb_api::{
+    Client, Command, ControllerCall, Credentials, IdentityCall, Login, Query, Request, SERVER_NAME,
+};
+use ebb_tls::{Identity, Key, Keyring};
+use serde_json::json;
 use support::{Ebb, eventually, text};
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned, crypto};
@@ -53,6 +57,7 @@ const FOR_SOME_ROLES: [(&str, &str, &str); 16] = [
     ("GET", "/rpc/v1/programs/0", "none"),
     ("POST", "/rpc/v1/peer", "none"),
 ];
+const BY_BODY: [&str; 4] = ["/rpc/v1/request", "/rpc/v1/query", "/rpc/v1/controller", "/rpc/v1/identity"];
 const ROLES: [&str; 4] = ["join", "viewer", "operator", "admin"];
 const REFUSALS: [u16; 3] = [401, 404, 405];
 
@@ -68,15 +73,35 @@ impl Door {
             true => (format!("?key={key}"), String::new()),
             false => (String::new(), format!("Authorization: Bearer {key}\r\n")),
         };
-        let request = format!(
-            "{method} {path}{query} HTTP/1.1\r\nHost: ebb\r\nContent-Type: application/json\r\n{header}\r\n"
-        );
+        exchange(self.open(), &head(method, &format!("{path}{query}"), &header))
+    }
+
+    fn open(&self) -> Box<dyn Stream> {
         let stream = TcpStream::connect(&self.address).unwrap();
         stream.set_nodelay(true).unwrap();
-        let Some(tls) = self.tls.clone() else { return exchange(stream, &request) };
+        let Some(tls) = self.tls.clone() else { return Box::new(stream) };
         let connection = ClientConnection::new(tls, SERVER_NAME.try_into().unwrap()).unwrap();
-        exchange(StreamOwned::new(connection, stream), &request)
+        Box::new(StreamOwned::new(connection, stream))
     }
+}
+
+trait Stream: Read + Write {}
+impl<T: Read + Write> Stream for T {}
+
+fn head(method: &str, path: &str, headers: &str) -> String {
+    format!("{method} {path} HTTP/1.1\r\nHost: ebb\r\nContent-Type: application/json\r\n{headers}\r\n")
+}
+
+/// Each with the first of [`ROLES`] that may use it.
+fn routes() -> Vec<(&'static str, &'static str, &'static str)> {
+    let reads = FOR_THE_TOKEN.iter().filter(|(method, _)| *method == "GET").map(|(_, path)| path);
+    let reads = reads.chain(&FOR_VIEWERS).flat_map(|path| ["GET", "HEAD"].map(|it| (it, *path, "viewer")));
+    reads.chain(FOR_SOME_ROLES).chain(BY_BODY.map(|path| ("POST", path, "join"))).collect()
+}
+
+fn create_token(ebb: &Ebb, words: &str) -> Credentials {
+    fs::write(ebb.home().join("new"), ebb.ok(&format!("token create {words}"))).unwrap();
+    Credentials::read(&ebb.home().join("new")).unwrap()
 }
 
 fn exchange(mut stream: impl Read + Write, request: &str) -> u16 {
@@ -101,21 +126,18 @@ fn trusting(ca_pem: &str) -> Arc<ClientConfig> {
 }
 
 #[test]
-fn each_role_opens_its_own_routes_and_a_revoked_token_none() {
+fn each_role_opens_its_own_routes_and_a_revoked_or_expired_token_none() {
     let ebb = Ebb::up_with("a=1,b=1,c=1 --controllers 3");
     ebb.create("db", "members: 3, coordinators: 3, shards: 4");
     let controllers = eventually("the controllers to be ready", || {
         Some(ebb.list("get controllers")).filter(|rows| rows.iter().all(|row| row["ready"] == true))
     });
-    let create = |name: &str, role: &str| {
-        fs::write(ebb.home().join("new"), ebb.ok(&format!("token create a-{name} --role {role}"))).unwrap();
-        Credentials::read(&ebb.home().join("new")).unwrap()
-    };
+    let create = |name: &str, role: &str| create_token(&ebb, &format!("a-{name} --role {role}"));
+    let expired = create("guest", "admin --ttl 1s");
+    eventually("the token to expire", || (!ebb.ok("get tokens").contains("a-guest")).then_some(()));
     let (tokens, revoked) = (ROLES.map(|role| create(role, role)), create("leaver", "admin"));
     ebb.ok("token revoke a-leaver");
-    let reads = FOR_THE_TOKEN.iter().filter(|(method, _)| *method == "GET").map(|(_, path)| path);
-    let reads = reads.chain(&FOR_VIEWERS).flat_map(|path| ["GET", "HEAD"].map(|it| (it, *path, "viewer")));
-    let routes = Vec::from_iter(reads.chain(FOR_SOME_ROLES));
+    let routes = routes();
     // A handler may answer 403 too, so the audit tells who turned a request away.
     let denials = || ebb.list("audit").iter().filter(|row| row["outcome"] == "denied").count();
 
@@ -124,7 +146,7 @@ fn each_role_opens_its_own_routes_and_a_revoked_token_none() {
         let mut expected = denials();
         for &(method, path, least) in &routes {
             let first = ROLES.iter().position(|role| *role == least).unwrap_or(ROLES.len());
-            for token in tokens[..first].iter().chain([&revoked]) {
+            for token in tokens[..first].iter().chain([&revoked, &expired]) {
                 assert_eq!(door.status(method, path, &token.token, false), 403, "{method} {path} at {row}");
                 expected += 1;
             }
@@ -137,11 +159,107 @@ fn each_role_opens_its_own_routes_and_a_revoked_token_none() {
             }
         }
         assert_eq!(denials(), expected, "at {row}");
-        for (_, path, _) in &routes {
+        for (_, path, _) in routes.iter().filter(|(_, path, _)| !BY_BODY.contains(path)) {
             for method in &METHODS[2..] {
                 let status = door.status(method, path, &tokens[1].token, false);
                 assert!([403, 405].contains(&status), "a viewer's {method} {path} got {status} at {row}");
             }
+        }
+    }
+}
+
+#[test]
+fn a_hosts_certificate_changes_nothing_by_any_route_and_opens_none_once_it_has_ended() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1 --controllers 3");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 4, zones: {a: 1, b: 1, c: 1}");
+    let controllers = eventually("the controllers to be ready", || {
+        Some(ebb.list("get controllers")).filter(|rows| rows.iter().all(|row| row["ready"] == true))
+    });
+    let showing = |identity| Some(Arc::new(Keyring::fixed(identity).unwrap().last().to_api()));
+    let [live, forgotten] =
+        ["a-1", "d-1"].map(|it| showing(Identity::read(&ebb.home().join("hosts").join(it)).unwrap()));
+    ebb.ok("chaos down d-1");
+    eventually("the host to be forgotten", || (ebb.run("forget d-1").code == Some(0)).then_some(()));
+    // Neither has joined.
+    let [applicant, refused] = ["applicant", "refused"].map(|name| {
+        let login = Login::Token(create_token(&ebb, &format!("{name} --role join")));
+        let (key, application) = Key::generate([127, 0, 0, 1].into());
+        let enrol = async {
+            let client = Client::for_url_with(text(&controllers[0]["address"]), login, None).unwrap();
+            client.enrol(name, application).await.unwrap()
+        };
+        let issued =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(enrol);
+        showing(Identity::new(key, issued.certificates, issued.trust))
+    });
+    ebb.ok("token revoke refused");
+
+    for row in &controllers {
+        let [live, forgotten, applicant, refused] = [&live, &forgotten, &applicant, &refused]
+            .map(|tls| Door { address: text(&row["address"]).into(), tls: tls.clone() });
+        eventually("the controller to hear", || {
+            (forgotten.status("POST", BY_BODY[2], "", false) == 401).then_some(())
+        });
+        for (method, path, least) in routes() {
+            let status = |door: &Door| door.status(method, path, "", false);
+            assert_eq!([&forgotten, &refused].map(status), [401; 2], "{method} {path} at {row}");
+            if least != "join" {
+                assert_eq!(status(&applicant), 409, "{method} {path} at {row}");
+            }
+            if least != "join" && !["GET", "HEAD"].contains(&method) || FOR_VIEWERS.contains(&path) {
+                assert_eq!(status(&live), 403, "{method} {path} at {row}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_right_that_ends_between_a_requests_head_and_its_body_is_not_used() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    let cluster = |tier: &str, members: u32| {
+        let (metadata, spec) = (
+            json!({"name": "db", "labels": {"tier": tier}}),
+            json!({"members": members, "coordinators": 3, "shards": 4}),
+        );
+        json!({"apiVersion": "ebb/v1", "kind": "Cluster", "metadata": metadata, "spec": spec})
+    };
+    let label = |tier| ebb.run_with_input("apply -f -", cluster(tier, 3).to_string()).exited(0, "apply");
+    let command = Command::Pause { cluster: "db".into(), paused: true };
+    let requests = [
+        ("POST", "/rpc/v1/request", json!(Request::User { by: String::new(), dry_run: false, command })),
+        ("POST", "/rpc/v1/query", json!(Query::Endpoint { cluster: "db".into() })),
+        ("PUT", "/apis/ebb/v1/clusters/db", cluster("silver", 4)),
+        ("PATCH", "/apis/ebb/v1/clusters/db", cluster("silver", 4)),
+        ("PUT", "/apis/ebb/v1/clusters/db/scale", json!({"spec": {"replicas": 4}})),
+        ("DELETE", "/apis/ebb/v1/clusters/db", json!({})),
+        ("DELETE", "/api/v1/namespaces/default/pods/db-1", json!({})),
+        ("POST", "/rpc/v1/identity", json!(IdentityCall::Rotate { dry_run: false })),
+        ("POST", "/rpc/v1/controller", json!(ControllerCall::Identity)),
+    ];
+    let revoke = || drop(ebb.ok("token revoke leaver"));
+    let changes: [(&str, &dyn Fn()); 2] =
+        [("leaver --role admin", &revoke), ("junior --role admin -l tier=silver", &|| drop(label("gold")))];
+    for (token, end_the_right) in changes {
+        label("silver");
+        ebb.wait("db");
+        let Credentials { token, ca_pem } = create_token(&ebb, token);
+        let door = Door {
+            address: text(&ebb.list("get controllers")[0]["address"]).into(),
+            tls: Some(trusting(&ca_pem)),
+        };
+        // The server asks for a body only once it has let the head in.
+        let begun = requests.each_ref().map(|(method, path, body)| {
+            let (mut stream, length) = (door.open(), body.to_string().len());
+            let headers = format!(
+                "Authorization: Bearer {token}\r\nExpect: 100-continue\r\nContent-Length: {length}\r\n"
+            );
+            assert_eq!(exchange(&mut stream, &head(method, path, &headers)), 100, "{method} {path}");
+            stream.read_exact(&mut [0; " Continue\r\n\r\n".len()]).unwrap();
+            stream
+        });
+        end_the_right();
+        for (stream, (method, path, body)) in begun.into_iter().zip(&requests) {
+            assert_eq!(exchange(stream, &body.to_string()), 403, "{method} {path}");
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod channel;
 pub(crate) mod folder;
+pub(crate) mod logins;
 pub(crate) mod maintenance;
 mod succession;
 
@@ -26,6 +27,7 @@ use tracing::{info, warn};
 
 pub use self::folder::endpoint_folder;
 use self::folder::{Remembered, Served, folder_beside, port_owners, remembered, remembered_file};
+use self::logins::{Logins, held_in};
 use self::succession::Predecessor;
 use crate::format::FORMAT;
 use crate::memory::Memory;
@@ -102,6 +104,7 @@ struct Front {
     services: BTreeMap<String, Service>,
     meters: watch::Sender<BTreeMap<String, Meter>>,
     saver: Saver<Remembered>,
+    logins: std::rc::Rc<Logins>,
     sealer: Sealer,
     /// Keeps a second one from starting.
     lock: File,
@@ -170,19 +173,27 @@ async fn next_settings(settings_file: &Path, known: &Settings) -> (Settings, Cli
 async fn keep_reporting(
     client: &Client,
     from: GatewayName,
+    logins: &Logins,
     mut served: watch::Receiver<BTreeMap<String, Meter>>,
     closed: watch::Receiver<BTreeSet<String>>,
 ) -> ! {
     loop {
         let meters = served.borrow_and_update().clone();
         // Before the figures, which come from event loops that have caught up.
-        let users = meters.iter().map(|(name, meter)| (name.clone(), meter.users_version())).collect();
+        let enforced = |name: &String| meters.get(name).map_or(u64::MAX, Meter::users_version);
+        let users = logins
+            .held()
+            .into_iter()
+            .map(|(name, it)| (name.clone(), it.users.min(enforced(&name))))
+            .collect();
+        let certificate_problem = logins.certificate_problem.borrow().clone();
         let mut report = GatewayReport {
             from: from.clone(),
             clusters: BTreeMap::new(),
             traffic: BTreeMap::new(),
             users,
             closed: closed.borrow().clone(),
+            certificate_problem,
         };
         for (name, meter) in &meters {
             report.clusters.extend(meter.read().await.map(|metrics| (name.clone(), metrics)));
@@ -193,7 +204,9 @@ async fn keep_reporting(
             }
         }
         let report = async {
-            for (id, cluster, inquiry) in client.report_gateway(report).await.unwrap_or_default() {
+            let Ok(inquiries) = client.report_gateway(report).await else { return };
+            logins.reported_at.set(Some(Instant::now()));
+            for (id, cluster, inquiry) in inquiries {
                 if let Some(meter) = meters.get(&cluster)
                     && let Some(findings) = meter.inquire(&inquiry).await
                 {
@@ -224,6 +237,17 @@ impl Front {
         let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
         let keyring = client.keyring().context("this machine has no identity yet")?;
+        let (logins, meters) = (Logins::default(), watch::Sender::<BTreeMap<String, Meter>>::default());
+        let (name, held, reports) =
+            (host.map(|it| it.name.clone()).unwrap_or_default(), logins.held.clone(), meters.clone());
+        held.send_replace(held_in(&clusters, &name));
+        let saver = Saver::start(move |_, saved: Option<&Remembered>| {
+            let now = saved.map(|it| held_in(&it.clusters, &name)).unwrap_or_default();
+            if held.send_replace(now.clone()) != now {
+                // `ebb user` waits for its report.
+                reports.send_modify(|_| {});
+            }
+        })?;
         let mut front = Self {
             gateway: Gateway::start(role, Limits::of_process(), &folder, keyring)
                 .context("cannot start a thread")?,
@@ -240,8 +264,9 @@ impl Front {
             ports,
             clusters,
             services: BTreeMap::new(),
-            meters: watch::Sender::default(),
-            saver: Saver::start()?,
+            meters,
+            saver,
+            logins: logins.into(),
         };
         if let Some(predecessor) = predecessor {
             front.succeed(predecessor, client).await?;
@@ -265,15 +290,17 @@ impl Front {
 
     async fn follow(&mut self, client: &Client) -> ! {
         let name = self.host.clone().map_or(GatewayName::Endpoint(self.ports.ip), GatewayName::Host);
-        let meters = self.meters.subscribe();
+        let (meters, logins, home) = (self.meters.subscribe(), self.logins.clone(), self.home.clone());
         let (sealer, host, ip) = (self.sealer.clone(), self.host.clone().unwrap_or_default(), self.ports.ip);
         loop {
-            let (home, is_closed, closed) = (self.home.clone(), self.is_closed, self.closed.subscribe());
+            let (is_closed, closed) = (self.is_closed, self.closed.subscribe());
             tokio::select! {
-                never = sealer.keep_reporting(client, (home.clone(), &host, ip), meters.clone()), if self.host.is_some() => never,
-                () = maintenance::follow_hosts(is_closed, home, client, meters.clone()), if self.host.is_none() => {}
+                never = sealer.keep_reporting(client, (home.clone(), &host, ip), meters.clone(), &logins), if self.host.is_some() => never,
+                () = maintenance::follow_hosts(is_closed, home.clone(), client, meters.clone()), if self.host.is_none() => {}
                 never = self.follow_objects(client) => never,
-                never = keep_reporting(client, name.clone(), meters.clone(), closed) => never,
+                never = logins.end_overlaps(client, meters.clone()) => never,
+                never = logins.keep_certificate(&home) => never,
+                never = keep_reporting(client, name.clone(), &logins, meters.clone(), closed) => never,
             }
             self.stop().await;
             self.is_closed = !is_closed;
@@ -333,10 +360,6 @@ impl Front {
                 self.services.remove(name);
             }
             self.services.get(name).inspect(|service| service.set_members(served.members.clone()));
-            if known.is_some_and(|known| known.members.users != served.members.users) {
-                // `ebb user` waits for its report.
-                self.meters.send_modify(|_| {});
-            }
             self.clusters.insert(name.clone(), served);
             has_changed = true;
         }
@@ -348,7 +371,7 @@ impl Front {
 
     /// A running cluster that is merely no longer listed is served on, as the store may have been lost.
     async fn drop_destroyed(&mut self, client: &Client, objects: &Objects) -> Result<()> {
-        let unlisted = self.clusters.iter().filter(|(name, _)| !objects.clusters.contains_key(*name));
+        let unlisted = self.clusters.iter().filter(|(name, served)| !served.is_listed(name, objects));
         let unlisted = BTreeSet::from_iter(unlisted.map(|(_, served)| served.access.cluster));
         if objects.version > 0 && !unlisted.is_empty() {
             let destroyed = client.destroyed(unlisted).await?;
@@ -359,8 +382,7 @@ impl Front {
 
     /// Closes the ports, and forgets the secrets, of the unlisted clusters that are over.
     fn let_go(&mut self, objects: &Objects, is_over: impl Fn(&Served) -> bool) {
-        let goes =
-            |name: &String, served: &mut Served| !objects.clusters.contains_key(name) && is_over(served);
+        let goes = |name: &String, served: &mut Served| !served.is_listed(name, objects) && is_over(served);
         for (name, _) in Vec::from_iter(self.clusters.extract_if(.., goes)) {
             self.services.remove(&name);
             let _ = std::fs::remove_dir(self.port_owner(&name));

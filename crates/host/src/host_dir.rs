@@ -49,6 +49,11 @@ impl HostDir {
         self.0.join("log")
     }
 
+    /// Each has the host's copy of the record of requests.
+    pub fn records(&self) -> [PathBuf; 2] {
+        ["records.json", "records.spare"].map(|name| self.0.join(name))
+    }
+
     pub fn volumes(&self) -> PathBuf {
         self.0.join("volumes")
     }

@@ -3,7 +3,7 @@
 //! Each is synced, since a power cut could otherwise empty it, and a gateway's is the only record of its ports.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
@@ -23,10 +23,11 @@ type Save<T> = (PathBuf, Option<T>);
 pub(crate) struct Saver<T>(Sender<Save<T>>);
 
 impl<T: Serialize + Send + 'static> Saver<T> {
-    pub fn start() -> Result<Self> {
+    /// `on_saved` is told of each content once it is on disk.
+    pub fn start(on_saved: impl FnMut(&Path, Option<&T>) + Send + 'static) -> Result<Self> {
         let (saves, unsaved) = mpsc::channel();
         let thread = std::thread::Builder::new().name("saver".into());
-        thread.spawn(move || keep_saving(&unsaved)).context("cannot start a thread")?;
+        thread.spawn(move || keep_saving(&unsaved, on_saved)).context("cannot start a thread")?;
         Ok(Saver(saves))
     }
 
@@ -37,8 +38,8 @@ impl<T: Serialize + Send + 'static> Saver<T> {
 }
 
 /// A file that can't be written is tried again until it can.
-fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>) {
-    let (mut due, mut last_error) = (BTreeMap::new(), String::new());
+fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>, mut on_saved: impl FnMut(&Path, Option<&T>)) {
+    let (mut due, mut last_error) = (BTreeMap::<PathBuf, _>::new(), String::new());
     loop {
         let first = match unsaved.recv_timeout(if due.is_empty() { Duration::MAX } else { RETRY }) {
             Err(RecvTimeoutError::Disconnected) => return,
@@ -49,9 +50,13 @@ fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>) {
         due.retain(|path, content| {
             let Some(content) = content else {
                 let _ = std::fs::remove_file(path);
+                on_saved(path, None);
                 return false;
             };
-            let Err(error) = files::save_json(path, content) else { return false };
+            let Err(error) = files::save_json(path, content) else {
+                on_saved(path, Some(content));
+                return false;
+            };
             if last_error != error.root_cause().to_string() {
                 warn!("{error:#}");
                 last_error = error.root_cause().to_string();
@@ -78,7 +83,9 @@ mod tests {
         }
         drop(saves);
 
-        keep_saving(&unsaved);
+        let mut told = Vec::new();
+        keep_saving(&unsaved, |_, content| told.push(content.copied()));
+        assert_eq!(told, [Some(3), None]);
         assert_eq!(files::read_json::<u32>(&kept).unwrap(), 3);
         assert!(!removed.exists());
     }

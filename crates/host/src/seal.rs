@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use crate::files;
+use crate::gateway::logins::Logins;
 use crate::gateway::maintenance::awaits_endpoint;
 use crate::runtime::off_thread;
 
@@ -113,12 +114,14 @@ impl Sealer {
         client: &Client,
         (home, host, ip): (Home, &str, IpAddr),
         mut meters: watch::Receiver<BTreeMap<String, Meter>>,
+        logins: &Logins,
     ) -> ! {
         let (mut changes, mut reported_at) = (self.known.subscribe(), Instant::now());
         // The seal that the endpoint was last seen to have followed.
         let mut vouched = None;
         loop {
             let (served, mut clients) = (meters.borrow_and_update().clone(), BTreeMap::new());
+            let held = logins.held();
             for (name, meter) in &served {
                 clients.extend(meter.read().await.map(|metrics| (name.clone(), metrics.connections)));
             }
@@ -128,8 +131,14 @@ impl Sealer {
             let has_handed_over =
                 has_handed_over && (vouched == seal || !awaits_endpoint(home.clone()).await);
             vouched = seal.filter(|_| has_handed_over && seal == saved);
-            let status =
-                GatewayStatus { boot: self.boot, seal, has_handed_over, is_saved: seal == saved, clients };
+            let status = GatewayStatus {
+                boot: self.boot,
+                seal,
+                has_handed_over,
+                is_saved: seal == saved,
+                clients,
+                held,
+            };
             let is_due = |stored: HostGateway| {
                 stored.status.is_none_or(|old| {
                     old != status && (is_big_news(&old, &status) || reported_at.elapsed() > SMALL_NEWS_EVERY)
@@ -153,6 +162,7 @@ fn is_big_news(old: &GatewayStatus, new: &GatewayStatus) -> bool {
     let stage = |it: &GatewayStatus| (it.boot, it.seal, it.has_handed_over, it.is_saved);
     let is_far = |(old, new): (&u64, &u64)| old.abs_diff(*new) > old / 8;
     stage(old) != stage(new)
+        || old.held != new.held
         || !old.clients.keys().eq(new.clients.keys())
         || old.clients.values().zip(new.clients.values()).any(is_far)
 }

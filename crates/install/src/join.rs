@@ -10,6 +10,7 @@ use ebb_api::{Client, ControllerList, Credentials, Login, validate_name};
 use ebb_host::host_dir::{HostDir, TAKE_OVER};
 use ebb_host::process::Role;
 use ebb_host::{FORMAT, PortRange, Settings, Setup, files};
+use ebb_release::Programs;
 use ebb_tls::Keyring;
 
 use super::Installation;
@@ -52,8 +53,15 @@ impl Installation {
         // A service gives the same flags at each start, and the file was erased after the first.
         let login =
             Credentials::read(&token_file).map(Login::Token).or_else(|error| own.clone().ok_or(error))?;
-        let has_identity = own.as_ref().is_some_and(|own| own.installation() == login.installation());
-        let is_of_another_installation = own.is_some() && !has_identity;
+        let (last, installation) = (own.map(|own| own.installation()), login.installation());
+        let controller = Keyring::of_controller(self.home.root()).map(Login::Identity);
+        ensure!(
+            Programs::of(&self.home).noted().is_none()
+                || !controller.is_ok_and(|it| it.installation() != installation),
+            "{} belongs to another installation; choose another home with --home or EBB_HOME",
+            self.home.root().display()
+        );
+        let has_identity = last == Some(installation);
         let token_file = matches!(login, Login::Token(_)).then_some(token_file);
         let urls = Client::for_url_with(&options.join, login, None)?.urls()?;
         let ip = options.advertise.map_or_else(|| route_to(urls[0].trim_start_matches("https://")), Ok)?;
@@ -66,9 +74,8 @@ impl Installation {
             true => files::write_json(&marker, &())?,
             false => drop(std::fs::remove_file(marker)),
         }
-        if is_of_another_installation {
-            ControllerList::in_folder(&dir.0).write(&[])?;
-        }
+        self.switch_installation(&dir, last, installation)
+            .context("cannot set another installation's records aside")?;
         let JoinOptions { zone, ports, .. } = options;
         let settings = Settings { format: FORMAT, name, zone, ip, ports, url: Some(url), token_file };
         match files::update_json(&dir.settings(), &settings) {
@@ -81,6 +88,24 @@ impl Installation {
         ebb_files::sync_folder_of(&dir.0)?;
         close_fds::set_fds_cloexec_threadsafe(3, &[]);
         Err(Role::Agent.command(&self.executable, &dir.settings()).exec()).context("cannot start the agent")
+    }
+
+    /// A host follows only the records of the installation that it joins. The others' are kept, since the token may be a mistake.
+    fn switch_installation(&self, dir: &HostDir, last: Option<u64>, next: u64) -> Result<()> {
+        let left = last.filter(|last| *last != next);
+        if left.is_some() {
+            ControllerList::in_folder(&dir.0).write(&[])?;
+        }
+        for file in dir.records().into_iter().chain([Programs::of(&self.home).note_file()]) {
+            let kept = |installation: u64| file.with_added_extension(format!("{installation:016x}"));
+            if let Some(left) = left.filter(|_| file.exists()) {
+                std::fs::rename(&file, kept(left))?;
+                ebb_files::sync_folder_of(&file)?;
+            } else if left.is_none() && !file.exists() && kept(next).exists() {
+                std::fs::rename(kept(next), &file)?;
+            }
+        }
+        Ok(())
     }
 
     /// The hosts that `ebb agent` has set up in this home.

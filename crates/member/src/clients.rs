@@ -3,11 +3,14 @@
 use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ebb_coordinator::DirectoryFile;
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
+use ebb_protocol::countdowns::Countdowns;
 use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::traffic::{ClientInfo, Inquiry};
+use ebb_protocol::users::Verifier;
 use ebb_tls::Keyring;
 use tokio::net::TcpStream;
 
@@ -17,6 +20,7 @@ pub struct Clients {
     service: Service,
     members: Members,
     directory: RefCell<DirectoryFile>,
+    overlaps: RefCell<(Countdowns<Verifier>, Instant)>,
 }
 
 impl Clients {
@@ -30,7 +34,9 @@ impl Clients {
         let mut gateway =
             Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume, keyring)?;
         let service = gateway.serve(access, Entrance::adopting(launch.address), members.clone());
-        let clients = Rc::new(Clients { service, members, directory: DirectoryFile::new(launch).into() });
+        let overlaps = RefCell::new((Countdowns::default(), Instant::now()));
+        let clients =
+            Rc::new(Clients { service, members, overlaps, directory: DirectoryFile::new(launch).into() });
         tokio::task::spawn_local(clients.clone().follow_users());
         Ok(clients)
     }
@@ -38,6 +44,16 @@ impl Clients {
     pub async fn adopt(&self, stream: TcpStream, from: SocketAddr) -> std::io::Result<()> {
         self.read_users();
         self.service.adopt(stream, from).await
+    }
+
+    /// Returns once every connection is judged by the users that the agent has published.
+    pub async fn catch_up(&self) {
+        self.read_users();
+        self.service.meter().read().await;
+    }
+
+    pub async fn list(&self) -> Vec<ClientInfo> {
+        self.service.meter().inquire(&Inquiry::Clients).await.unwrap_or_default().clients
     }
 
     async fn follow_users(self: Rc<Self>) {
@@ -51,5 +67,9 @@ impl Clients {
         if let Some(directory) = self.directory.borrow_mut().read_if_changed() {
             self.service.set_members(Members { users: directory.users, ..self.members.clone() });
         }
+        let (meter, (countdowns, began)) = (self.service.meter(), &mut *self.overlaps.borrow_mut());
+        meter.end_passwords(|users| {
+            countdowns.passwords_due([users], UNIX_EPOCH.elapsed().unwrap_or_default(), began.elapsed())
+        });
     }
 }

@@ -114,7 +114,19 @@ impl Port {
                 let address_of = |target| member.node.borrow().routing().peer(target)?.address;
                 let _ = relay::serve(&member.endpoint, stream, address_of).await;
             }
-            Channel::Metrics => metrics::serve(&member, peer, stream).await,
+            Channel::Metrics => {
+                // `ebb user` takes the answer for proof of this.
+                if let Some(clients) = self.clients.get() {
+                    clients.catch_up().await;
+                }
+                metrics::serve(&member, peer, stream).await
+            }
+            Channel::Clients => {
+                let listed =
+                    if let Some(clients) = self.clients.get() { clients.list().await } else { Vec::new() };
+                let (_reader, mut writer) = member.endpoint.framed(peer.member, stream);
+                let _ = writer.send(&serde_json::json!(listed).to_string()).await;
+            }
             Channel::Map => drop(map_feed::serve(&member, peer, stream).await),
             Channel::Survey => {
                 let has_leader = member.control.has_heard_within(8 * PULSE_INTERVAL);

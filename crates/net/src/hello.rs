@@ -37,6 +37,8 @@ pub enum Channel {
     Revoke,
     /// Cuts, uploads and restores.
     Backup,
+    /// Since format 2. The member lists the clients at its own port, in JSON, and hangs up.
+    Clients,
 }
 
 impl Channel {

@@ -13,10 +13,11 @@ use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR, open_file_limit};
 use ebb_protocol::{
     BootId, MemberId,
     metrics::{GatewayMetrics, Histogram, MemberMetrics},
+    traffic::ClientInfo,
 };
 use ebb_tls::Keyring;
 use futures::{StreamExt, stream};
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
@@ -73,11 +74,28 @@ impl Collector {
     }
 
     pub async fn members(&self, cluster: &str) -> Answers {
-        let Some((endpoint, running)) = self.running_members(cluster) else { return Answers::new() };
+        self.ask_members(cluster, Channel::Metrics).await
+    }
+
+    /// Those at members' own ports.
+    pub async fn clients_of_members(&self, cluster: &str) -> Vec<ClientInfo> {
+        if !ebb_protocol::format::is_finalized() {
+            return Vec::new();
+        }
+        let answers = self.ask_members::<String>(cluster, Channel::Clients).await.into_values();
+        answers.flat_map(|(_, json)| serde_json::from_str::<Vec<_>>(&json).unwrap_or_default()).collect()
+    }
+
+    async fn ask_members<T: DeserializeOwned>(
+        &self,
+        cluster: &str,
+        channel: Channel,
+    ) -> BTreeMap<MemberId, (BootId, T)> {
+        let Some((endpoint, running)) = self.running_members(cluster) else { return BTreeMap::new() };
         let ask = |(member, address)| {
             let endpoint = endpoint.clone();
             let exchange = async move {
-                let (peer, stream) = endpoint.dial(member, address, Channel::Metrics).await.ok()?;
+                let (peer, stream) = endpoint.dial(member, address, channel).await.ok()?;
                 Some((member, (peer.boot, FrameReader::new(stream).next().await.ok()?)))
             };
             async move {
@@ -150,6 +168,19 @@ impl Collector {
         let gateways = lock(&self.gateways);
         let heard = gateways.iter().filter(|(_, (at, _))| at.elapsed() < GATEWAY_SILENCE);
         heard.filter_map(|(name, (_, it))| Some((name.clone(), *it.users.get(cluster)?))).collect()
+    }
+
+    pub fn certificate_warning(&self, cluster: &str) -> Option<String> {
+        let gateways = lock(&self.gateways);
+        let serving = gateways
+            .values()
+            .filter(|(at, it)| at.elapsed() < GATEWAY_SILENCE && it.clusters.contains_key(cluster));
+        let (names, problems): (Vec<_>, Vec<_>) =
+            serving.filter_map(|(_, it)| Some((&it.from, it.certificate_problem.as_ref()?))).unzip();
+        let (problem, names) = (problems.first()?, ebb_api::words::list(names));
+        Some(format!(
+            "clients.pem can't be used or copied at {names}: {problem}; the last good one stays in use"
+        ))
     }
 
     /// Some gateways that run may not have reported yet.

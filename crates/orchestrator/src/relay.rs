@@ -1,9 +1,15 @@
 //! What passes between agents and people without being stored: how far each agent has come, and pods' logs.
 //! Agents only ever dial out, so a log request waits here until its host collects it.
 
-use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    sync::Mutex,
+    time::Duration,
+};
 
 use ebb_api::{Error, LONG_POLL, LogChunk, LogPosition, LogRequest, Result, Serial};
+use ebb_protocol::ClusterId;
 use tokio::{
     sync::{oneshot, watch},
     time::timeout,
@@ -19,6 +25,10 @@ pub struct Relay {
     applied: Mutex<BTreeMap<String, watch::Sender<Option<u64>>>>,
     /// And how far it has saved the record of requests.
     pub saved: watch::Sender<BTreeMap<String, Serial>>,
+    /// Its last [`ebb_api::Report::users`].
+    users: Mutex<BTreeMap<String, Vec<(ClusterId, u64)>>>,
+    /// Of all controllers, even those that are cut off.
+    pub endpoint_ips: watch::Sender<BTreeSet<IpAddr>>,
     /// How many reports each host has sent.
     reports: watch::Sender<BTreeMap<String, u64>>,
     /// Log requests that no agent has collected, by id, with their hosts.
@@ -34,6 +44,15 @@ impl Relay {
             .entry(host)
             .or_default()
             .send_if_modified(|applied| applied.replace(version) != Some(version));
+    }
+
+    pub fn note_users(&self, host: &str, users: Vec<(ClusterId, u64)>) {
+        self.users.lock().expect("a panic ends the process").insert(host.into(), users);
+    }
+
+    pub fn saved_users(&self, host: &str, cluster: ClusterId) -> Option<u64> {
+        let users = self.users.lock().expect("a panic ends the process");
+        users.get(host)?.iter().find(|(id, _)| *id == cluster).map(|(_, version)| *version)
     }
 
     /// Waits for two more reports, since one may have been on its way when the agent died.

@@ -83,6 +83,8 @@ impl Service {
     }
 
     pub async fn request(&self, request: Request) -> Result<Reply> {
+        let users =
+            if let Request::Report(report) = &request { report.users.clone() } else { Default::default() };
         let progress = match request {
             Request::User { by, dry_run, command } => {
                 return self.command(command, by, dry_run).await.map(Reply::Outcome);
@@ -102,6 +104,7 @@ impl Service {
         let (reply, _) = self.writer.submit(request, observed).await?;
         if let Some((host, applied, saved)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
             let is_ours = applied.boot == self.feed.read().cursor().boot;
+            self.relay.note_users(&host, users);
             self.relay.note_progress(host, if is_ours { applied.version } else { 0 }, saved);
         }
         Ok(reply)
@@ -358,6 +361,8 @@ impl Service {
             self.operator.away_for(),
         );
         status.warnings.extend(self.issuer.warning(&self.feed.read().objects));
+        self.add_ports_behind(&mut status);
+        status.warnings.extend(self.collector.certificate_warning(name));
         let lacking = self.lack_of_keepers();
         if status.converged { &mut status.warnings } else { &mut status.waiting_on }.extend(lacking);
         let silent = snapshot.cluster.endpoint.filter(|it| self.collector.endpoint_is_up(*it) == Some(false));

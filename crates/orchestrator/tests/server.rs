@@ -146,9 +146,28 @@ async fn a_host_follows_a_cluster_only_once_it_has_a_volume_or_a_gateway_of_it()
     let Objects { clusters, secrets, addresses, .. } = watch.objects();
     assert!(clusters.contains_key("db") && secrets.is_empty() && addresses.is_empty());
 
-    let status = GatewayStatus { clients: [("db".into(), 0)].into(), ..Default::default() };
     let ip = watch.objects().hosts["e2"].ip;
-    client.request(Request::GatewayStatus { host: "e2".into(), ip, status }).await.unwrap();
+    let key = client.objects().await.unwrap().secrets["db"].peer_key.clone();
+    let claim = async |proof_of: Option<&str>| {
+        let held =
+            proof_of.map(|host| ("db".into(), Held { proof: Held::proof(host, &key), ..Held::default() }));
+        let status = GatewayStatus {
+            clients: [("db".into(), 0)].into(),
+            held: held.into_iter().collect(),
+            ..Default::default()
+        };
+        client
+            .request(Request::GatewayStatus { host: "e2".into(), ip, status: status.clone() })
+            .await
+            .unwrap();
+        while client.objects().await.unwrap().hosts["e2"].gateway.status.as_ref() != Some(&status) {}
+    };
+    for proof_of in [None, Some("a")] {
+        claim(proof_of).await;
+        watch.refresh().await.unwrap();
+        assert!(watch.objects().secrets.is_empty());
+    }
+    claim(Some("e2")).await;
     for port in [7, 8] {
         move_to(port).await;
         let mut anew = client.watch(Filter::Host("e2".into()));
@@ -235,7 +254,7 @@ async fn a_host_joins_however_large_the_labels_on_its_disk_are() {
     let mut cluster = ClusterRecord::of(&objects.clusters["db"], &objects.secrets["db"]);
     cluster.metadata.annotations.insert("runbook".into(), "x".repeat(17 << 20));
     let volume = objects.volumes["db-1"].clone();
-    let label = VolumeLabel { volume, serial: Serial::default(), cluster, hosts: Vec::new() };
+    let label = VolumeLabel { volume, serial: Serial::default(), cluster, signed: None, hosts: Vec::new() };
     let reply = client.join(Join { volumes: vec![label], ..Join::new("a", "a") }).await.unwrap();
     assert!(matches!(reply, Reply::Version(_)), "{reply:?}");
 }

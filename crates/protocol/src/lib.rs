@@ -7,6 +7,7 @@ pub mod capacity;
 pub mod comparison;
 pub mod control;
 pub mod copy;
+pub mod countdowns;
 mod entry;
 pub mod expiry;
 pub mod format;

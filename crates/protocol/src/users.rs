@@ -1,6 +1,6 @@
 //! Who may log in to a cluster's data. Hosts keep this, so it holds no password.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,10 @@ impl Verifier {
         Self(hex::encode(ring::digest::digest(&ring::digest::SHA256, secret.as_ref())))
     }
 
+    pub fn from_hex(hash: String) -> Self {
+        Self(hash)
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -31,6 +35,9 @@ impl Verifier {
 pub struct Users {
     /// Rises with each change. A gateway takes no lower one, since that comes from an old store.
     pub version: u64,
+    /// Counts the changes of a store that may be old. They outrank only the version that they began from.
+    #[serde(default)]
+    pub draft: u64,
     pub by_name: Arc<BTreeMap<String, User>>,
     /// As the spec says.
     #[serde(default)]
@@ -42,7 +49,7 @@ pub struct Users {
 pub struct User {
     pub read_only: bool,
     pub verifier: Verifier,
-    /// Passwords that were rotated away, each with the Unix second at which the orchestrator is to drop it.
+    /// Passwords that were rotated away, each with the Unix second at which it ends.
     pub overlapping: BTreeMap<Verifier, i64>,
 }
 
@@ -53,15 +60,32 @@ impl User {
 }
 
 impl Users {
+    pub fn rank(&self) -> (u64, u64) {
+        (self.version, self.draft)
+    }
+
+    /// The passwords that were rotated away, each with its end.
+    pub fn overlaps(&self) -> impl Iterator<Item = (Verifier, i64)> {
+        self.by_name.values().flat_map(|user| user.overlapping.clone())
+    }
+
+    pub fn without(mut self, ended: &BTreeSet<Verifier>) -> Users {
+        if self.overlaps().any(|(old, _)| ended.contains(&old)) {
+            let users = Arc::make_mut(&mut self.by_name).values_mut();
+            users.for_each(|user| user.overlapping.retain(|old, _| !ended.contains(old)));
+        }
+        self
+    }
+
     /// Takes the others only if they are later.
     pub fn advance_to(&mut self, others: &Users) {
-        if others.version > self.version {
+        if others.rank() > self.rank() {
             self.clone_from(others);
         }
     }
 
     pub fn only_default(password: &str) -> Self {
         let user = User { verifier: Verifier::of(password), ..User::default() };
-        Self { version: 1, by_name: Arc::new([(DEFAULT_USER.into(), user)].into()), need_tls: false }
+        Self { version: 1, by_name: Arc::new([(DEFAULT_USER.into(), user)].into()), ..Self::default() }
     }
 }

@@ -116,7 +116,7 @@ impl Programs {
         Ok(lock)
     }
 
-    fn note_file(&self) -> PathBuf {
+    pub fn note_file(&self) -> PathBuf {
         self.0.join("upgrade.json")
     }
 
@@ -133,7 +133,9 @@ impl Programs {
     /// Does nothing if a later one is noted.
     pub fn note(&self, record: &RequestRecord) -> Result<()> {
         let _turn = self.take_turn("lock")?;
-        if self.noted().is_none_or(|noted| noted.serial < record.serial) {
+        if self.noted().is_none_or(|noted| {
+            (noted.serial, noted.signed.is_some()) < (record.serial, record.signed.is_some())
+        }) {
             let note = serde_json::json!({ "format": 1, "record": record }).to_string();
             let written = ebb_files::replace(&self.note_file(), note.as_bytes());
             written.with_context(|| format!("cannot write {}", self.note_file().display()))?;

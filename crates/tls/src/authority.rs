@@ -18,7 +18,7 @@ use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::error::invalid;
-use crate::identity::Application;
+use crate::identity::{Application, SPONSOR_URI};
 use crate::json_file::FORMAT;
 use crate::names::{API_NAME, OLD_API_NAME, PEER_NAME};
 use crate::time::{DAY, Seconds};
@@ -96,6 +96,11 @@ impl Authority {
         self.previous.is_some()
     }
 
+    /// Until a rotation is finished, a machine may show a certificate of either key.
+    pub fn trusted(&self) -> String {
+        self.certificate.clone() + self.previous.as_deref().unwrap_or_default()
+    }
+
     pub fn with_new_key(&self) -> io::Result<Self> {
         assert!(!self.is_rotating(), "hosts may still have only the previous key's certificates");
         let new = Self::new(self.installation, self.created);
@@ -119,10 +124,12 @@ impl Authority {
         Ok(Issuer::new(of_authority(&self.name), KeyPair::from_pem(&self.key)?))
     }
 
-    /// They are valid both by the `clock` and by the trust's time, since either may be the wrong one.
+    /// They are valid both by the `clock` and by the trust's time, since either may be the wrong one. With a
+    /// [`sponsor`](crate::sponsor_of) they are provisional.
     pub fn issue(
         &self,
         holder: Holder,
+        sponsor: Option<&str>,
         application: &Application,
         trust: &Trust,
         clock: Seconds,
@@ -150,6 +157,9 @@ impl Authority {
 
             for_peers.serial_number = Some(rand::random::<u64>().into());
             for_peers.subject_alt_names = vec![dns(PEER_NAME)?, SanType::URI(holder.uri().try_into()?)];
+            if let Some(sponsor) = sponsor {
+                for_peers.subject_alt_names.push(SanType::URI(format!("{SPONSOR_URI}{sponsor}").try_into()?));
+            }
             for_peers.extended_key_usages = vec![ServerAuth, ClientAuth];
             for_peers.not_after = at(issued.max(time) + LIFETIME);
 
@@ -163,10 +173,11 @@ impl Authority {
         Ok(Certificates {
             holder,
             ip,
-            issued,
+            issued: if sponsor.is_some() { 0 } else { issued },
+            clock: Some(clock),
             issuer: self.id,
             first_format: self.first_format,
-            authorities: self.certificate.clone() + self.previous.as_deref().unwrap_or_default(),
+            authorities: self.trusted(),
             for_peers: for_peers + &self.cross_certificates[..self.is_rotating().into()].concat(),
             for_clients: for_clients + &self.cross_certificates.concat(),
         })
@@ -182,7 +193,7 @@ impl Authority {
     /// Makes a key and certifies it in one step, for a caller that has the authority at hand.
     pub fn identity(&self, holder: Holder, ip: IpAddr, trust: Trust, clock: Seconds) -> io::Result<Identity> {
         let (key, application) = Key::generate(ip);
-        Ok(Identity::new(key, self.issue(holder, &application, &trust, clock)?, trust))
+        Ok(Identity::new(key, self.issue(holder, None, &application, &trust, clock)?, trust))
     }
 }
 

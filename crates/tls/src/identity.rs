@@ -13,6 +13,13 @@ use crate::json_file::FORMAT;
 use crate::time::{DAY, Seconds};
 
 const RENEW_AFTER: Seconds = DAY;
+pub(crate) const SPONSOR_URI: &str = "ebb://sponsor/";
+
+/// The hash of the token for which a provisional certificate was given.
+pub fn sponsor_of(certificate: &CertificateDer) -> Option<String> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(SPONSOR_URI)).map(Into::into)
+}
 
 /// Whom a certificate names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +109,11 @@ impl Trust {
 pub struct Certificates {
     pub holder: Holder,
     pub ip: IpAddr,
+    /// 0 for provisional ones, which are so renewed at once.
     pub issued: Seconds,
+    /// What the issuer's clock read, which clients' clocks must be near.
+    #[serde(default)]
+    pub clock: Option<Seconds>,
     /// The [`Authority::id`](crate::Authority::id).
     pub issuer: u64,
     /// The [`Authority::first_format`](crate::Authority::first_format), which a host so knows before its first pod.
@@ -160,7 +171,9 @@ impl Identity {
     /// `clock` is the orchestrator's, and may have gone back.
     pub fn is_due(&self, issuer: u64, ip: IpAddr, clock: Seconds) -> bool {
         let own = &self.certificates;
-        (own.issuer, own.ip) != (issuer, ip) || own.issued.abs_diff(clock.max(self.trust.time)) >= RENEW_AFTER
+        (own.issuer, own.ip) != (issuer, ip)
+            || own.clock.unwrap_or(own.issued).saturating_sub(clock) >= RENEW_AFTER
+            || own.issued.abs_diff(clock.max(self.trust.time)) >= RENEW_AFTER
     }
 }
 

@@ -16,7 +16,29 @@ use crate::{Configs, Holder, Identity, Refusal};
 
 /// In a home: a certificate and its key, which a person supplies for that machine's clients.
 const SUPPLIED: &str = "clients.pem";
+/// A copy of the last one that was good, for a process that starts while the file is wrong.
+const LAST_GOOD: &str = "clients.pem.good";
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// Keeps the copy of a home's supplied certificate. Fails if that is there and wrong, or can't be copied.
+pub fn keep_supplied(home: &Path) -> io::Result<()> {
+    let copy = home.join(LAST_GOOD);
+    let pem = match fs::read_to_string(home.join(SUPPLIED)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let _ = fs::remove_file(copy);
+            return Ok(());
+        }
+        pem => pem?,
+    };
+    if fs::read_to_string(&copy).is_ok_and(|kept| kept == pem) {
+        return Ok(());
+    }
+    certified(&pem)?;
+    // A home may have several gateways.
+    let turn = ebb_files::open_private(&copy.with_extension("lock"))?;
+    turn.lock()?;
+    ebb_files::replace(&copy, pem.as_bytes())
+}
 
 /// Clones share it.
 #[derive(Clone)]
@@ -133,8 +155,10 @@ impl State {
         let Some(Files { identity, supplied }) = &mut self.files else { return };
         let (is_renewed, is_resupplied) = (identity.has_changed(), supplied.has_changed());
         if is_resupplied {
-            let was = self.supplied.take().filter(|_| supplied.seen.is_some());
-            self.supplied = supplied.read(|path| certified(&fs::read_to_string(path)?)).or(was);
+            let parse = |path: &Path| certified(&fs::read_to_string(path)?);
+            let was = self.supplied.take().or_else(|| parse(&supplied.path.with_file_name(LAST_GOOD)).ok());
+            let was = was.filter(|_| supplied.seen.is_some());
+            self.supplied = supplied.read(parse).or(was);
             self.configs = Configs::new(self.configs.identity.clone(), self.supplied.clone())
                 .expect("this identity was taken before")
                 .into();

@@ -35,6 +35,19 @@ impl RootKey {
         self.word(&format!("program {hash}"))
     }
 
+    pub(crate) fn sign_record(&self, json: &str) -> String {
+        hex::encode(hmac::sign(&self.record_key(), json.as_bytes()))
+    }
+
+    pub(crate) fn has_signed_record(&self, json: &str, signature: &str) -> bool {
+        hex::decode(signature)
+            .is_ok_and(|tag| hmac::verify(&self.record_key(), json.as_bytes(), &tag).is_ok())
+    }
+
+    fn record_key(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, &self.derive("records"))
+    }
+
     pub fn encrypt(&self, password: &str) -> String {
         let ((key, nonce), mut bytes) = (self.cipher(&Verifier::of(password)), Vec::from(password));
         key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes).expect("a password is short");

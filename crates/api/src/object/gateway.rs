@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ebb_protocol::users::Verifier;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,25 @@ pub struct GatewayStatus {
     pub is_saved: bool,
     /// Its connections, for each cluster that it serves.
     pub clients: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub held: BTreeMap<String, Held>,
+}
+
+/// What a gateway has on its disk of one cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Held {
+    /// Their version.
+    pub users: u64,
+    pub needs_tls: bool,
+    pub proof: Verifier,
+}
+
+impl Held {
+    /// Shows that this host has the cluster's key, and is of no use to another.
+    pub fn proof(host: &str, peer_key: &str) -> Verifier {
+        Verifier::of(format!("gateway of {host} {peer_key}"))
+    }
 }
 
 impl HostGateway {
@@ -83,6 +103,10 @@ impl HostGateway {
     /// Connections, of all clusters.
     pub fn clients(&self) -> u64 {
         self.status.iter().flat_map(|status| status.clients.values()).sum()
+    }
+
+    pub fn held(&self, cluster: &str) -> Option<&Held> {
+        self.status.as_ref()?.held.get(cluster)
     }
 
     /// `None` if it doesn't serve the cluster.

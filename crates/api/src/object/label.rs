@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Place, Volume};
-use crate::{ClusterRecord, Machine, Objects, RecordKey, RequestRecord, Serial, Subject};
+use crate::{ClusterRecord, Machine, Objects, RecordKey, RequestRecord, Serial, Signed, Subject};
 
 /// What an agent keeps on disk with a volume: whose it is, and the records of its cluster and its host, so that the
 /// volumes are enough to run a cluster again. It holds the cluster's secret.
@@ -13,6 +13,9 @@ pub struct VolumeLabel {
     /// Of `cluster`.
     pub serial: Serial,
     pub cluster: ClusterRecord,
+    /// Of the record that those two make.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed: Option<Signed>,
     pub hosts: Vec<RequestRecord>,
 }
 
@@ -21,17 +24,21 @@ impl VolumeLabel {
     pub fn new(volume: &Volume, objects: &Objects) -> Option<Self> {
         let mut volume = Volume { address: None, new_address: false, is_pending: false, ..volume.clone() };
         volume.metadata.resource_version = 0;
-        let RequestRecord { serial, subject } =
+        let RequestRecord { serial, subject, signed } =
             objects.records.get(&RecordKey::Cluster(volume.cluster_id))?;
         let Subject::Cluster(cluster) = subject.clone() else { return None };
         let keys = [RecordKey::Host(volume.host.clone()), RecordKey::Machine(volume.host.clone())];
         let hosts = keys.iter().filter_map(|key| objects.records.get(key)).cloned().collect();
-        Some(VolumeLabel { volume, serial: *serial, cluster: *cluster, hosts })
+        Some(VolumeLabel { volume, serial: *serial, cluster: *cluster, signed: signed.clone(), hosts })
     }
 
     pub fn records(&self) -> impl Iterator<Item = RequestRecord> {
         let subject = Subject::Cluster(self.cluster.clone().into());
-        self.hosts.iter().cloned().chain([RequestRecord { serial: self.serial, subject }])
+        self.hosts.iter().cloned().chain([RequestRecord {
+            serial: self.serial,
+            subject,
+            signed: self.signed.clone(),
+        }])
     }
 
     /// The machine on which the label was written. The first release didn't say.

@@ -25,7 +25,7 @@ fn host_records(old: &Value) -> Result<Vec<RequestRecord>> {
     let name = || host.metadata.name.clone();
     let subjects =
         [Subject::Host(name(), HostRequests::of(&host)), Subject::Machine(name(), Some(Machine::of(&host)))];
-    Ok(subjects.map(|subject| RequestRecord { serial, subject }).into())
+    Ok(subjects.map(|subject| RequestRecord::unsigned(serial, subject)).into())
 }
 
 fn or_default<T: Default + for<'a> Deserialize<'a>>(value: &Value) -> Result<T> {
@@ -53,10 +53,10 @@ pub fn migrate_label(mut old: Value) -> Result<VolumeLabel> {
         let (serial, wanted) = (Serial::new(0, edits(&asked["history"])), HostRequests::deserialize(asked)?);
         // A forgotten host's name may be another machine's by now.
         if let Some(name) = asked["name"].as_str().filter(|name| !name.is_empty() && !wanted.forgotten) {
-            hosts.push(RequestRecord { serial, subject: Subject::Host(name.into(), wanted) });
+            hosts.push(RequestRecord::unsigned(serial, Subject::Host(name.into(), wanted)));
         }
     }
-    Ok(VolumeLabel { volume, serial: cluster_serial(&cluster, &requests), cluster, hosts })
+    Ok(VolumeLabel { volume, serial: cluster_serial(&cluster, &requests), cluster, signed: None, hosts })
 }
 
 /// The records that stand for one row of an old store.
@@ -78,7 +78,7 @@ pub fn records_of_old_row(
     } else {
         return Ok(Vec::new());
     };
-    Ok(vec![RequestRecord { serial, subject }])
+    Ok(vec![RequestRecord::unsigned(serial, subject)])
 }
 
 #[test]

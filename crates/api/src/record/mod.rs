@@ -6,6 +6,7 @@
 
 mod keepers;
 mod migration;
+mod signature;
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -14,6 +15,7 @@ use jiff::Timestamp;
 pub use keepers::{KeeperSet, Keepers};
 pub use migration::{migrate_label, records_of_old_row};
 use serde::{Deserialize, Serialize};
+pub use signature::Signed;
 
 use crate::{
     AuthorityRecord, Cluster, ClusterSpec, Config, Host, Layout, Metadata, Objects, Place, Requests, Rollout,
@@ -40,6 +42,8 @@ impl Serial {
 pub struct RequestRecord {
     pub serial: Serial,
     pub subject: Subject,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed: Option<Signed>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -260,7 +260,7 @@ fn tokens_and_revocations_outlast_an_old_or_lost_store() {
     let alone =
         Tool(ebb.command(&format!("internal orchestrator {}", ebb.home().display())).spawn().unwrap());
     eventually("the orchestrator", || (ebb.run("get hosts").code == Some(0)).then_some(()));
-    for line in ["endpoint db", "delete pods --all", "token create back --role admin"] {
+    for line in ["get hosts", "endpoint db", "delete pods --all", "token create back --role admin"] {
         assert!(leaver.fails(3, line).contains("yet to rejoin"), "{line}");
     }
     let unsaved = ebb.run("token create new --role admin").exited(1, "a request that no host saves");
@@ -270,6 +270,19 @@ fn tokens_and_revocations_outlast_an_old_or_lost_store() {
 
     fs::remove_file(store(&ebb)).unwrap();
     is_right_after_up();
+}
+
+#[test]
+fn a_token_reads_a_current_store_while_the_keepers_are_away() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    let (leaver, stayer) = (laptop(&ebb, "lee --role admin"), laptop(&ebb, "sam --role admin"));
+    ebb.ok("token revoke lee");
+    ebb.ok("down");
+    let _alone =
+        Tool(ebb.command(&format!("internal orchestrator {}", ebb.home().display())).spawn().unwrap());
+    eventually("the orchestrator", || (ebb.run("get hosts").code == Some(0)).then_some(()));
+    stayer.ok("get hosts");
+    assert!(leaver.fails(3, "get hosts").contains("was revoked"));
 }
 
 #[test]

@@ -77,9 +77,8 @@ fn a_rotation_fails_no_request_and_shows_who_has_the_old_password() {
     let mut newer = log_in_everywhere(&ports, "default", &second);
     drop(log_in_everywhere(&ports, "default", &first));
     check(load);
-    // Members' own ports aren't listed.
     eventually("the list", || {
-        (items(&ebb.list("user list db")[0]["oldPasswordClients"]).len() == 4).then_some(())
+        (items(&ebb.list("user list db")[0]["oldPasswordClients"]).len() == ports.len()).then_some(())
     });
 
     ebb.ok("user rotate db default --finish");
@@ -92,6 +91,20 @@ fn a_rotation_fails_no_request_and_shows_who_has_the_old_password() {
     });
     assert_ended(newer, &ports, "default", &second);
     log_in_everywhere(&ports, "default", &third);
+}
+
+#[test]
+fn an_overlap_ends_at_every_port_without_the_orchestrator() {
+    let ebb = Ebb::with_three_members(4);
+    let (ports, old) = (ports(&ebb), ebb.endpoint("db"));
+    let connections = log_in_everywhere(&ports, "default", &old);
+    let new = ebb.ok("user rotate db default --overlap 8s");
+    ebb.ok("chaos kill orchestrator");
+    eventually("the overlap to end", || {
+        ports.iter().all(|it| log_in(*it, "default", &old).is_none()).then_some(())
+    });
+    assert_ended(connections, &ports, "default", &old);
+    log_in_everywhere(&ports, "default", &new);
 }
 
 #[test]

@@ -84,6 +84,7 @@ impl ControlPlane {
             Channel::Shard
             | Channel::Copy
             | Channel::Metrics
+            | Channel::Clients
             | Channel::Gateway
             | Channel::Map
             | Channel::Relay

@@ -216,6 +216,18 @@ impl Meter {
         self.0.outlook.borrow().users.version
     }
 
+    /// Refuses these old passwords, and takes again any that an earlier call named.
+    pub fn end_passwords(
+        &self,
+        ended: impl FnOnce(&Users) -> std::collections::BTreeSet<ebb_protocol::users::Verifier>,
+    ) {
+        let users = self.0.members.borrow().users.clone();
+        let (left, enforced) = (users.clone().without(&ended(&users)), self.0.outlook.borrow().users.clone());
+        if left.rank() == enforced.rank() && left != enforced {
+            self.0.revise(|outlook| outlook.users = left);
+        }
+    }
+
     /// Begins to hand every client over, after which no request starts here. Or takes clients again.
     pub fn set_sealing(&self, is_to_seal: bool) {
         self.0.asked.send_if_modified(|asked| {

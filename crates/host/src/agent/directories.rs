@@ -6,12 +6,14 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::Directory;
 use tracing::warn;
 
+use super::shared::Agent;
 use crate::files;
 use crate::host_dir::{HostDir, children};
 use crate::memory::Memory;
@@ -23,18 +25,32 @@ pub(super) struct Directories {
     saver: Saver<Directory>,
 }
 
+fn cluster_of(path: &Path) -> Option<ClusterId> {
+    u64::from_str_radix(path.file_name()?.to_str()?.strip_suffix(".json")?, 16).ok().map(ClusterId)
+}
+
+fn read(path: PathBuf) -> Option<(ClusterId, Directory)> {
+    Some((cluster_of(&path)?, files::read_json(&path).ok()?))
+}
+
 impl Directories {
-    pub fn start(host: HostDir, memory: Memory) -> Result<Directories> {
+    pub fn start(agent: Arc<Agent>) -> Result<Directories> {
+        let (host, memory) = (agent.dir.clone(), agent.ports.memory.clone());
         files::create_private_dir(&host.clusters())?;
-        Ok(Directories { host, memory, saver: Saver::start()? })
+        let on_disk = BTreeMap::from_iter(children(&host.clusters()).filter_map(read));
+        on_disk.iter().for_each(|(id, it)| agent.reporter.saved_users(*id, Some(it.users.version)));
+        let saver = Saver::start(move |path, saved: Option<&Directory>| {
+            cluster_of(path).inspect(|id| agent.reporter.saved_users(*id, saved.map(|it| it.users.version)));
+        })?;
+        let directories = Directories { host, memory, saver };
+        for (id, unsaved) in directories.left().into_iter().filter(|(id, it)| on_disk.get(id) != Some(it)) {
+            directories.saver.save(directories.host.directory(id), Some(unsaved));
+        }
+        Ok(directories)
     }
 
     /// What an earlier agent published. A copy in memory may be ahead of its file, or have none yet.
     pub fn left(&self) -> BTreeMap<ClusterId, Directory> {
-        let read = |path: PathBuf| {
-            let id = u64::from_str_radix(path.file_name()?.to_str()?.strip_suffix(".json")?, 16).ok()?;
-            Some((ClusterId(id), files::read_json(&path).ok()?))
-        };
         let in_memory = self.memory.of_host(&self.host.0).into_iter().flat_map(|folder| children(&folder));
         children(&self.host.clusters()).chain(in_memory).filter_map(read).collect()
     }

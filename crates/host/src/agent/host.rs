@@ -47,7 +47,7 @@ impl Host {
     /// Takes over the pods that an earlier agent of this host left, running or not.
     pub fn resume(agent: Arc<Agent>, running: Vec<process::Found>) -> Result<Host> {
         volume::prepare_root(&agent.dir)?;
-        let directories = Directories::start(agent.dir.clone(), agent.ports.memory.clone())?;
+        let directories = Directories::start(agent.clone())?;
         let mut running: BTreeMap<_, _> = running.into_iter().map(|one| (one.path, one.process)).collect();
         let (mut found, mut described) = (BTreeMap::new(), Vec::new());
         for dir in agent.dir.pods() {

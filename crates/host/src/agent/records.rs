@@ -4,7 +4,7 @@
 //! that has filled up can still save the request that is to relieve it.
 
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,10 +31,6 @@ struct Contents {
     records: Vec<RequestRecord>,
 }
 
-fn paths(host: &HostDir) -> [PathBuf; 2] {
-    ["records.json", "records.spare"].map(|name| host.0.join(name))
-}
-
 fn read_file(path: &Path) -> Result<Vec<RequestRecord>> {
     let (format, json) = checksummed::decode(std::fs::read_to_string(path)?.trim_end())?;
     checksummed::check_format(format, FORMAT)?;
@@ -45,10 +41,11 @@ fn read_file(path: &Path) -> Result<Vec<RequestRecord>> {
 /// as a keeper until it has been sent one.
 pub(super) fn read(host: &HostDir) -> (Vec<RequestRecord>, bool) {
     let origin = Stamp::read(&host.0).map(|stamp| stamp.origin());
-    let read = |path: &PathBuf| {
+    let read = |path: &Path| {
         read_file(path).inspect_err(|error| warn!("cannot read {}: {error:#}", path.display())).ok()
     };
-    let records = paths(host).iter().filter(|path| path.exists()).find_map(read).unwrap_or_default();
+    let records =
+        host.records().iter().filter(|path| path.exists()).find_map(|it| read(it)).unwrap_or_default();
     let may_be_old = match origin {
         Ok(Origin::Unstamped) => false,
         Ok(Origin::Original(saved)) => highest_serial(&records) < Serial::new(saved.history, saved.count),
@@ -60,7 +57,7 @@ pub(super) fn read(host: &HostDir) -> (Vec<RequestRecord>, bool) {
 fn save(host: &HostDir, records: Vec<RequestRecord>) -> Result<()> {
     let serial = highest_serial(&records);
     let (mut bytes, mut paths) =
-        (checksummed::encode(FORMAT, &Contents { records })?.into_bytes(), paths(host));
+        (checksummed::encode(FORMAT, &Contents { records })?.into_bytes(), host.records());
     // The only sound copy must be the last to be overwritten.
     if read_file(&paths[1]).is_err() {
         paths.reverse();
@@ -128,30 +125,29 @@ mod tests {
     fn either_file_is_enough_and_a_damaged_one_is_not_believed() {
         let scratch = tempfile::tempdir().unwrap();
         let host = HostDir(scratch.path().into());
-        let records =
-            |count| vec![RequestRecord { serial: Serial::new(7, 0), subject: Subject::Term }; count];
-        let damage = |path: &PathBuf| {
+        let records = |count| vec![RequestRecord::unsigned(Serial::new(7, 0), Subject::Term); count];
+        let damage = |path: &Path| {
             std::fs::write(path, std::fs::read_to_string(path).unwrap().replace(": 7", ": 9")).unwrap()
         };
         save(&host, records(1000)).unwrap();
-        for path in &paths(&host) {
+        for path in &host.records() {
             save(&host, records(2)).unwrap();
             damage(path);
             assert_eq!(read(&host), (records(2), false));
         }
-        damage(&paths(&host)[0]);
+        damage(&host.records()[0]);
         assert_eq!(read(&host).0, []);
     }
 
     #[test]
     fn records_that_are_put_back_may_be_old_until_the_next_are_saved() {
-        let records = |term| vec![RequestRecord { serial: Serial::new(term, 0), subject: Subject::Term }];
+        let records = |term| vec![RequestRecord::unsigned(Serial::new(term, 0), Subject::Term)];
         for with_the_stamp in [false, true] {
             let scratch = tempfile::tempdir().unwrap();
             let host = HostDir(scratch.path().into());
             save(&host, records(7)).unwrap();
             let files = std::fs::read_dir(&host.0).unwrap().map(|entry| entry.unwrap().path());
-            let files = files.filter(|path| with_the_stamp || paths(&host).contains(path));
+            let files = files.filter(|path| with_the_stamp || host.records().contains(path));
             let backup = Vec::from_iter(files.map(|path| (std::fs::read(&path).unwrap(), path)));
             save(&host, records(8)).unwrap();
             backup.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());

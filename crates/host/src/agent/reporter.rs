@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ebb_api::{Client, Cursor, HEARTBEAT, Objects, Pod, PodReport, PodStatus, Report, Serial, Uid};
+use ebb_protocol::ClusterId;
 use ebb_protocol::capacity::DiskReport;
 use ebb_storage::Owner;
 use tokio::sync::Notify;
@@ -26,6 +27,7 @@ struct State {
     /// With the step of the watch that it came from.
     applied: (u64, Cursor),
     saved: Serial,
+    users: BTreeMap<ClusterId, u64>,
     /// `None` until the orchestrator has said.
     own_members: Option<BTreeSet<Owner>>,
 }
@@ -87,6 +89,15 @@ impl Reporter {
         self.changed.notify_one();
     }
 
+    pub fn saved_users(&self, cluster: ClusterId, version: Option<u64>) {
+        let users = &mut self.state().users;
+        match version {
+            Some(version) if users.insert(cluster, version) != Some(version) => self.changed.notify_one(),
+            Some(_) => {}
+            None => drop(users.remove(&cluster)),
+        }
+    }
+
     /// Reports everything, then every change, until a call fails.
     pub async fn run(&self, client: &Client, host: &str, fingerprint: &str) -> ebb_api::Error {
         self.state().pods.values_mut().for_each(|(_, sent)| *sent = false);
@@ -108,6 +119,7 @@ impl Reporter {
             fingerprint: fingerprint.into(),
             applied: state.applied.1,
             saved: state.saved,
+            users: state.users.clone().into_iter().collect(),
             disk: state.disk.take(),
             pods,
             removed: state.removed.clone(),

@@ -42,6 +42,10 @@ pub(super) struct Served {
 }
 
 impl Served {
+    pub(super) fn is_listed(&self, name: &str, objects: &ebb_api::Objects) -> bool {
+        objects.clusters.get(name).is_some_and(|it| it.id == self.access.cluster)
+    }
+
     pub(super) fn ports(&self) -> impl Iterator<Item = u16> {
         self.port
             .into_iter()

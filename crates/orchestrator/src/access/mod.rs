@@ -1,6 +1,8 @@
 //! Lets a call in or denies it, and has either written to the audit.
 
+mod last_revocation;
 mod policy;
+mod ports;
 mod tokens;
 mod users;
 
@@ -10,6 +12,7 @@ use ebb_api::{
     AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result,
     Selection, TokenCommand,
 };
+pub use last_revocation::LastRevocation;
 pub use policy::{check, check_right, covers};
 pub use tokens::{Currency, HomeTokens};
 
@@ -47,13 +50,23 @@ impl Access<'_> {
         let grant = self.permit(&need).await?;
         let result = work.await;
         // The right may have ended meanwhile, and the answer is of a later state than it was judged by.
-        if need.is_audited && matches!(self.caller, Caller::Bearer(_)) {
+        if matches!(self.caller, Caller::Bearer(_)) && (need.is_audited || !self.is_valid()) {
             self.permit(&need).await?;
         }
+        self.conclude(&grant, &need, result).await
+    }
+
+    /// For a change whose answer has no secret. It was begun by right, so its outcome is told and audited as it is.
+    pub async fn carry_out<T>(&self, need: Need, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let grant = self.permit(&need).await?;
+        self.conclude(&grant, &need, work.await).await
+    }
+
+    async fn conclude<T>(&self, grant: &Grant, need: &Need, result: Result<T>) -> Result<T> {
         if need.is_audited {
             let error = result.as_ref().err().cloned();
             let outcome = error.as_ref().map_or(AuditOutcome::Ok, AuditOutcome::of);
-            self.audit(&grant, &need, outcome, error.as_ref()).await?;
+            self.audit(grant, need, outcome, error.as_ref()).await?;
         }
         result
     }
@@ -67,17 +80,25 @@ impl Access<'_> {
         let need = need_of(&command);
         let grant = self.permit(&need).await?;
         let makes_token = matches!(command.inner(), Command::Token(TokenCommand::Create { .. }));
-        let has_new_users = match command.inner() {
-            Command::User { cluster, .. } if !dry_run => Some(cluster.clone()),
-            _ => None,
-        };
+        let needing_tls = self.service.clusters_that_need_tls();
         let mut outcome = self.service.command(command.clone(), grant.name.clone(), dry_run).await;
         // Its transaction judged the right again, and may have been what refused it.
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Refused) {
             self.permit(&need_of(&command)).await?;
         }
-        if let (Ok(outcome), Some(cluster)) = (&mut outcome, has_new_users) {
-            outcome.warnings.extend(self.service.await_users(&cluster).await);
+        if let Some(outcome) = outcome.as_mut().ok().filter(|_| !dry_run) {
+            let changed = match command.inner() {
+                Command::User { cluster, .. } => [cluster.clone()].into(),
+                Command::Apply { manifests, .. } => {
+                    let applied = manifests.iter().map(|it| it.metadata.name.clone()).collect();
+                    &(&self.service.clusters_that_need_tls() - &needing_tls) & &applied
+                }
+                _ => Default::default(),
+            };
+            let behind =
+                futures::future::join_all(changed.iter().map(|it| self.service.await_users(it))).await;
+            outcome.warnings.extend(behind.into_iter().flatten());
+            self.service.note_last_revocation().await;
         }
         match &outcome {
             Ok(Outcome { secret: Some(token), .. }) if makes_token => self.service.currency.note_new(token),

@@ -1,10 +1,12 @@
 //! Which token a caller has shown, and whether it still counts.
 //!
 //! A store that has just started may be an old one, which lacks a revocation. So until it has read the keepers, a token
-//! can at most look. People on a control machine need none, and tokens that they make meanwhile can't have been revoked.
+//! can at most look, and that only if the store has the [last revocation](super::LastRevocation) that this machine saw. People
+//! on a control machine need none, and tokens that they make meanwhile can't have been revoked.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ebb_api::{
@@ -56,14 +58,21 @@ impl HomeTokens {
 /// Whether the store is known to have every revocation.
 pub struct Currency {
     has_read_the_keepers: watch::Sender<bool>,
+    /// It was established, and no longer is.
+    has_lapsed: AtomicBool,
     patience_ends: Instant,
     new_tokens: Mutex<BTreeSet<Verifier>>,
 }
 
 impl Currency {
     pub fn new() -> Currency {
-        let (has_read_the_keepers, new_tokens) = Default::default();
-        Currency { has_read_the_keepers, patience_ends: Instant::now() + REJOINED_WITHIN, new_tokens }
+        let (has_read_the_keepers, has_lapsed, new_tokens) = Default::default();
+        Currency {
+            has_read_the_keepers,
+            has_lapsed,
+            patience_ends: Instant::now() + REJOINED_WITHIN,
+            new_tokens,
+        }
     }
 
     pub fn is_established(&self) -> bool {
@@ -92,12 +101,24 @@ impl Service {
         }
         loop {
             let is_sure = !is_a_controller_away() || are_most_keepers_up(&self.feed.read().objects);
+            self.currency.has_lapsed.store(!is_sure, Relaxed);
             self.currency.has_read_the_keepers.send_replace(is_sure);
             if is_sure {
                 self.currency.new_tokens.lock().expect("a panic ends the process").clear();
             }
+            self.note_last_revocation().await;
             sleep(RECORDS_POLL).await;
         }
+    }
+
+    pub(super) async fn note_last_revocation(&self) {
+        let last = super::last_revocation::last_in(&self.feed.read().objects);
+        self.issuer.last_revocation.advance(last, self.currency.is_established()).await;
+    }
+
+    fn has_the_last_revocation(&self) -> bool {
+        !self.currency.has_lapsed.load(Relaxed)
+            && self.issuer.last_revocation.is_in(&self.feed.read().objects)
     }
 }
 
@@ -116,7 +137,11 @@ impl Access<'_> {
         // A store that knows no keepers hears of them only from hosts, and those of earlier releases have only a token.
         let is_first_host = matches!(right, Right::Connect | Right::Join)
             && self.service.feed.read().objects.keepers().is_none()
-            && self.find(shown).is_some();
+            && self.find(shown).is_some_and(|(grant, _)| {
+                *right == Right::Connect
+                    || grant.role == CallerRole::Shared
+                    || self.service.has_the_last_revocation()
+            });
         let is_sure = is_first_host || self.service.currency.vouches_for(shown).await;
         let doubt = || {
             format!(
@@ -134,7 +159,9 @@ impl Access<'_> {
             };
             return Err(Error::new(ErrorKind::Unauthorized, format!("{advice}{caveat}")));
         };
-        let is_believed = is_sure || matches!(right, Right::Connect | Right::Page | Right::View);
+        let is_believed = is_sure
+            || *right == Right::Connect
+            || matches!(right, Right::Page | Right::View) && self.service.has_the_last_revocation();
         let validity = state
             .check(&grant.name)
             .and_then(|()| if is_believed { Ok(()) } else { Err(Error::refused(doubt())) });
@@ -152,10 +179,14 @@ impl Access<'_> {
 
     /// Returns once the caller's token has been revoked, or has expired.
     pub async fn until_invalid(&self) {
-        let Caller::Bearer(shown) = self.caller else { return std::future::pending().await };
-        while self.find(shown).is_some_and(|(_, state)| state == TokenState::Valid) {
+        while self.is_valid() {
             sleep(VALIDITY_POLL).await;
         }
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        let Caller::Bearer(shown) = self.caller else { return true };
+        self.find(shown).is_some_and(|(_, state)| state == TokenState::Valid)
     }
 
     pub fn tokens(&self) -> Vec<TokenRow> {

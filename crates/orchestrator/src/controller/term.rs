@@ -54,6 +54,7 @@ impl Term {
                 never = service.move_stalled_operators(operator_timeout) => never,
                 never = service.record_state_changes() => never,
                 never = service.establish_currency(|| controllers.borrow().rows.iter().any(|it| !it.ready)) => never,
+                never = list_endpoints(&service, &controllers) => never,
                 never = service.drive_rollouts() => never,
                 never = service.drive_upgrades(|| controllers.borrow().rows.clone()) => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,
@@ -100,5 +101,16 @@ async fn take_over_endpoints(
                 })
             }));
         futures::future::join_all(moves.into_iter().map(|request| service.request(request))).await;
+    }
+}
+
+async fn list_endpoints(service: &Service, standing: &watch::Receiver<Standing>) -> ! {
+    loop {
+        let ips = {
+            let Standing { rows, endpoint_ips, .. } = &*standing.borrow();
+            rows.iter().filter(|it| !it.ready).map(|it| it.address.ip()).chain(endpoint_ips.clone()).collect()
+        };
+        service.relay.endpoint_ips.send_replace(ips);
+        tokio::time::sleep(ENDPOINT_CHECKS).await;
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use ebb_api::{
     Change, Cluster, ClusterRecord, Host, HostRequests, Join, Keepers, Machine, Metadata, RecordKey,
-    RequestRecord, Requests, Subject, Volume, VolumeLabel, validate_name,
+    RequestRecord, Requests, Subject, Volume, validate_name,
 };
 use ebb_protocol::{ClusterId, MemberId, guard::Guard};
 
@@ -17,9 +17,9 @@ use super::{Transaction, graves};
 impl Transaction<'_> {
     pub(super) fn adopt_records(&mut self, join: &Join) {
         let mut newest = BTreeMap::<RecordKey, RequestRecord>::new();
-        for record in join.records.iter().cloned().chain(join.volumes.iter().flat_map(VolumeLabel::records)) {
+        for record in &join.records {
             if newest.get(&record.subject.key()).is_none_or(|other| record.serial > other.serial) {
-                newest.insert(record.subject.key(), record);
+                newest.insert(record.subject.key(), record.clone());
             }
         }
         let keepers =

@@ -18,11 +18,14 @@ pub(crate) fn not_joined(host: &str) -> Error {
 
 impl Transaction<'_> {
     /// A refusal is a reply, and no error, because it is recorded.
-    pub(super) fn join(&mut self, join: Join) -> Result<Option<Reply>> {
+    pub(super) fn join(&mut self, mut join: Join) -> Result<Option<Reply>> {
         validate_name("host", &join.host)?;
         validate_name("zone", &join.zone)?;
         self.check_identity(&join)?;
+        let strangers = self.authenticate(&mut join);
+        let users = self.users_in_circulation(&join.records);
         self.adopt_records(&join);
+        self.outrank_lost_users(users);
         let known = self.known_host(&join);
         let contest = known.as_ref().and_then(|known| self.contest(known, &join));
         let must_stop = contest.is_some() && !self.may_be_the_holder_restarted(&join);
@@ -35,11 +38,8 @@ impl Transaction<'_> {
             self.note_contest(before, &why);
             return Ok(Some(Reply::Contested { why, must_stop }));
         }
-        let Join {
-            host: name, zone, ip, pid, volume_root, fingerprint, records, volumes, removed, pods, ..
-        } = join;
-        let lacks_records =
-            (records.is_empty() || join.records_may_be_old) && self.core.term.number().is_none();
+        let Join { host: name, zone, ip, pid, volume_root, fingerprint, volumes, removed, pods, .. } = join;
+        let lacks_records = join.records_may_be_old && self.core.term.number().is_none();
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
@@ -65,7 +65,8 @@ impl Transaction<'_> {
             self.void_plans();
         }
         self.follow_moved_volumes(&host);
-        let set_aside = self.adopt_volumes(&host, &volumes, &pods);
+        let mut set_aside = self.adopt_volumes(&host, &volumes, &pods);
+        set_aside.extend(strangers.into_iter().filter_map(|it| self.leave_stranger_alone(&host, it)));
         self.keep_folders_that_missed_a_recovery(&volumes);
         if set_aside != host.set_aside {
             self.put_host(Host { set_aside, ..host });

@@ -51,12 +51,7 @@ impl Transaction<'_> {
             if let Some(why) = self.clash(&label.volume, host) {
                 let namesake = (why == namesake(&volume.cluster)).then_some(volume.cluster_id);
                 let folder = SetAside { cluster: volume.cluster, path: volume.path, why, namesake };
-                if !host.set_aside.contains(&folder) {
-                    let SetAside { cluster, path, why, .. } = &folder;
-                    let message = format!("{} on {} is left alone: {why}", path.display(), volume.host);
-                    self.warn(Some(cluster), "StrayVolume", message);
-                }
-                set_aside.push(folder);
+                set_aside.push(self.leave_alone(host, folder));
             } else if self.adopt_volume(volume, running) {
                 clusters.insert(label.volume.cluster.clone());
             }
@@ -67,6 +62,26 @@ impl Transaction<'_> {
             self.warn(Some(&cluster), "Adopted", message);
         }
         set_aside
+    }
+
+    /// Another host may yet bring its cluster's record, and this one then joins again.
+    pub(super) fn leave_stranger_alone(&mut self, host: &Host, volume: Volume) -> Option<SetAside> {
+        let why =
+            "nothing shows that it belongs to this installation; `ebb export --from` can read it".into();
+        let (path, namesake) = (host.volume_root.join(volume.folder_name()), Some(volume.cluster_id));
+        let namesake = namesake.filter(|id| !self.objects().records.contains_key(&RecordKey::Cluster(*id)));
+        let is_condemned = self.objects().tombstones.contains_key(&volume.metadata.uid);
+        (!is_condemned)
+            .then(|| self.leave_alone(host, SetAside { cluster: volume.cluster, path, why, namesake }))
+    }
+
+    fn leave_alone(&mut self, host: &Host, folder: SetAside) -> SetAside {
+        if !host.set_aside.contains(&folder) {
+            let SetAside { cluster, path, why, .. } = &folder;
+            let message = format!("{} on {} is left alone: {why}", path.display(), host.metadata.name);
+            self.warn(Some(cluster), "StrayVolume", message);
+        }
+        folder
     }
 
     /// For a folder whose member has left, or whose cluster was destroyed.

@@ -87,8 +87,9 @@ impl Transaction<'_> {
             0 => 1,
             last => last + self.core.random.random_range(TERM_STEP),
         };
-        self.put_record(RequestRecord { serial: Serial::new(term, 0), subject: Subject::Term });
+        self.put_record(RequestRecord::unsigned(Serial::new(term, 0), Subject::Term));
         self.core.term = StoreTerm::Proposed(term);
+        self.number_drafts_of_users();
         for host in Vec::from_iter(self.objects().hosts.values().filter(|host| host.lacks_records).cloned()) {
             self.put_host(Host { lacks_records: false, ..host });
         }

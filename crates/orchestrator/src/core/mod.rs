@@ -12,7 +12,6 @@ mod archive;
 mod audit;
 mod backups;
 mod commands;
-mod countdowns;
 mod destroy;
 mod disks;
 mod fleet;
@@ -26,6 +25,7 @@ mod maintenance;
 mod observations;
 mod operate;
 mod operator_pod;
+mod provenance;
 mod rebalance;
 mod rebase;
 mod records;
@@ -58,7 +58,7 @@ pub use destroy::last_look;
 use ebb_api::{
     Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
 };
-use ebb_protocol::{ClusterId, Time};
+use ebb_protocol::{ClusterId, Time, countdowns};
 use jiff::Timestamp;
 use rand::{SeedableRng, rngs::StdRng};
 pub use rollouts::clusters_in_turn;
@@ -89,6 +89,8 @@ pub struct Settings {
     /// What this controller runs.
     pub release: Release,
     pub root_key: RootKey,
+    /// Whether format 2 is committed.
+    pub is_finalized: fn() -> bool,
 }
 
 impl Default for Settings {
@@ -99,6 +101,7 @@ impl Default for Settings {
             operator_timeout: Duration::from_secs(4),
             release: Release::of_this_build(String::new()),
             root_key: RootKey([0; 32]),
+            is_finalized: ebb_protocol::format::is_finalized,
         }
     }
 }
@@ -193,6 +196,8 @@ impl Core {
                 entry => core.absorb(&entry),
             }
         }
+        // An earlier release may have stored them, or an installation whose key was lost.
+        core.objects.records.values_mut().for_each(|record| record.sign(&core.settings.root_key));
         core.restored_version = core.objects.version;
         core.must_migrate =
             core.objects.version > 0 && highest_serial(core.objects.records.values()).term == 0;

@@ -137,10 +137,11 @@ impl Transaction<'_> {
             None if !Guard::DraftsGiveWay.holds() => Serial::new(last.term, u64::MAX),
             None => Serial { draft: last.draft + 1, ..last },
         };
-        self.put_record(RequestRecord { serial, subject });
+        self.put_record(RequestRecord::unsigned(serial, subject));
     }
 
-    pub(super) fn put_record(&mut self, record: RequestRecord) {
+    pub(super) fn put_record(&mut self, mut record: RequestRecord) {
+        record.sign(&self.core.settings.root_key);
         self.change(Change::Request(record.subject.key(), Some(record.into())));
     }
 }

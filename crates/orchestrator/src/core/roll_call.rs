@@ -10,11 +10,13 @@ use super::{Transaction, keepers::StoreTerm};
 use crate::lookup::advice_on_keepers;
 
 impl Transaction<'_> {
-    /// It has not shown its records since the start, or has folders whose cluster's name is no longer taken by another.
+    /// It has not shown its records since the start, or has left folders alone whose cluster can now be adopted.
     pub(super) fn must_rejoin(&self, host: &Host) -> bool {
         let is_free = |folder: &ebb_api::SetAside| {
             let holder = self.objects().clusters.get(&folder.cluster);
-            folder.namesake.is_some_and(|own| holder.is_none_or(|holder| holder.id == own))
+            let own =
+                folder.namesake.filter(|id| self.objects().records.contains_key(&RecordKey::Cluster(*id)));
+            own.is_some_and(|own| holder.is_none_or(|holder| holder.id == own))
         };
         !self.core.heard.contains_key(&host.metadata.name) || host.set_aside.iter().any(is_free)
     }

@@ -53,8 +53,11 @@ impl Transaction<'_> {
     /// An expiry is stored, so that no clock can undo it.
     pub(super) fn end_tokens(&mut self) {
         let live = self.core.objects.tokens().filter(|token| !token.revoked);
-        let ends = live.filter_map(|token| Some((token.grant.name.clone(), token.expires?)));
-        let mut due = self.core.token_ends.due(ends, self.now);
+        let ends = live.filter_map(|token| {
+            Some((token.grant.name.clone(), token.expires?.as_duration().unsigned_abs()))
+        });
+        let mut due =
+            self.core.token_ends.due(ends, self.now.wall.as_duration().unsigned_abs(), self.now.monotonic);
         let is_past =
             |token: &&TokenRecord| !token.revoked && token.expires.is_some_and(|end| end <= self.now.wall);
         due.extend(self.objects().tokens().filter(is_past).map(|token| token.grant.name.clone()));

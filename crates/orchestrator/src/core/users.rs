@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ebb_api::{Change, Cluster, Error, Outcome, Result, Secret, UserChange, validate_name};
-use ebb_protocol::users::{DEFAULT_USER, GATEWAY_USER, PROXY_USER, User, Verifier};
-use jiff::Timestamp;
+use ebb_api::{
+    Change, Cluster, Error, Outcome, RequestRecord, Result, Secret, Subject, UserChange, validate_name,
+};
+use ebb_protocol::ClusterId;
+use ebb_protocol::users::{DEFAULT_USER, GATEWAY_USER, PROXY_USER, User, Users, Verifier};
 
 use super::{Transaction, commands::said};
 use crate::lookup;
@@ -73,10 +75,12 @@ impl Transaction<'_> {
 
     /// Not in a store that may be old, whose other users would then pass for the latest.
     pub(super) fn end_overlaps(&mut self) {
-        let users = self.core.objects.secrets.values().flat_map(|secret| secret.users.by_name.values());
-        let ends = users.flat_map(|user| &user.overlapping);
-        let ends = ends.filter_map(|(old, end)| Some((old.clone(), Timestamp::from_second(*end).ok()?)));
-        let ended = self.core.overlap_ends.due(ends, self.now);
+        let users = self.core.objects.secrets.values().map(|secret| &secret.users);
+        let ended = self.core.overlap_ends.passwords_due(
+            users,
+            self.now.wall.as_duration().unsigned_abs(),
+            self.now.monotonic,
+        );
         let has_one_due = |secret: &Secret| {
             secret
                 .users
@@ -116,9 +120,41 @@ impl Transaction<'_> {
         self.put_cluster(cluster);
     }
 
+    /// Those that gateways may have had from this store, or from the stores that wrote these records.
+    pub(super) fn users_in_circulation(&self, records: &[RequestRecord]) -> Vec<(ClusterId, Users)> {
+        let of = |subject: &Subject| match subject {
+            Subject::Cluster(it) => Some((it.id, it.secret.users.clone())),
+            _ => None,
+        };
+        let stored = records.iter().filter_map(|record| self.objects().subject(&record.subject.key()));
+        records.iter().map(|record| &record.subject).chain(stored).filter_map(of).collect()
+    }
+
+    /// A change that was never saved may have lost to another record. Gateways must then drop it too.
+    pub(super) fn outrank_lost_users(&mut self, others: Vec<(ClusterId, Users)>) {
+        for (id, others) in others {
+            let Some(cluster) = self.cluster_by_id(id) else { continue };
+            let secret = &self.objects().secrets[cluster.name()];
+            if others.rank() >= secret.users.rank() && others != secret.users {
+                self.put_users(cluster.clone(), secret.clone());
+            }
+        }
+    }
+
+    /// Due once the store has a term.
+    pub(super) fn number_drafts_of_users(&mut self) {
+        let drafts = self.objects().secrets.iter().filter(|(_, secret)| secret.users.draft > 0);
+        let drafts = drafts.map(|(name, secret)| (self.objects().clusters[name].clone(), secret.clone()));
+        Vec::from_iter(drafts).into_iter().for_each(|(cluster, secret)| self.put_users(cluster, secret));
+    }
+
     /// Terms are far apart, so starting from one passes whatever an earlier store has told the gateways.
     fn put_secret(&mut self, cluster: &str, mut secret: Secret) {
-        secret.users.version = (secret.users.version + 1).max(self.core.term.number().unwrap_or(0));
+        let Users { version, draft, .. } = &mut secret.users;
+        match self.core.term.number() {
+            Some(term) => (*version, *draft) = (term.max(*version + 1), 0),
+            None => *draft += 1,
+        }
         self.change(Change::Secret(cluster.into(), Some(secret)));
     }
 }

@@ -155,7 +155,10 @@ impl View {
                 }
                 let (version, topics) =
                     (self.objects.version + 1, topics_of(&self.objects, &before, &change, is_public));
-                self.topics.note_followers(&change, version);
+                if let (Change::Cluster(_, None), Change::Cluster(name, Some(_))) = (&before, &*change) {
+                    self.topics.review_followers(&self.objects, name, version);
+                }
+                self.topics.note_followers(&self.objects, &change, version);
                 self.topics.add(&topics, version, self.dropped + self.recent.len() as u64);
                 let (created, removed) = (before.is_removal(), change.is_removal().then_some(before));
                 self.cluster_versions += usize::from(is_large(&change));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use ebb_api::{Change, Objects, RecordKey, Subject};
+use ebb_api::{Change, Held, Objects, RecordKey, Subject};
 use tokio::sync::watch;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,17 +44,43 @@ impl Topics {
     pub fn new(objects: &Objects) -> Self {
         let mut topics = Topics::default();
         topics.logs.extend([Topic::Everyone, Topic::Keepers].map(|topic| (topic, Log::default())));
-        objects.as_changes().for_each(|change| topics.note_followers(&change, objects.version));
+        objects.as_changes().for_each(|change| topics.note_followers(objects, &change, objects.version));
         topics
     }
 
-    pub fn note_followers(&mut self, change: &Change, version: u64) {
+    /// For a cluster that is new to the store. Those who followed an earlier one of its name start their watches again.
+    pub fn review_followers(&mut self, objects: &Objects, cluster: &str, version: u64) {
+        for (host, followed) in &mut self.followed {
+            if followed.remove(cluster).is_some() {
+                self.logs.entry(Topic::Host(host.clone())).or_default().complete_after = version;
+            }
+        }
+        let serving = objects.hosts.iter().filter(|(_, host)| host.gateway.clients_of(cluster).is_some());
+        let folders = objects.volumes_of(cluster).map(|(_, it)| it).chain(objects.tombstones.values());
+        (serving.map(|(name, host)| Change::Host(name.clone(), Some(host.clone()))))
+            .chain(folders.map(|it| Change::Volume(it.metadata.name.clone(), Some(it.clone()))))
+            .for_each(|change| self.note_followers(objects, &change, version));
+    }
+
+    /// A follower is sent the cluster's key.
+    pub fn note_followers(&mut self, objects: &Objects, change: &Change, version: u64) {
         let (host, clusters) = match change {
             Change::Volume(_, Some(volume)) | Change::Tombstone(_, Some(volume)) => {
-                (&volume.host, vec![&volume.cluster])
+                let is_its =
+                    objects.clusters.get(&volume.cluster).is_none_or(|it| it.id == volume.cluster_id);
+                (&volume.host, Vec::from_iter(is_its.then_some(&volume.cluster)))
             }
             Change::Host(name, Some(host)) => {
-                (name, host.gateway.status.iter().flat_map(|status| status.clients.keys()).collect())
+                let has_the_key = |cluster: &&String| match host.gateway.held(cluster) {
+                    Some(held) => objects
+                        .secrets
+                        .get(*cluster)
+                        .is_some_and(|it| held.proof == Held::proof(name, &it.peer_key)),
+                    // Gateways of release 0.4.0 prove nothing.
+                    None => !ebb_protocol::format::is_finalized(),
+                };
+                let claimed = host.gateway.status.iter().flat_map(|status| status.clients.keys());
+                (name, claimed.filter(has_the_key).collect())
             }
             _ => return,
         };
@@ -79,7 +105,8 @@ impl Topics {
     pub fn drop_oldest(&mut self, topics: &[Topic]) {
         for topic in topics {
             let log = self.logs.get_mut(topic).expect("no log is removed");
-            (log.complete_after, _) = log.changes.pop_front().expect("the change was added");
+            let (version, _) = log.changes.pop_front().expect("the change was added");
+            log.complete_after = log.complete_after.max(version);
         }
     }
 

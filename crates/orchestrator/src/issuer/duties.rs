@@ -136,7 +136,7 @@ impl Issuer {
             true => "would give the authority a new key",
             false => {
                 "the authority has a new key, and drops the old one once every machine has renewed. Copy the \
-                 control machine's `recovery` file now, and again once `ebb status` no longer names the old key. Give clients what `ebb ca` now prints"
+                 control machine's `recovery` file, and give clients what `ebb ca` now prints. Do both again once `ebb status` no longer names the old key"
             }
         };
         let mut held = self.held_by_most.subscribe();

@@ -81,6 +81,8 @@ impl Issuer {
             shared: Mutex::new(shared.into()),
             saving: Default::default(),
             renewed: Default::default(),
+            admitted: Default::default(),
+            last_revocation: crate::access::LastRevocation::read(home),
             held_by_most: Default::default(),
             denied_at: Default::default(),
             latecomers: Mutex::new(latecomers_file(home).read()),

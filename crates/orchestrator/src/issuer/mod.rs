@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use ebb_api::{ControllerList, Credentials, Error, Home, Issued, Objects, Result, SharedIdentity};
+use ebb_protocol::users::Verifier;
 use ebb_tls::{Application, Authority, Holder, Identity, Keyring, Seconds, Trust};
 
 /// A file in the home, which names the installation. It is outside the store, which may go back to before any host.
@@ -30,6 +31,9 @@ pub struct Issuer {
     saving: tokio::sync::Mutex<()>,
     /// The hosts that have shown a certificate of the newest key, each with the authority's id at the time.
     renewed: Mutex<BTreeSet<(u64, String)>>,
+    /// The provisional certificate with which each host has joined, if it had no other.
+    pub admitted: Mutex<BTreeMap<String, Verifier>>,
+    pub last_revocation: crate::access::LastRevocation,
     /// The id of the last authority that most controllers were seen to have saved.
     held_by_most: tokio::sync::watch::Sender<u64>,
     /// When the refusal of each host's certificate was last audited.
@@ -59,12 +63,14 @@ impl Issuer {
     pub fn issue(
         &self,
         host: &str,
+        sponsor: Option<&Verifier>,
         application: &Application,
         trust: Trust,
         clock: Seconds,
     ) -> Result<Issued> {
         let holder = Holder::Host { name: host.into(), generation: trust.generation_of(host) };
-        let certificates = self.shared().authority.issue(holder, application, &trust, clock);
+        let certificates =
+            self.shared().authority.issue(holder, sponsor.map(Verifier::as_str), application, &trust, clock);
         let certificates =
             certificates.map_err(|error| Error::failed(format!("cannot make a certificate: {error}")))?;
         Ok(Issued { certificates, trust })

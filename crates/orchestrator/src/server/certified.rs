@@ -23,6 +23,7 @@ use crate::{controller::Controller, issuer::Issuer};
 pub struct Shown {
     pub source: IpAddr,
     chain: Vec<CertificateDer<'static>>,
+    sponsor: Option<Verifier>,
     /// The last verdict on the chain, and the configs by which it was reached.
     verdict: Mutex<(Weak<Configs>, Result<Holder, Refusal>)>,
 }
@@ -35,9 +36,41 @@ pub struct Expired;
 #[derive(Clone, Copy)]
 pub struct Generation(pub u64);
 
+/// Marks a request from a machine that has traded a token for a certificate, and has yet to be let in with it. Until then the
+/// certificate is good only for joining, and only while the token is.
+#[derive(Clone)]
+pub struct Applicant {
+    host: String,
+    pub token: Verifier,
+    certificate: Verifier,
+}
+
+impl Applicant {
+    fn of(shown: &Shown, host: &str, issuer: &Issuer) -> Option<Self> {
+        let (token, certificate) = (shown.sponsor.clone()?, Verifier::of(shown.chain.first()?));
+        let admitted = issuer.admitted.lock().expect("a panic ends the process");
+        (admitted.get(host) != Some(&certificate)).then(|| Self { host: host.into(), token, certificate })
+    }
+
+    pub fn admit(self, issuer: &Issuer) {
+        issuer.admitted.lock().expect("a panic ends the process").insert(self.host, self.certificate);
+    }
+
+    /// For any call but a join.
+    pub fn check(&self, need: &Need) -> Result<(), Error> {
+        if need.right == Right::Connect { Ok(()) } else { Err(crate::core::not_joined(&self.host)) }
+    }
+}
+
 impl Shown {
     pub fn new(source: IpAddr, chain: &[CertificateDer<'static>]) -> Self {
-        Self { source, chain: chain.into(), verdict: Mutex::new((Weak::new(), Err(Refusal::Unknown))) }
+        let sponsor = chain.first().and_then(ebb_tls::sponsor_of).map(Verifier::from_hex);
+        Self {
+            source,
+            chain: chain.into(),
+            sponsor,
+            verdict: Mutex::new((Weak::new(), Err(Refusal::Unknown))),
+        }
     }
 
     fn holder(&self, issuer: &Issuer) -> Result<Holder, Refusal> {
@@ -46,6 +79,7 @@ impl Shown {
         if last.0.as_ptr() != Arc::as_ptr(&configs) {
             *last = (Arc::downgrade(&configs), configs.judge(&self.chain));
             if let Ok(Holder::Host { name, .. }) = &last.1
+                && self.sponsor.is_none()
                 && configs.is_by_newest_key(&self.chain)
             {
                 issuer.note_renewed(configs.identity.certificates.issuer, name);
@@ -88,6 +122,9 @@ pub async fn identify(
             }
             _ => {
                 request.extensions_mut().insert(Generation(generation));
+                if let Some(applicant) = Applicant::of(&shown, &name, issuer) {
+                    request.extensions_mut().insert(applicant);
+                }
                 Caller::Host(name)
             }
         },

@@ -16,6 +16,7 @@ use ebb_api::{Caller, Error, ErrorKind, Need, Result, Right};
 use ebb_protocol::users::Verifier;
 
 use super::app::{Front, LARGEST_BODY};
+use super::certified::Applicant;
 use super::{leader, listen};
 
 /// Of the `{name}` in a route's path, which is empty if it has none.
@@ -65,6 +66,15 @@ async fn pass(
     let need = need(name.as_ref().map_or("", |name| name));
     let admit = async {
         let caller = caller_of(&head)?;
+        if let Some(applicant) = head.extensions.get::<Applicant>() {
+            let sponsor = leader::admit(&front, &Caller::Bearer(applicant.token.clone()), &by_body("")).await;
+            // Its agent then tries the token that it has now.
+            sponsor.map_err(|error| match error.kind {
+                ErrorKind::Refused => Error::new(ErrorKind::Unauthorized, error.message),
+                _ => error,
+            })?;
+            applicant.check(&need)?;
+        }
         Ok((leader::admit(&front, &caller, &need).await?, caller))
     };
     let (grant, caller) = match admit.await {

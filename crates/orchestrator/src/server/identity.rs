@@ -6,7 +6,7 @@ use axum::{Extension, Json, extract::rejection::JsonRejection, response::Respons
 use ebb_api::{Caller, CallerRole, Error, IDENTITY_PATH, IdentityCall, Need, Result, validate_name};
 
 use super::app::App;
-use super::certified::{Expired, Shown};
+use super::certified::{Applicant, Expired, Shown};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
 use crate::issuer::is_from;
@@ -19,6 +19,7 @@ async fn call(
     Extension(app): Extension<App>,
     Extension(shown): Extension<Arc<Shown>>,
     expired: Option<Extension<Expired>>,
+    applicant: Option<Extension<Applicant>>,
     body: Result<Json<IdentityCall>, JsonRejection>,
 ) -> Response {
     let response = async {
@@ -26,15 +27,23 @@ async fn call(
         // Nobody asked for the hosts that `ebb up` starts one by one.
         let is_local = app.caller == Caller::Controller && matches!(call, IdentityCall::Enrol { .. });
         let need = Need { is_audited: call.need().is_audited && !is_local, ..call.need() };
-        app.access().perform(need, answer(&app, call, shown.source, expired.is_some())).await
+        applicant.map_or(Ok(()), |it| it.check(&need))?;
+        let is_change = matches!(call, IdentityCall::Rotate { .. });
+        let work = answer(&app, call, shown.source, expired.is_some());
+        if is_change {
+            app.access().carry_out(need, work).await
+        } else {
+            app.access().perform(need, work).await
+        }
     };
     response.await.unwrap_or_else(failure)
 }
 
 async fn answer(app: &App, call: IdentityCall, source: IpAddr, is_expired: bool) -> Result<Response> {
     let (service, issuer) = (&app.service, &app.service.issuer);
+    let sponsor = if let Caller::Bearer(token) = &app.caller { Some(token) } else { None };
     let (host, application, must_be_silent) = match call {
-        IdentityCall::Authority => return Ok(json(&issuer.shared().authority.certificate)),
+        IdentityCall::Authority => return Ok(json(issuer.shared().authority.trusted())),
         IdentityCall::Rotate { dry_run } => return issuer.rotate(dry_run).await.map(json),
         // A host that was away comes back with an expired certificate. While it is here, that is an old copy of its files.
         IdentityCall::Renew { host, application } => (host, application, is_expired),
@@ -59,5 +68,5 @@ async fn answer(app: &App, call: IdentityCall, source: IpAddr, is_expired: bool)
             "the token from before the upgrade adds no host; make one with `ebb token create NAME --role join`",
         ));
     }
-    issuer.issue(&host, &application, trust, service.clock()).map(json)
+    issuer.issue(&host, sponsor, &application, trust, service.clock()).map(json)
 }

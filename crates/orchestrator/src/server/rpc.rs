@@ -13,7 +13,7 @@ use ebb_api::{
 };
 
 use super::app::App;
-use super::certified::Generation;
+use super::certified::{Applicant, Generation};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
 use crate::lookup::in_member_order;
@@ -34,6 +34,7 @@ pub fn routes() -> Routes {
 async fn request(
     Extension(app): Extension<App>,
     generation: Option<Extension<Generation>>,
+    applicant: Option<Extension<Applicant>>,
     body: Result<Json<Request>, JsonRejection>,
 ) -> Response {
     let reply = async {
@@ -46,17 +47,36 @@ async fn request(
                     join.generation = generation.map(|Extension(Generation(it))| it);
                 }
                 let need = request.need(&app.service.feed.read().objects);
-                app.access().perform(need, app.service.request(request)).await
+                if let Some(applicant) = applicant.as_ref().filter(|_| !matches!(request, Request::Join(_))) {
+                    applicant.check(&need)?;
+                }
+                let reply = app.access().perform(need, app.service.request(request)).await;
+                if let (Some(Extension(applicant)), Ok(Reply::Version(_))) = (applicant, &reply) {
+                    applicant.admit(&app.service.issuer);
+                }
+                reply
             }
         }
     };
     reply.await.map_or_else(failure, json)
 }
 
-async fn query(Extension(app): Extension<App>, body: Result<Json<Query>, JsonRejection>) -> Response {
+async fn query(
+    Extension(app): Extension<App>,
+    applicant: Option<Extension<Applicant>>,
+    body: Result<Json<Query>, JsonRejection>,
+) -> Response {
     let response = async {
         let query = body.map_err(unreadable)?.0;
-        app.access().perform(query.need(), answer(&app, query)).await
+        let (need, is_change) =
+            (query.need(), matches!(query, Query::Recover { .. } | Query::KillClient { .. }));
+        applicant.map_or(Ok(()), |it| it.check(&need))?;
+        let work = answer(&app, query);
+        if is_change {
+            app.access().carry_out(need, work).await
+        } else {
+            app.access().perform(need, work).await
+        }
     };
     response.await.unwrap_or_else(failure)
 }

@@ -1,7 +1,6 @@
 //! `ebb top`, `ebb clients` and `ebb slowlog`: asks a cluster's gateways, and joins their answers.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use ebb_api::{ClientRow, Error, GatewayName, Gathered, Result, SlowRow, TopRow, member_name};
 use ebb_protocol::MemberId;
@@ -22,11 +21,8 @@ impl Service {
         inquiry: Inquiry,
         is_asked: impl Fn(&GatewayName) -> bool,
     ) -> Result<Gathered<(GatewayName, Findings)>> {
-        let mut silent = {
-            let objects = &self.feed.read().objects;
-            lookup::running_cluster(objects, cluster)?;
-            BTreeSet::from_iter(objects.volumes_of(cluster).map(|(_, it)| GatewayName::Host(it.host.clone())))
-        };
+        lookup::running_cluster(&self.feed.read().objects, cluster)?;
+        let mut silent = self.gateways_of(cluster);
         let mut asked = Vec::from_iter(self.collector.gateways(cluster).into_iter().map(|(name, _)| name));
         if self.collector.is_new() {
             asked = Vec::from_iter(&silent | &asked.into_iter().collect());

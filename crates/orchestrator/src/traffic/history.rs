@@ -147,6 +147,7 @@ mod tests {
                 traffic: BTreeMap::new(),
                 users: BTreeMap::new(),
                 closed: [].into(),
+                certificate_problem: None,
             };
             history.note_report(&report, began + Duration::from_secs(second), Timestamp::UNIX_EPOCH);
         }

@@ -109,3 +109,34 @@ fn a_store_from_before_the_first_host_believes_no_token() {
     story.core = Story::empty().core.having_had_hosts(true);
     assert_fails(story.send(Request::CheckRecords), ErrorKind::Conflict, "the store was lost");
 }
+
+#[test]
+fn an_unsaved_change_of_users_neither_undoes_a_saved_one_at_a_gateway_nor_stays_there() {
+    let change = |user: &str, change| Command::User { cluster: "db".into(), user: user.into(), change };
+    let add = |user| change(user, UserChange::Add { read_only: false });
+    let pause = Command::Pause { cluster: "db".into(), paused: true };
+    for saved in [change("leaver", UserChange::Remove), pause] {
+        let mut story = Story::with_cluster();
+        let users = |story: &Story| story.objects().secrets["db"].users.clone();
+        let address = ([127, 0, 0, 1], 7).into();
+        story.send(Request::SetEndpoint { replaces: None, cluster: "db".into(), address }).unwrap();
+        story.command(add("leaver")).unwrap();
+        let old_copy = story.disk.clone();
+        story.command(saved).unwrap();
+        let (disks, before) = (story.objects().clone(), users(&story));
+
+        story.disk = old_copy;
+        story.restart();
+        (0..7).for_each(|_| story.advance(Duration::from_secs(1)));
+        ["one", "two"].into_iter().for_each(|user| drop(story.command(add(user)).unwrap()));
+        let mut gateways = [before.clone(), users(&story)];
+        gateways[0].advance_to(&users(&story));
+        assert_eq!(gateways[0].by_name.contains_key("leaver"), before.by_name.contains_key("leaver"));
+
+        ZONES.iter().for_each(|zone| drop(story.send(Request::Join(join_with(zone, &disks))).unwrap()));
+        for mut gateway in gateways {
+            gateway.advance_to(&users(&story));
+            assert_eq!(gateway.by_name, before.by_name);
+        }
+    }
+}

@@ -9,8 +9,14 @@ impl Story {
 
     fn report_gateway(&mut self, host: &str, boot: u64, seal: Option<Seal>, connections: u64) {
         let clients = [("db".into(), connections)].into();
-        let status =
-            GatewayStatus { boot: Uid(boot), seal, has_handed_over: seal.is_some(), is_saved: true, clients };
+        let status = GatewayStatus {
+            boot: Uid(boot),
+            seal,
+            has_handed_over: seal.is_some(),
+            is_saved: true,
+            clients,
+            ..Default::default()
+        };
         let ip = self.objects().hosts[host].ip;
         self.send(Request::GatewayStatus { host: host.into(), ip, status }).unwrap();
     }

@@ -4,6 +4,7 @@ mod access;
 mod admission;
 mod capacity;
 mod destruction;
+mod forgeries;
 mod gateways;
 mod hosts;
 mod ledger;

@@ -318,10 +318,10 @@ impl EventLoop {
     }
 
     fn catch_up(&mut self, id: ServiceId) {
-        let users_version = self.services.get(&id).map(|service| service.users.version);
+        let before = self.services.get(&id).map(|service| service.users.clone());
         if self.services.get_mut(&id).is_some_and(|service| service.catch_up(self.sockets.now)) {
             let users = self.services[&id].users.clone();
-            if Some(users.version) != users_version {
+            if before.as_ref() != Some(&users) {
                 let is_revoked = |login: &ebb_resp::Login| login.is_revoked(&users);
                 self.dismiss_clients(
                     |it| it.service == id && it.connection.session().login().is_some_and(is_revoked),

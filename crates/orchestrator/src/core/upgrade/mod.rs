@@ -39,11 +39,11 @@ pub(super) struct Progress {
 
 impl Transaction<'_> {
     pub(super) fn note_daemon(&mut self, report: DaemonReport) {
-        if report.record.upgrade().is_some()
-            && report.record.serial > self.objects().serial(&RecordKey::Upgrade)
+        if let Some(record) = self.authentic(&report.record).filter(|it| it.upgrade().is_some())
+            && record.serial > self.objects().serial(&RecordKey::Upgrade)
         {
-            self.note_foreign_serial(report.record.serial);
-            self.put_record(report.record.clone());
+            self.note_foreign_serial(record.serial);
+            self.put_record(record);
         }
         self.core.upgrade.reports.insert(report.daemon.clone(), report);
     }

@@ -1,0 +1,75 @@
+//! What a gateway has saved of its clusters' users, and what it does about logins without the orchestrator.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_api::{Client, Held, Home};
+use ebb_gateway::server::Meter;
+use ebb_protocol::countdowns::Countdowns;
+use ebb_protocol::users::Verifier;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::folder::Served;
+use crate::runtime::off_thread;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Two reports have failed by then.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(5);
+
+type Meters = watch::Receiver<BTreeMap<String, Meter>>;
+
+#[derive(Default)]
+pub(crate) struct Logins {
+    pub(super) held: watch::Sender<BTreeMap<String, Held>>,
+    /// When the orchestrator last took a report.
+    pub(super) reported_at: Cell<Option<Instant>>,
+    pub(super) certificate_problem: RefCell<Option<String>>,
+}
+
+pub(super) fn held_in(clusters: &BTreeMap<String, Served>, host: &str) -> BTreeMap<String, Held> {
+    let held = |Served { access, members, .. }: &Served| Held {
+        users: members.users.version,
+        needs_tls: members.users.need_tls,
+        proof: Held::proof(host, &access.peer_key),
+    };
+    clusters.iter().map(|(name, served)| (name.clone(), held(served))).collect()
+}
+
+impl Logins {
+    pub fn held(&self) -> BTreeMap<String, Held> {
+        self.held.borrow().clone()
+    }
+
+    /// Only while out of touch, and in memory, since the orchestrator knows better whether a clock has jumped.
+    pub(super) async fn end_overlaps(&self, client: &Client, mut meters: Meters) -> ! {
+        let (mut countdowns, began) = (BTreeMap::<_, Countdowns<Verifier>>::new(), Instant::now());
+        loop {
+            let reported_at = self.reported_at.get();
+            let is_alone = reported_at.is_none_or(|at| at.elapsed() > OUT_OF_TOUCH_AFTER);
+            for (name, meter) in meters.borrow_and_update().iter() {
+                // Until its first report it has only its own clock.
+                let countdowns = countdowns.entry((name.clone(), reported_at.is_some())).or_default();
+                meter.end_passwords(|users| {
+                    let due = countdowns.passwords_due(
+                        [users],
+                        client.now().as_duration().unsigned_abs(),
+                        began.elapsed(),
+                    );
+                    if is_alone { due } else { BTreeSet::new() }
+                });
+            }
+            let _ = timeout(LOOK_EVERY, meters.changed()).await;
+        }
+    }
+
+    pub(super) async fn keep_certificate(&self, home: &Home) -> ! {
+        loop {
+            let root = home.root().to_owned();
+            let kept = off_thread(move || Ok(ebb_tls::keep_supplied(&root)?)).await;
+            self.certificate_problem.replace(kept.err().map(|error| error.to_string()));
+            sleep(2 * LOOK_EVERY).await;
+        }
+    }
+}

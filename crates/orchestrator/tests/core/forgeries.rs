@@ -1,0 +1,121 @@
+//! Records and labels that a host has edited, or has from another installation or an earlier release.
+
+use super::*;
+
+fn stripped(mut join: Join) -> Join {
+    join.volumes.iter_mut().for_each(|label| label.signed = None);
+    let labelled = join.volumes.iter_mut().flat_map(|label| &mut label.hosts);
+    labelled.chain(&mut join.records).for_each(|record| record.signed = None);
+    join
+}
+
+fn lost_store(settings: Settings) -> Story {
+    let mut story = Story { settings, ..Story::empty() };
+    story.restart();
+    story
+}
+
+fn unfinalized() -> Settings {
+    Settings { is_finalized: || false, ..Settings::default() }
+}
+
+fn finalized_upgrade(key: &RootKey) -> RequestRecord {
+    let release = Settings::default().release;
+    let upgrade =
+        Upgrade { stage: UpgradeStage::Finalized, ..Upgrade::new(Uid(1), release.clone(), release, 2) };
+    let mut record = RequestRecord::unsigned(Serial::new(1, 1), Subject::Upgrade(upgrade.into()));
+    record.sign(key);
+    record
+}
+
+#[test]
+fn no_edit_of_a_record_or_a_label_changes_a_cluster() {
+    for keeps_signatures in [true, false] {
+        let mut story = Story::with_cluster();
+        let (before, mut join) = (story.cluster().clone(), join_with("a", story.objects()));
+        for record in &mut join.records {
+            record.serial.sequence += 1000;
+            if let Subject::Cluster(cluster) = &mut record.subject {
+                cluster.requests.deleted = true;
+            }
+        }
+        (join.volumes[0].serial.sequence, join.volumes[0].cluster.requests.paused) = (5000, true);
+        story.send(Request::Join(if keeps_signatures { join } else { stripped(join) })).unwrap();
+        assert_eq!(*story.cluster(), before);
+        assert_eq!(story.objects().hosts["a-1"].set_aside, []);
+    }
+}
+
+#[test]
+fn another_installations_records_are_ignored_and_its_volumes_are_left_alone() {
+    let theirs = Story::with_cluster().objects().clone();
+    for settings in [Settings::default(), unfinalized()] {
+        let mut story = lost_store(Settings { root_key: RootKey([7; 32]), ..settings.clone() });
+        story.send(Request::Join(join_with("a", &theirs))).unwrap();
+        let (daemon, record) = (Daemon::Agent("a-1".into()), finalized_upgrade(&settings.root_key));
+        let report = DaemonReport {
+            daemon,
+            runs: settings.release,
+            record,
+            state: DaemonState::Ready,
+            has_gateway: false,
+        };
+        story.send(Request::Daemon(report.into())).unwrap();
+        story.pass(1, &[]);
+        let objects = story.objects();
+        assert!(objects.clusters.is_empty() && objects.tombstones.is_empty() && objects.upgrade().is_none());
+        assert_eq!((objects.hosts.len(), objects.hosts["a-1"].set_aside.len()), (1, 2));
+    }
+}
+
+#[test]
+fn a_keeper_whose_records_are_not_believed_has_not_been_read() {
+    let mut story = Story::with_cluster();
+    let disks = story.objects().clone();
+    story.restart();
+    for zone in ["a", "b", "c"] {
+        story.send(Request::Join(stripped(join_with(zone, &disks)))).unwrap();
+    }
+    assert_fails(story.send(Request::CheckRecords), ErrorKind::Conflict, "yet to rejoin");
+}
+
+#[test]
+fn a_label_without_the_clusters_key_gets_its_host_no_volume() {
+    let mut story = Story::with_cluster();
+    let mut label = join_with("a", story.objects()).volumes.remove(0);
+    label.volume =
+        Volume::new(story.cluster(), MemberId(77), &Host::new("f-1", "f"), Uid(77), story.now.wall);
+    (label.cluster.secret.peer_key, label.hosts) = ("a guess".into(), Vec::new());
+    story.send(Request::Join(stripped(Join { volumes: vec![label], ..join_of("f") }))).unwrap();
+    story.pass(1, &[]);
+    assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (10, 0));
+}
+
+#[test]
+fn unsigned_records_rebuild_a_store_until_any_host_shows_that_the_upgrade_is_final() {
+    let disks = Story::with_cluster().objects().clone();
+    for (is_final, volumes) in [(false, 10), (true, 0)] {
+        let mut story = lost_store(unfinalized());
+        for zone in ZONES {
+            let mut join = stripped(join_with(zone, &disks));
+            join.records
+                .extend((is_final && zone == "a").then(|| finalized_upgrade(&story.settings.root_key)));
+            story.send(Request::Join(join)).unwrap();
+        }
+        assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (volumes, 0));
+        assert!(story.objects().records.values().all(|it| it.verified(&story.settings.root_key).is_some()));
+    }
+}
+
+#[test]
+fn a_host_that_missed_the_upgrade_and_is_first_at_a_lost_store_keeps_its_volumes() {
+    let (disks, mut story) = (Story::with_cluster().objects().clone(), Story::empty());
+    let late = Request::Join(stripped(join_with("a", &disks)));
+    story.send(late.clone()).unwrap();
+    story.send(Request::Join(join_with("b", &disks))).unwrap();
+    let heartbeat = Request::Report(Report { host: "a-1".into(), ..Report::default() });
+    assert_fails(story.send(heartbeat), ErrorKind::NotJoined, "a-1");
+    story.send(late).unwrap();
+    assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (4, 0));
+    assert_eq!(story.objects().pods["db-1"].metadata.uid, disks.pods["db-1"].metadata.uid);
+}
