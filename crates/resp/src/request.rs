@@ -113,6 +113,21 @@ impl Request {
         matches!(self.work, Work::Transaction(..))
     }
 
+    /// Whether it is a transaction that needs no shard.
+    pub fn has_no_key(&self) -> bool {
+        let is_answered = |call: &Call| matches!(call, Call { once: None, command: Command::Answered(_) });
+        matches!(&self.work, Work::Transaction(None, calls, watched) if watched.is_empty() && calls.iter().all(is_answered))
+    }
+
+    /// The reply to such a transaction.
+    pub fn local_reply(&self) -> Option<Bytes> {
+        let replies = self.calls().iter().filter_map(|call| match &call.command {
+            Command::Answered(reply) => Some(Reply::Encoded(reply.clone())),
+            _ => None,
+        });
+        self.has_no_key().then(|| Reply::Array(replies.collect()).to_bytes(self.protocol))
+    }
+
     pub fn is_watch(&self) -> bool {
         matches!(self.work, Work::Watch(..))
     }

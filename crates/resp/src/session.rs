@@ -141,6 +141,13 @@ impl Session {
         !self.watches.is_empty()
     }
 
+    /// Undoes the `WATCH` that was just parsed, since its client is to send it elsewhere.
+    pub fn take_back(&mut self, watch: &Request) {
+        if let Work::Watch(_, states) = &watch.work {
+            self.watches.take_back(states);
+        }
+    }
+
     pub fn watched_slots(&self) -> impl Iterator<Item = u16> {
         self.watches.slots()
     }

@@ -65,7 +65,7 @@ impl Transaction {
         *self = Self { aborted: self.aborted.take().or(Some(error.into())), ..Self::default() };
     }
 
-    /// The work and its slot, or the reply if no shard is needed.
+    /// The work and its slot, or its refusal. Work with no key may run anywhere.
     pub fn finish(mut self, watches: Watches) -> Result<(u16, Work), Reply> {
         if let Some(error) = self.aborted {
             return Err(Reply::error(error));
@@ -78,13 +78,6 @@ impl Transaction {
         if watches.has_failed() && self.once.is_none() && self.calls.iter().all(|call| call.once.is_none()) {
             return Err(Reply::Aborted);
         }
-        if let Some(slot) = self.slot {
-            return Ok((slot, Work::Transaction(self.once, self.calls, watches.finish())));
-        }
-        let replies = self.calls.into_iter().map(|call| match call.command {
-            Command::Answered(reply) => Reply::Encoded(reply),
-            command => unreachable!("{command:?} has a key"),
-        });
-        Err(Reply::Array(replies.collect()))
+        Ok((self.slot.unwrap_or(0), Work::Transaction(self.once, self.calls, watches.finish())))
     }
 }

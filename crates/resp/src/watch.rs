@@ -56,6 +56,13 @@ impl Watches {
         Ok(states)
     }
 
+    pub fn take_back(&mut self, last: &States) {
+        self.each.pop_if(|(.., states)| Arc::ptr_eq(&states.0, &last.0));
+        if self.is_empty() {
+            self.size = Size::default();
+        }
+    }
+
     /// Frees the keys. If there were any, the next transaction aborts.
     pub fn spoil(&mut self) {
         let failed = self.each.first().map(|(slot, ..)| (*slot, Vec::new(), States::default()));

@@ -161,12 +161,16 @@ impl Replies {
         self.places.push_back(Place::Awaited { request_bytes, is_read, is_write: false, came: now });
         self.awaited_reads += usize::from(is_read);
         self.awaited_bytes += request_bytes;
-        self.first_tag + self.places.len() as Tag - 1
+        self.next_tag() - 1
+    }
+
+    pub fn next_tag(&self) -> Tag {
+        self.first_tag + self.places.len() as Tag
     }
 
     /// Has the next replies that are reserved leave as one.
     pub fn join(&mut self, parts: usize, join: Join) {
-        self.joins.add(self.first_tag + self.places.len() as Tag, parts, join);
+        self.joins.add(self.next_tag(), parts, join);
     }
 
     /// No later request starts until this one is answered.

@@ -28,6 +28,7 @@ impl<S: Socket> Connection<S> {
             self.review_refusal(now),
             self.review_notice(now),
             self.review_deferred(now),
+            self.review_watches(now),
             self.review_departure(now),
             self.review_arrival(now),
         ];

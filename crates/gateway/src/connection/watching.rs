@@ -1,6 +1,4 @@
-//! One connection's part in seeing that [no move drops a watch](crate::moves) unnoticed.
-
-use std::collections::BTreeMap;
+//! What a watch changes at the gate.
 
 use bytes::Bytes;
 use ebb_protocol::Time;
@@ -10,8 +8,6 @@ use ebb_resp::{Request, Server};
 use super::departure::State;
 use super::verdict::Gate;
 use super::{Backend, Connection};
-use crate::moves::{Cleared, Moves, OpenWatch};
-use crate::ranking::Source;
 
 const MOVING: &[u8] =
     b"-UNCERTAIN not run: this client is being moved to another gateway, which no watch can follow; start again from WATCH\r\n";
@@ -20,50 +16,7 @@ const LEFT_BEHIND: &[u8] =
 /// redis-rs follows `MOVED` on a connection that it drops when its next map has loaded. After this it loads the map first.
 const RELOAD: &[u8] = b"-READONLY not run: another gateway is to serve this client; load a new map\r\n";
 
-#[derive(Default)]
-pub(super) struct Watching {
-    /// By their slots.
-    open: BTreeMap<u16, OpenWatch>,
-    cleared: Cleared,
-    /// The client has ended the connection in good order, as one does that has no more use for its watches.
-    pub is_let_go: bool,
-}
-
 impl<S> Connection<S> {
-    /// A pool keeps a watch's connection, and reports its loss.
-    fn may_hide_a_lost_watch(&self) -> bool {
-        (self.session.library().is_some() || self.session.logs_in_in_lower_case())
-            && !self.current_library().is_pooled
-    }
-
-    fn begin_watch(&mut self, slot: u16, source: Source, moves: &mut Moves, now: Time) {
-        let (caller, is_proxied) = (self.caller(source), self.session.is_proxied());
-        self.watching.open.entry(slot).or_insert_with(|| moves.watches.begin(caller, slot, is_proxied, now));
-        if self.departure.is_some() {
-            moves.watches.hurry(now);
-        }
-    }
-
-    /// Due after [`Self::restore`].
-    pub fn restore_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
-        let slots = Vec::from_iter(self.session.watched_slots().filter(|_| self.may_hide_a_lost_watch()));
-        slots.into_iter().for_each(|slot| self.begin_watch(slot, source, moves, now));
-    }
-
-    /// Due before its socket is closed. Those that it returns are for the gateway's [`Moves`].
-    pub fn take_cut_watches(&mut self) -> Vec<OpenWatch> {
-        let Watching { open, is_let_go, .. } = std::mem::take(&mut self.watching);
-        open.into_values().filter(|_| !is_let_go).collect()
-    }
-
-    /// Due after each command.
-    pub(super) fn end_watches(&mut self, backend: &mut impl Backend) {
-        if !self.watching.open.is_empty() && !self.session.is_watching() {
-            let open = std::mem::take(&mut self.watching.open);
-            backend.moves(|moves, now| open.into_values().for_each(|watch| moves.watches.end(watch, now)));
-        }
-    }
-
     /// While redis-rs reconnects to its gateway it sends to any other node, and then goes back.
     fn is_a_stopgap(&self, backend: &mut impl Backend) -> bool {
         self.current_library().resends_in_any_order
@@ -85,23 +38,46 @@ impl<S> Connection<S> {
         since: Time,
         now: Time,
     ) -> Gate {
-        let gate = self.gate_watcher(request, begins_a_send, backend, since, now);
-        let is_concerned = request.is_watch() || request.is_transaction();
-        if !(is_concerned && matches!(gate, Gate::Open) && self.may_hide_a_lost_watch()) {
-            return gate;
-        } else if request.is_watch() && self.is_stopping_over() {
-            return Gate::SendAway(Bytes::from_static(MOVING));
+        let begins_a_send = std::mem::take(&mut self.watching.began_a_send) || begins_a_send;
+        if request.is_transaction() && !self.has_inquired(request, backend) {
+            self.watching.began_a_send = begins_a_send;
+            return Gate::Wait;
         }
-        let (source, slot) = (backend.source(), request.slot());
-        backend.moves(|moves, now| {
-            if request.is_watch() {
-                self.begin_watch(slot, source, moves, now);
-            } else if moves.may_have_left_a_watch(self.caller(source), slot, &mut self.watching.cleared, now)
-            {
-                return Gate::SendAway(Bytes::from_static(LEFT_BEHIND));
+        let left_behind = Gate::SendAway(Bytes::from_static(LEFT_BEHIND));
+        if let Some(reply) = request.local_reply() {
+            return if self.may_have_lost_a_watch(request, backend) {
+                left_behind
+            } else {
+                Gate::SendAway(reply)
+            };
+        }
+        let gate = self.gate_watcher(request, begins_a_send, backend, since, now);
+        let is_redirect =
+            matches!(&gate, Gate::Redirect(_)) || matches!(&gate, Gate::SendAway(it) if it == RELOAD);
+        match &gate {
+            Gate::Open => {
+                self.watching.is_elsewhere = false;
+                if request.is_watch() && self.is_stopping_over() {
+                    return Gate::SendAway(Bytes::from_static(MOVING));
+                } else if request.is_watch() {
+                    self.begin_watch(request.slot(), backend, now);
+                } else if request.is_transaction() && self.may_have_lost_a_watch(request, backend) {
+                    return left_behind;
+                }
             }
-            Gate::Open
-        })
+            _ if is_redirect && request.is_watch() => {
+                self.session.take_back(request);
+                self.watching.is_elsewhere = true;
+            }
+            // It may follow on another connection than its `WATCH` did.
+            Gate::SendAway(_) | Gate::Redirect(_) if request.is_transaction() => {
+                if std::mem::take(&mut self.watching.is_elsewhere) && is_redirect {
+                    return left_behind;
+                }
+            }
+            _ => {}
+        }
+        gate
     }
 
     fn gate_watcher(

@@ -7,6 +7,7 @@ use ebb_net::frame;
 use serde::{Deserialize, Serialize};
 
 use super::applications::Application;
+use super::notes::NoteMessage;
 use super::watches::WatchReport;
 use crate::ranking::Source;
 
@@ -107,6 +108,8 @@ pub enum Message {
     Acknowledgement {
         client: Source,
     },
+    /// Release 0.4.0 doesn't answer these.
+    Notes(NoteMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

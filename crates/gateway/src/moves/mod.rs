@@ -10,6 +10,7 @@ mod applications;
 mod barriers;
 mod in_use;
 mod letter;
+mod notes;
 mod pilots;
 mod predecessors;
 mod recent_keys;
@@ -30,6 +31,8 @@ pub use self::barriers::Barrier;
 use self::barriers::Barriers;
 pub(crate) use self::in_use::InUse;
 pub use self::letter::{Caller, DELIVER_WITHIN, Letter, Message, Tie};
+use self::notes::Notes;
+pub(crate) use self::notes::{ANSWER_WITHIN, Author, Inquired, Note, NoteMessage, NotedSlot};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
 use self::predecessors::Predecessors;
@@ -39,7 +42,7 @@ use self::stopovers::Stopovers;
 use self::tickets::Tickets;
 pub(crate) use self::tickets::{Admission, Entrant, Way};
 use self::watches::Watches;
-pub(crate) use self::watches::{Cleared, OpenWatch};
+pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR};
 use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
@@ -68,6 +71,7 @@ pub struct Moves {
     pub(crate) acknowledged: BTreeSet<(Source, SocketAddr)>,
     pub(crate) stopovers: Stopovers,
     pub(crate) watches: Watches,
+    pub(crate) notes: Notes,
     /// The addresses with a connection in use, each with when it is next to be introduced.
     in_use: BTreeMap<Source, (InUse, Time)>,
     introduce_at: Option<Time>,
@@ -102,6 +106,7 @@ impl Moves {
             acknowledged: BTreeSet::new(),
             stopovers: Stopovers::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
+            notes: Notes::new(myself, first_number),
             in_use: BTreeMap::new(),
             introduce_at: None,
             is_handing_over: false,
@@ -131,6 +136,7 @@ impl Moves {
 
     fn introduce_all(&mut self, now: Time) {
         self.watches.note_change(now);
+        self.notes.note_change(now);
         self.in_use.values_mut().for_each(|(_, due)| *due = now);
         self.introduce_at = (!self.in_use.is_empty()).then_some(now);
     }
@@ -171,16 +177,26 @@ impl Moves {
         sources
     }
 
-    /// Due at each transaction of a connection, which keeps `cleared`.
-    pub(crate) fn may_have_left_a_watch(
-        &self,
-        caller: Caller,
-        slot: u16,
-        cleared: &mut Cleared,
+    /// Due before each transaction, until it returns true. One with no key has no slot.
+    pub(crate) fn has_inquired(
+        &mut self,
+        subject: (Caller, Option<u16>),
+        inquired: &mut Inquired,
+        now: Time,
+    ) -> bool {
+        self.notes.has_inquired(subject, inquired, &self.ranking, now)
+    }
+
+    /// Due as that transaction starts.
+    pub(crate) fn may_have_lost_a_watch(
+        &mut self,
+        (caller, slot): (Caller, Option<u16>),
+        (cleared, inquired): (&mut Cleared, &mut Inquired),
         now: Time,
     ) -> bool {
         let belongs_here = || self.ranking.choose(caller.source).gateway == Some(self.myself);
-        self.watches.may_be_left((caller, slot), cleared, belongs_here, now)
+        let is_orphaned = self.notes.may_be_lost((caller, slot), inquired);
+        (self.watches.may_be_left((caller, slot), cleared, belongs_here, now) || is_orphaned)
             && Guard::LeftWatchesAreReported.holds()
     }
 
@@ -288,12 +304,14 @@ impl Moves {
                 self.pilots.note_loss((from, number), (caller, series), digests, now)
             }
             Message::Watches(reports) => self.watches.receive(reports, now),
+            Message::Notes(message) => self.notes.receive(from, message, &mut self.watches, now),
         }
     }
 
     /// Nothing listens at its address.
     pub fn note_death(&mut self, gateway: SocketAddr) {
         self.predecessors.note_death(gateway);
+        self.notes.note_death(gateway);
         self.ranking = std::mem::take(&mut self.ranking).without(gateway);
     }
 
@@ -307,6 +325,7 @@ impl Moves {
             .introduce_at
             .into_iter()
             .chain(self.watches.due)
+            .chain(self.notes.due)
             .min()
             .map(|at| at.saturating_sub(now)))
     }
@@ -343,6 +362,8 @@ impl Moves {
         }
         let mut letters = self.prepare(letters, now);
         letters.extend(self.report_watches(now));
+        let notes = self.notes.step(&self.ranking, now).into_iter();
+        letters.extend(notes.map(|(to, message)| Letter { from, to, message: Message::Notes(message) }));
         let must_spread = self.barriers.has_held_one_up(now) && !(self.is_handing_over || self.is_divided);
         Errands { letters, barriers: std::mem::take(&mut self.barriers.fresh), must_spread }
     }

@@ -19,7 +19,7 @@ use super::letter::Caller;
 use super::predecessors::INTRODUCE_EVERY;
 use crate::ranking::Source;
 
-const REMEMBERED_FOR: Duration = Duration::from_secs(24 * 3600);
+pub const REMEMBERED_FOR: Duration = Duration::from_secs(24 * 3600);
 const SOON: Duration = Duration::from_millis(50);
 const MOST_REMEMBERED: usize = 100_000;
 /// How often news is repeated. A closed connection's watch is kept for as long, since its client may have had a later map.
@@ -152,7 +152,7 @@ impl Watches {
     /// Due at each transaction. Returns whether its client may have watched the slot on another connection.
     pub(super) fn may_be_left(
         &self,
-        (caller, slot): (Caller, u16),
+        (caller, slot): (Caller, Option<u16>),
         cleared: &mut Cleared,
         belongs_here: impl FnOnce() -> bool,
         now: Time,
@@ -162,11 +162,21 @@ impl Watches {
             return false;
         }
         cleared.while_ranking = belongs_here().then_some(self.ranking_number);
-        let is_open_here = |id| self.own.get(id).is_some_and(|own: &Own| own.connection.strong_count() > 0);
-        self.heard.get(&caller.source).into_iter().flatten().any(|(id, heard)| {
-            let holds = heard.number > up_to && !heard.has_ended && now < heard.until;
-            (id.caller, id.slot) == (caller, slot) && holds && !is_open_here(id)
+        self.left_by(caller, now)
+            .any(|(id, heard)| heard.number > up_to && slot.is_none_or(|it| it == id.slot))
+    }
+
+    fn left_by(&self, caller: Caller, now: Time) -> impl Iterator<Item = (&WatchId, &Heard)> {
+        let is_open_here =
+            |id: &WatchId| self.own.get(id).is_some_and(|own| own.connection.strong_count() > 0);
+        self.heard.get(&caller.source).into_iter().flatten().filter(move |(id, heard)| {
+            id.caller == caller && !heard.has_ended && now < heard.until && !is_open_here(id)
         })
+    }
+
+    /// For a gateway that asks.
+    pub(super) fn lost_by(&self, caller: Caller, now: Time) -> Vec<WatchReport> {
+        self.left_by(caller, now).map(|(id, heard)| heard.report(*id, now)).collect()
     }
 
     /// Those that others have reported, for the process that takes this one's place.
@@ -263,8 +273,12 @@ mod tests {
             }
         }
 
-        fn refuses(&self, gateway: usize, slot: u16, cleared: &mut Cleared) -> bool {
-            self.0[gateway].may_have_left_a_watch(CALLER, slot, cleared, self.1)
+        fn refuses(&mut self, gateway: usize, slot: u16, cleared: &mut Cleared) -> bool {
+            self.0[gateway].may_have_lost_a_watch(
+                (CALLER, Some(slot)),
+                (cleared, &mut Default::default()),
+                self.1,
+            )
         }
     }
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_net::NetError;
+use ebb_net::{NetError, Stream};
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -16,8 +16,9 @@ use tracing::info;
 
 use super::Event;
 use super::contacts::Contacts;
+use super::post::notes::{self, Queues};
 use crate::hand_over::{HandOver, Plan, Purpose};
-use crate::moves::{DELIVER_WITHIN, Errands, Letter};
+use crate::moves::{DELIVER_WITHIN, Errands, Letter, Message};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Once it is sealed, only latecomers wait for a step.
@@ -28,11 +29,13 @@ const MOST_REPLY_BYTES: u64 = 1 << 20;
 
 pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = ()> + use<> {
     contacts.asked.send_modify(|asked| asked.is_to_seal = is_sealed);
+    notes::load(contacts);
     let first = is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO));
     join(run(contacts.clone(), first), run_errands(contacts.clone())).map(drop)
 }
 
 async fn run_errands(contacts: Arc<Contacts>) {
+    let mut queues = Queues::default();
     loop {
         let Errands { letters, barriers, must_spread } = contacts.post.next_errands().await;
         if must_spread {
@@ -41,7 +44,10 @@ async fn run_errands(contacts: Arc<Contacts>) {
         if !barriers.is_empty() {
             contacts.loops.in_use().for_each(|id| contacts.loops.tell(id, Event::Barriers(barriers.clone())));
         }
-        post(&contacts, letters);
+        let (notes, others): (Vec<_>, _) =
+            letters.into_iter().partition(|it| matches!(it.message, Message::Notes(_)));
+        notes.into_iter().for_each(|letter| queues.send(&contacts, letter));
+        post(&contacts, others);
     }
 }
 
@@ -122,23 +128,28 @@ fn post(contacts: &Arc<Contacts>, letters: impl IntoIterator<Item = Letter>) -> 
     }
     let send = |(to, letters)| {
         let contacts = contacts.clone();
-        tokio::spawn(async move {
-            let outcome = timeout(DELIVER_WITHIN, deliver(&contacts, to, letters)).await;
-            if matches!(outcome, Ok(Err(NetError::Io(error))) if error.kind() == io::ErrorKind::ConnectionRefused)
-            {
-                contacts.post.moves(|moves, _| moves.note_death(to));
-            }
-        })
+        tokio::spawn(async move { drop(timeout(DELIVER_WITHIN, deliver(&contacts, to, letters)).await) })
     };
     by_gateway.into_iter().map(send).collect()
 }
 
+/// Opens a connection for letters.
+pub async fn log_in(contacts: &Contacts, to: SocketAddr) -> Result<Stream, NetError> {
+    let socket = contacts.endpoint.dial_gateway(to).await;
+    if matches!(&socket, Err(NetError::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
+        contacts.post.moves(|moves, _| moves.note_death(to));
+    }
+    let login = ebb_resp::command(&["AUTH", ebb_protocol::users::GATEWAY_USER, &contacts.post.password]);
+    let mut socket = socket?;
+    socket.write_all(&login).await?;
+    Ok(socket)
+}
+
 async fn deliver(contacts: &Contacts, to: SocketAddr, letters: Vec<Letter>) -> Result<(), NetError> {
-    let mut requests =
-        ebb_resp::command(&["AUTH", ebb_protocol::users::GATEWAY_USER, &contacts.post.password]).to_vec();
+    let mut requests = Vec::new();
     letters.iter().for_each(|letter| requests.extend(contacts.post.sign(letter)));
     requests.extend(ebb_resp::command(&["QUIT"]));
-    let mut socket = contacts.endpoint.dial_gateway(to).await?;
+    let mut socket = log_in(contacts, to).await?;
     socket.write_all(&requests).await?;
     Ok(socket.take(MOST_REPLY_BYTES).read_to_end(&mut Vec::new()).await.map(drop)?)
 }

@@ -3,6 +3,8 @@
 //! An emptied host has no member, so letters come in at the clients' port. They change other clients' maps, so each is
 //! signed with the cluster's peer key.
 
+pub mod notes;
+
 use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 

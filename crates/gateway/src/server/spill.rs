@@ -26,7 +26,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 
 /// What all of a gateway's files share.
 pub struct Spills {
-    folder: PathBuf,
+    pub folder: PathBuf,
     bytes_per_permit: usize,
     room: Arc<Semaphore>,
 }

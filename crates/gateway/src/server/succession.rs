@@ -85,6 +85,11 @@ impl Meter {
 }
 
 impl Service {
+    /// Otherwise those that it has passed on would seem to die with it.
+    pub fn has_saved_its_watches(&self) -> bool {
+        self.contacts.post.moves(|moves, now| moves.notes.is_settled(now))
+    }
+
     pub fn has_a_map(&self) -> bool {
         !self.contacts.outlook.borrow().view.members.is_empty()
     }
@@ -92,6 +97,9 @@ impl Service {
     /// For as long as a predecessor or a successor has some of the connections.
     pub fn set_divided(&self, is_divided: bool) {
         self.contacts.post.moves(|moves, _| moves.is_divided = is_divided);
+        if !is_divided {
+            super::post::notes::load(&self.contacts);
+        }
     }
 
     /// For the successor's [`Service::inherit_introductions`], which its new connections need.

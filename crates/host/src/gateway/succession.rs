@@ -228,7 +228,7 @@ impl Front {
         let began = Instant::now();
         let empty = async {
             for service in self.services.values() {
-                while !service.is_empty().await {
+                while !(service.is_empty().await && service.has_saved_its_watches()) {
                     ensure!(
                         began.elapsed() < PASSED_WITHIN,
                         "didn't get every client within {PASSED_WITHIN:?}"

@@ -240,10 +240,12 @@ impl EventLoop {
 
     pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
         let mut client = self.remove_client(key);
-        if let Some(service) = self.services.get(&client.service) {
-            for watch in client.connection.take_cut_watches() {
-                service.contacts.post.moves(|moves, now| moves.watches.cut(watch, now));
-            }
+        if let Some(service) = self.services.get(&client.service).filter(|_| client.connection.has_watches())
+        {
+            service
+                .contacts
+                .post
+                .moves(|moves, now| client.connection.lose_watches(client.source, moves, now));
         }
         if let Some(error) = farewell.or_else(|| client.connection.dismissal()?.farewell) {
             client.connection.say_farewell(error);

@@ -1,0 +1,137 @@
+//! Carries [notes of watches](crate::moves::NoteMessage) to the disk and to other gateways.
+//!
+//! There can be a round for each `WATCH`, so a connection is kept for as long as more follow.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use ebb_net::NetError;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::mpsc::{self, Receiver, Sender};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::moves::{Author, DELIVER_WITHIN, Letter, Message, Note, NoteMessage, REMEMBERED_FOR};
+use crate::server::Role;
+use crate::server::contacts::Contacts;
+use crate::server::hand_over::log_in;
+
+const MOST_QUEUED: usize = 1024;
+const IDLE_AFTER: Duration = Duration::from_millis(300);
+
+/// Each process has a file for each cluster, since a successor runs beside its predecessor.
+type Saved = (Author, Vec<Note>);
+
+#[derive(Default)]
+pub struct Queues(BTreeMap<SocketAddr, Sender<Letter>>);
+
+impl Queues {
+    pub fn send(&mut self, contacts: &Arc<Contacts>, letter: Letter) {
+        let queue = self.0.entry(letter.to).or_insert_with(|| {
+            let (queue, letters) = mpsc::channel(MOST_QUEUED);
+            match letter.to == contacts.address {
+                true => tokio::spawn(save_all(contacts.clone(), letters)),
+                false => tokio::spawn(deliver_all(contacts.clone(), letters)),
+            };
+            queue
+        });
+        // A letter may be lost.
+        let _ = queue.try_send(letter);
+    }
+}
+
+async fn deliver_all(contacts: Arc<Contacts>, mut letters: Receiver<Letter>) {
+    while let Some(mut last) = letters.recv().await {
+        // A kept connection may have ended under the last letter.
+        for _ in 0..2 {
+            if deliver(&contacts, &mut last, &mut letters).await.is_ok() {
+                break;
+            }
+        }
+    }
+}
+
+async fn deliver(
+    contacts: &Contacts,
+    last: &mut Letter,
+    more: &mut Receiver<Letter>,
+) -> Result<(), NetError> {
+    let socket = timeout(DELIVER_WITHIN, log_in(contacts, last.to)).await.map_err(io::Error::from);
+    // They are stale, and would hold up new ones when the gateway is back.
+    while socket.is_err() && more.try_recv().is_ok() {}
+    let (mut replies, mut socket) = tokio::io::split(socket??);
+    let write = async {
+        loop {
+            socket.write_all(&contacts.post.sign(last)).await?;
+            socket.flush().await?;
+            let Ok(Some(next)) = timeout(IDLE_AFTER, more.recv()).await else { return Ok(()) };
+            *last = next;
+        }
+    };
+    let mut nowhere = tokio::io::sink();
+    tokio::select! {
+        written = write => written,
+        _ = tokio::io::copy(&mut replies, &mut nowhere) => Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
+    }
+}
+
+async fn save_all(contacts: Arc<Contacts>, mut letters: Receiver<Letter>) {
+    let (author, mut batch, mut has_failed) =
+        (contacts.post.moves(|moves, _| moves.notes.me), Vec::new(), false);
+    let file = folder(&contacts).map(|it| it.join(format!("{}{}", prefix(&contacts), author.process)));
+    while letters.recv_many(&mut batch, MOST_QUEUED).await > 0 {
+        let latest = batch.iter().rev().find_map(|letter| match &letter.message {
+            Message::Notes(NoteMessage::Keep { notes, .. }) => Some((author, notes.clone())),
+            _ => None,
+        });
+        if let Some((file, saved)) = file.clone().zip(latest) {
+            let Ok(outcome) = spawn_blocking(move || save(&file, &saved)).await else { return };
+            if let (false, Err(error)) = (std::mem::replace(&mut has_failed, outcome.is_err()), outcome) {
+                tracing::warn!("cannot save which slots are watched, so only other gateways know: {error}");
+            }
+        }
+        batch.drain(..).for_each(|letter| contacts.post.moves(|moves, now| moves.receive(letter, now)));
+    }
+}
+
+/// A member's volume takes none.
+fn folder(contacts: &Contacts) -> Option<PathBuf> {
+    (!matches!(contacts.role, Role::Member(_))).then(|| contacts.spills.folder.join("watches"))
+}
+
+fn prefix(contacts: &Contacts) -> String {
+    format!("{}-", contacts.access.cluster)
+}
+
+fn save(file: &Path, saved: &Saved) -> io::Result<()> {
+    let folder = file.parent().expect("it was joined to one");
+    if fs::create_dir(folder).is_ok() {
+        ebb_files::sync_folder_of(folder)?;
+    }
+    ebb_files::replace(file, &postcard::to_stdvec(saved).expect("memory takes any notes"))
+}
+
+/// Takes in what the gateway's other processes have saved, and removes any cluster's files that have lapsed.
+pub fn load(contacts: &Contacts) {
+    let files = folder(contacts).into_iter().flat_map(fs::read_dir).flatten().flatten();
+    for (file, name) in files.map(|entry| (entry.path(), entry.file_name())) {
+        let age = age_of(&file).unwrap_or_default();
+        if age >= REMEMBERED_FOR {
+            let _ = fs::remove_file(file);
+        } else if name.to_string_lossy().starts_with(&prefix(contacts))
+            && file.extension().is_none()
+            && let Ok(Ok((author, mut notes))) = fs::read(file).map(|it| postcard::from_bytes::<Saved>(&it))
+        {
+            notes.iter_mut().for_each(|note| note.age = age);
+            contacts.post.moves(|moves, now| moves.notes.load(author, notes, now));
+        }
+    }
+}
+
+fn age_of(file: &Path) -> Option<Duration> {
+    fs::metadata(file).ok()?.modified().ok()?.elapsed().ok()
+}
