@@ -23,6 +23,7 @@ mod piloting;
 mod redirecting;
 pub mod replies;
 mod requests;
+mod resending;
 mod sends;
 mod stopover;
 mod straying;
@@ -56,6 +57,7 @@ pub use self::orders::{Order, Outstanding, Stage};
 use self::pauses::Pauses;
 use self::redirecting::Redirects;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
+use self::resending::LastPipeline;
 use self::sends::Sends;
 use self::stopover::Stopover;
 use self::straying::Welcome;
@@ -133,6 +135,7 @@ pub struct Connection<S> {
     patience: Patience,
     pauses: Pauses,
     sends: Sends,
+    last_pipeline: LastPipeline,
     bytes_read: u64,
     last_read_bytes: usize,
     /// When a read last found nothing.
@@ -188,6 +191,7 @@ impl<S> Connection<S> {
             patience: Patience::of(PATIENCE),
             pauses: Pauses::default(),
             sends: Sends::default(),
+            last_pipeline: LastPipeline::default(),
             bytes_read: 0,
             last_read_bytes: 0,
             found_empty_at: now,

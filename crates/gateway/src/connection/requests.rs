@@ -30,6 +30,7 @@ impl<S: Socket> Connection<S> {
         let was_at_rest = !self.is_in_a_pipeline && self.replies.awaits_none();
         if was_at_rest {
             self.replies.begin_pipeline();
+            self.last_pipeline.is_over = true;
         }
         let since = self.waits_since(now);
         let (mut steps, taken_before) = (0, self.taken);

@@ -64,6 +64,7 @@ impl<S> Connection<S> {
                 } else if request.is_transaction() && self.may_have_lost_a_watch(request, backend) {
                     return left_behind;
                 }
+                return self.gate_resend(request, backend, since);
             }
             _ if is_redirect && request.is_watch() => {
                 self.session.take_back(request);
@@ -71,7 +72,8 @@ impl<S> Connection<S> {
             }
             // It may follow on another connection than its `WATCH` did.
             Gate::SendAway(_) | Gate::Redirect(_) if request.is_transaction() => {
-                if std::mem::take(&mut self.watching.is_elsewhere) && is_redirect {
+                let was_elsewhere = std::mem::take(&mut self.watching.is_elsewhere);
+                if was_elsewhere && is_redirect {
                     return left_behind;
                 }
             }

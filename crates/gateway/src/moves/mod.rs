@@ -10,6 +10,7 @@ mod applications;
 mod barriers;
 mod in_use;
 mod letter;
+mod missed_replies;
 mod notes;
 mod pilots;
 mod predecessors;
@@ -31,6 +32,8 @@ pub use self::barriers::Barrier;
 use self::barriers::Barriers;
 pub(crate) use self::in_use::InUse;
 pub use self::letter::{Caller, DELIVER_WITHIN, Letter, Message, Tie};
+pub(crate) use self::missed_replies::MOST_MISSED;
+use self::missed_replies::MissedReplies;
 use self::notes::Notes;
 pub(crate) use self::notes::{ANSWER_WITHIN, Author, Inquired, Note, NoteMessage, NotedSlot};
 use self::pilots::Pilots;
@@ -72,6 +75,7 @@ pub struct Moves {
     pub(crate) stopovers: Stopovers,
     pub(crate) watches: Watches,
     pub(crate) notes: Notes,
+    pub(crate) missed_replies: MissedReplies,
     /// The addresses with a connection in use, each with when it is next to be introduced.
     in_use: BTreeMap<Source, (InUse, Time)>,
     introduce_at: Option<Time>,
@@ -107,6 +111,7 @@ impl Moves {
             stopovers: Stopovers::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
             notes: Notes::new(myself, first_number),
+            missed_replies: MissedReplies::default(),
             in_use: BTreeMap::new(),
             introduce_at: None,
             is_handing_over: false,

@@ -18,6 +18,7 @@ const MOST_SEALED_BYTES: usize = 2 * MOST_RECORD_BYTES;
 const LINGER: Duration = Duration::from_secs(30);
 /// The kernel's `TCP_ESTABLISHED`.
 const ESTABLISHED: u8 = 1;
+const CLOSED: u8 = 7;
 
 pub struct ClientSocket {
     pub inner: ebb_net::Socket,
@@ -61,6 +62,11 @@ impl ClientSocket {
     pub fn last_sent_and_hang_up(&self) -> io::Result<(Duration, bool)> {
         let info = info(&self.inner)?;
         Ok((Duration::from_millis(info.tcpi_last_data_sent.into()), info.tcpi_state != ESTABLISHED))
+    }
+
+    pub fn has_unacknowledged_bytes(&self) -> bool {
+        // A reset empties the queue.
+        info(&self.inner).is_ok_and(|info| info.tcpi_unacked > 0 || info.tcpi_state == CLOSED)
     }
 
     /// Ends its stream, and discards what the client still sends. At a closed socket that would cause a reset, which

@@ -247,6 +247,15 @@ impl EventLoop {
                 .post
                 .moves(|moves, now| client.connection.lose_watches(client.source, moves, now));
         }
+        if let Some(service) = self.services.get(&client.service)
+            && let Some((caller, writes)) = client.connection.take_missed_writes(
+                client.source,
+                ClientSocket::has_unacknowledged_bytes,
+                self.sockets.now,
+            )
+        {
+            service.contacts.post.moves(|moves, now| moves.missed_replies.add(caller, writes, now));
+        }
         if let Some(error) = farewell.or_else(|| client.connection.dismissal()?.farewell) {
             client.connection.say_farewell(error);
             self.log(error, format_args!("closed a connection from {}", client.source));
