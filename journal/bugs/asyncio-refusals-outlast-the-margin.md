@@ -20,3 +20,5 @@ processor time. With a load of 75 to 85 on 32 cores, it counted twice in 2 of 10
 that a user has set, and so make that client resend when a gateway freezes.
 
 **Tests.** `asyncio_redis_py_has_its_timeout_renewed_...`, and `regressions/wrong/asyncio_loop_stands_still.py`, which holds the loop for 1.6 s. The first script, `asyncio_refusals_outlast_the_margin.py`, is expected to fail.
+
+**Later.** A gateway that sees the connection given up now [refuses the resend](../missed-replies.md).

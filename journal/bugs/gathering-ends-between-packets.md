@@ -16,3 +16,5 @@ Two histories give the same bytes: a pipeline of two whose client awaits the rep
 **Cost.** A gathered pipeline of over 1 KiB waits about as long again as it took to arrive. One that fills its last segment exactly, about one in 1,400 on Ethernet, waits 750 ms.
 
 **Tests.** `no_gap_between_the_packets_...` in `gathering.rs`, and `regressions/wrong/gathering_ends_between_packets.py`.
+
+**Later.** A gateway that sees the connection given up now [refuses the resend](../missed-replies.md).

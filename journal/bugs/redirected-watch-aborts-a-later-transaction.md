@@ -1,7 +1,9 @@
-# A redirected WATCH aborts a later transaction
+# A redirected `WATCH` aborts a later transaction
 
-Open. **Found by** an independent test of clients, by a model.
+Found by an independent test of the gateway, by a model.
 
-After a rebalance and a maintenance, ioredis's plain `MULTI` got null or `CROSSSLOT`, from a watch that an earlier move had left on the connection.
-
-**Test.** The script `redirected_watch_aborts_a_later_transaction`, which is expected to fail.
+- **How it showed.** ioredis followed the redirect of a `WATCH`. When it was later moved back, transactions with no watch aborted, or got `CROSSSLOT`.
+- **Cause.** The `WATCH` stayed on the first connection as one that had failed.
+- **Fix.** A redirect takes it back. If the next transaction there would be redirected too, it gets `UNCERTAIN not run`, since it could follow on another connection than its `WATCH`.
+- **Test.** The script.
+- **Cost.** That transaction used to abort, and now gets an error.

@@ -1,4 +1,4 @@
-# A value that takes over 5 s to cross the link makes redis-py resend (open)
+# A value that takes over 5 s to cross the link makes redis-py resend
 
 Found by an independent test of stock clients, by a model. 02cd9fd has the first case too, and nothing in it guards against the second.
 
@@ -20,3 +20,5 @@ Two ways to gather without refusing were worked through on paper, and neither wa
 The manual now names the slow link beside a gateway's death, with the same settings against it.
 
 **Tests.** `blocking_pipeline_on_a_slow_link.py` and `asyncio_getdel_on_a_slow_link.py` in `regressions/wrong/`, which are expected to fail.
+
+**Later.** A gateway that sees the connection given up now [refuses the resend](../missed-replies.md).

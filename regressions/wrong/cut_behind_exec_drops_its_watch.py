@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If a watcher's connection is cut, its `EXEC` aborts or gets `UNCERTAIN not run` (docs/clients.md).
 
 Default redis-rs watches a balance of 100. Another client adds 50, and the first then sends a transaction that sets it to 90. Its connection

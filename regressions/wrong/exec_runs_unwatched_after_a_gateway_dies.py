@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Default ioredis watches a balance of 100, and reads it. Another client adds 50. The gateway is killed, and its agent restarts it. The
 first client then subtracts 10 from what it read, in a transaction.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If a client "is moved to another gateway, or its connection is reset or closed by the gateway, an EXEC within a day aborts or
 gets UNCERTAIN not run" (docs/clients.md).
 

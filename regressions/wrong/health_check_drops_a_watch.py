@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If a client's "connection is reset or closed by the gateway, an EXEC within a day aborts or gets UNCERTAIN not run" (docs/clients.md).
 
 Plain redis-py, as the user `proxy` and with `health_check_interval`, runs a transaction() that reads a balance and takes 10 off.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As blocking_pipeline_on_a_slow_link, but its writes have no token."""
 
 import runpy

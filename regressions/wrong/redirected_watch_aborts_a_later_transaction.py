@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A command that gets `MOVED` or `READONLY` has not run, and only a watch aborts a transaction (docs/clients.md).
 
 `ebb rebalance` redirects ioredis's `WATCH`. It follows, and ends that transaction at the new gateway. Later a maintenance sends it back,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """No write of a default client runs twice while its gateway lives (docs/clients.md).
 
 Asyncio redis-py sends a pipeline of two INCRs and a large SET through a TCP proxy, which stalls just after the second INCR. The client's
@@ -12,7 +11,7 @@ import redis.asyncio
 from harness import *
 
 HEAD_END = b"second\r\n$1\r\n1\r\n"
-stalls = [] if "--control" in sys.argv else [float(os.environ.get("STALL", "5.2"))]
+stalls = [] if "--control" in sys.argv else [5.2]
 
 
 async def carry(reader, writer):

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If a client's "connection is reset or closed by the gateway, an `EXEC` within a day aborts or gets `UNCERTAIN not run`" (docs/clients.md, Watch).
 
 Three controllers share one DNS name, and ioredis logs in there as `proxy`, both as the manual says. It watches a key, which another client

@@ -125,6 +125,9 @@ impl Moves {
         self.once_ranked.splice(..0, ranked);
         self.once_ranked.truncate(MOST_ONCE_RANKED);
         let old = std::mem::replace(&mut self.ranking, ranking);
+        if old.candidates.is_empty() {
+            self.notes.note_change(now);
+        }
         // One that has just started takes it that it was away.
         let old = if old.candidates.is_empty() { self.ranking.clone().without(self.myself) } else { old };
         let has_changed = old != self.ranking;
