@@ -6,6 +6,6 @@
 
 **Cause.** Live leavers lost their weight on exclusion, which left the members that were off with half of it.
 
-**Fix.** No member is marked while that would end the others' leases, so such a shrink waits. Staying members that die after the exclusion can still stop the cluster, until `ebb cancel`. Letting live leavers keep their weight would end that too, and was not built.
+**Fix.** No member is marked while that would end the others' leases, so such a shrink waits. Staying members that [die after the exclusion](stayers-die-in-mid-shrink.md) needed another fix.
 
 **Test.** `regressions/outage/shrink_beside_maintenance_stops_everything.py`.

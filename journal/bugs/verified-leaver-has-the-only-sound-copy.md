@@ -1,6 +1,6 @@
 # The only sound copy is on a verified leaver that has no pod
 
-Open. **Found by** seed 9020712 of the simulator's default run, on 5c456df58.
+**Found by** seed 9020712 of the simulator's default run, on 5c456df58.
 
 **How it showed.** A shrink from 7 members to 4 never ended, and one shard's requests failed. `status` said "every copy that is up is damaged", and named `ebb recover db --dry-run`.
 
@@ -25,6 +25,6 @@ The known issues had this for a *retired* member, for which the simulator runs `
   That would only excuse the bug.
 - With `needed` in `advance_ledger` also true of an unretired member while there is a `Hindrance::Damaged`, the seed passes with no person. That is weak evidence, since the storm takes another course from then on.
 
-**Likely fix.** The second trial, narrowed to the leavers that held the damaged shard, with a schedule of its own. It doesn't help once the member is retired.
+**Fix.** A leaver now [has a pod for as long as it has a volume](verified-leavers-stop-the-unaided-restart.md).
 
-**Test.** `a_shard_is_mended_from_a_verified_leaver_whose_pod_was_deleted` in `crates/sim/tests/quick.rs`, which is ignored.
+**Test.** `a_shard_is_mended_from_a_verified_leaver_whose_pod_was_deleted` in `crates/sim/tests/quick.rs`. That seed has since taken another course and passes either way, so `a_proved_or_retired_leaver_that_restarts_mends_what_all_replicas_have_lost` stages the mend.

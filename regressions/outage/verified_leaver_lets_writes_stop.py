@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A shrink from six members to three is paused with its leavers verified. Later one zone's staying member dies. Its leaver there runs on.
 
 Three zones have live members, so writes must go on. With --control the shrink is paused before any leaver is verified.

@@ -207,6 +207,10 @@ pub enum Write {
     KeepVolume {
         member: MemberId,
     },
+    /// Cancels the removal of a member that the cluster can't serve without, even if it is `verified`. From format 2.
+    Recall {
+        member: MemberId,
+    },
     /// The coordinators have heard of a request that neither the store nor any host has: pauses the cluster.
     HoldForLostRequest {
         number: u64,

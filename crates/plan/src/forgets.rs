@@ -6,8 +6,9 @@ use ebb_api::{Host, OperatorState};
 use ebb_protocol::admin::{Change, MemberView, Observation};
 use ebb_protocol::{ForgetId, MemberId, format};
 
+use crate::blockers::forget_command;
 use crate::step::request_note;
-use crate::world::World;
+use crate::world::{Member, World, ids};
 
 /// The coordinators notice a return too, but only if they had heard of the command by then.
 pub fn note(world: &World, state: &mut OperatorState) {
@@ -45,4 +46,17 @@ fn given_up<'a>(
     members: impl Iterator<Item = (MemberId, &'a Host, bool)>,
 ) -> BTreeMap<MemberId, ForgetId> {
     members.filter_map(|(member, host, _)| Some((member, state.forget_covering(member, host)?))).collect()
+}
+
+/// The one command that gives up those of these members that are away. A host that runs can't be forgotten, so a member
+/// that can't start there takes `ebb recover`.
+pub fn give_up_command<'a>(world: &World, members: impl Iterator<Item = &'a Member<'a>>) -> Option<String> {
+    let members = Vec::from_iter(members);
+    let cannot_start = |it: &&Member| {
+        !it.is_up() && !it.rejects_its_config() && it.pod.is_some_and(|pod| pod.status.crash_loop().is_some())
+    };
+    let (name, broken) =
+        (world.cluster.name(), world.names(ids(members.iter().copied().filter(cannot_start))));
+    let recovery = format!("`ebb recover {name} --accept-data-loss {name} --give-up {}`", broken.join(","));
+    forget_command(members.into_iter()).or((!broken.is_empty()).then_some(recovery))
 }

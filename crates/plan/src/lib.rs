@@ -38,6 +38,7 @@ mod outage;
 mod pods;
 mod preview;
 mod quorum;
+mod recall;
 pub mod removal;
 mod rests;
 mod rollout;

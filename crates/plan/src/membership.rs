@@ -115,7 +115,21 @@ impl<'a> Membership<'a> {
             plan.obstacle = Forecast::new(world, &plan, Goal::NoWorse(Limit::Move)).problem(world);
         }
         plan.obstacle = plan.obstacle.take().or_else(|| plan.loss_of_leases(world));
+        plan.obstacle = plan.obstacle.take().or_else(|| plan.move_into_maintenance(world));
+        plan.recalled.extend(crate::recall::needed_leavers(world));
         plan
+    }
+
+    /// Such a host was called safe to stop for what it had then, and may go off at any moment.
+    fn move_into_maintenance(&self, world: &World) -> Option<String> {
+        let retiring = self.leavers.iter().filter(|(_, cause)| **cause == Cause::HostRetiring);
+        let zones = BTreeSet::from_iter(retiring.map(|(id, _)| world.members[id].zone()));
+        let mut hosts = self.joiners.iter().map(|new| new.host);
+        let host = hosts.find(|host| host.in_maintenance(world.now) && zones.contains(host.zone.as_str()))?;
+        Some(format!(
+            "a member would move to {}, so it waits until that host's maintenance ends",
+            host.metadata.name
+        ))
     }
 
     /// A leaver loses its weight as it is excluded, so none is marked while that would stop the others.

@@ -7,7 +7,8 @@ use ebb_api::{Harm, Stage};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Abstention;
 
-use crate::blockers::{forget_command, revive};
+use crate::blockers::revive;
+use crate::forgets::give_up_command;
 use crate::wait::Wait;
 use crate::world::{Member, World, ids};
 
@@ -162,7 +163,13 @@ fn absentees(world: &World, leaderless: &Leaderless) -> Wait {
         format!("it needs {majority} of its coordinators ({names}) to answer")
     } else {
         // A late host looks the same as a dead one, so it is for a person to say. The quorum then hears every other member.
-        let otherwise = forget_command(world.members()).map_or(String::new(), |command| {
+        // A store that was lost doesn't know which members were on the hosts that have yet to rejoin.
+        let unheard = world.snapshot.unheard_hosts();
+        let command = match awaited.iter().all(|id| world.members.contains_key(id)) || unheard.is_empty() {
+            true => give_up_command(world, world.members()),
+            false => Some(format!("`ebb forget {}`", unheard.join(" "))),
+        };
+        let otherwise = command.map_or(String::new(), |command| {
             format!(
                 ". Bring the machines back if you can; if gone for good, run {command}. Until then no shard is proved \
                  current: going on loses the latest writes only if the other disks were put back from snapshots"

@@ -128,8 +128,12 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
     let held = &crate::disks::held_leavers(world, &plan) | &crate::maintenance::held_leavers(world);
+    let needed = crate::recall::needed_leavers(world);
     let next = |member: &Member| {
-        let next = removal::next(member.stage?, Seen::of(member), plan.recalled.contains(&member.id));
+        // The proof of one that is needed is void.
+        let stage =
+            if needed.contains(&member.id) { member.stage?.min(Stage::Drained) } else { member.stage? };
+        let next = removal::next(stage, Seen::of(member), plan.recalled.contains(&member.id));
         let is_held = world.cluster.requests.hold_removals() || held.contains(&member.id);
         Some((member.id, next.unless_paused(is_held)))
     };
@@ -154,7 +158,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
             .writes
             .extend((world.cluster.requests.adopted && accounted_for).then_some(Write::ConfirmAdoption));
     }
-    advance_ledger(world, &removals, &mut draft);
+    advance_ledger(world, &removals, &needed, &mut draft);
     rollout::roll(world, &mut draft);
 
     let orders = orders(world, seen, lease, &plan, &removals);
@@ -306,9 +310,16 @@ fn add_joiners(world: &World, plan: &Membership, draft: &mut Draft) {
     draft.event("Added", format!("added {}", world.list(plan.joiners.iter().map(|joiner| joiner.id))));
 }
 
-fn advance_ledger(world: &World, removals: &BTreeMap<MemberId, Next>, draft: &mut Draft) {
+fn advance_ledger(
+    world: &World,
+    removals: &BTreeMap<MemberId, Next>,
+    needed: &BTreeSet<MemberId>,
+    draft: &mut Draft,
+) {
     for (&id, next) in removals {
-        if let Next::Record(stage) = next {
+        if *next == Next::Record(Stage::Cancelled) && needed.contains(&id) {
+            draft.writes.push(Write::Recall { member: id });
+        } else if let Next::Record(stage) = next {
             draft.writes.push(record(world.snapshot, id, *stage, None));
         }
     }

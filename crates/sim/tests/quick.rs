@@ -76,7 +76,6 @@ fn a_doubt_outlasts_the_only_member_that_noted_it() {
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
 fn a_shard_is_mended_from_a_verified_leaver_whose_pod_was_deleted() {
     assert_eq!(ebb_sim::run(9020712).err(), None);
 }

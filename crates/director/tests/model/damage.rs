@@ -1,5 +1,6 @@
 //! Shards that have no sound copy left, for a while or for good.
 
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::slots::{first_rank, rank_of};
 use ebb_protocol::store::Store;
@@ -83,6 +84,29 @@ fn a_replica_that_was_away_brings_back_what_the_others_have_lost() {
         cluster.assert_blocked_by("damaged");
         assert_eq!(cluster.observe().shards.fully_replicated, 0);
         cluster.start(members[2]);
+        assert_heals(&mut cluster);
+    }
+}
+
+#[test]
+fn a_proved_or_retired_leaver_that_restarts_mends_what_all_replicas_have_lost() {
+    for retires in [false, true] {
+        let mut cluster = Cluster::new(&[2; 3], 1, MIB);
+        let leaver = replicas(&cluster)[2];
+        cluster.exclude(&[leaver].into());
+        cluster.settle();
+        cluster.run_for(seconds(5));
+        let (fence, leavers) = (cluster.observe().fence, [leaver].into());
+        let reply = cluster.request(match retires {
+            true => AdminRequest::Change { fence, change: Change::ProveAndRetire(leavers) },
+            false => AdminRequest::Prove { fence, leavers },
+        });
+        assert!(matches!(reply, AdminReply::Proved(_)), "{reply:?}");
+        cluster.kill(leaver);
+        replicas(&cluster).into_iter().for_each(|member| damage_slot(&mut cluster, member, 0));
+        cluster.run_for(seconds(30));
+        cluster.assert_blocked_by("damaged");
+        cluster.start(leaver);
         assert_heals(&mut cluster);
     }
 }

@@ -40,6 +40,50 @@ fn a_shrink_takes_retiring_hosts_first_and_dead_members_next() {
 }
 
 #[test]
+fn leavers_are_called_back_if_the_cluster_stops_without_them() {
+    for stage in [Stage::Excluded, Stage::Verified] {
+        let mut model = Model::cluster("members: 15");
+        let voters = model.voters();
+        model.ask(scale(10));
+        model.run_until_stage(stage);
+        model.kill_operator();
+        model.ask(pause(true));
+        let leavers = model.reached(Stage::Marked);
+        let dead = &(&model.members() - &leavers) - &voters;
+        model.frozen.extend(dead.iter().skip(1));
+        model.run_for(60);
+        assert!(model.reached(Stage::Cancelled).is_empty(), "most of those that stay are up");
+        model.frozen.extend(&dead);
+        model.run_for(40);
+        assert_eq!(model.reached(Stage::Cancelled), leavers, "at {stage}");
+        model.frozen.clear();
+        model.ask(pause(false));
+        model.converge();
+        assert_eq!(model.members().len(), 10);
+    }
+}
+
+#[test]
+fn a_retirement_moves_nothing_to_a_host_in_maintenance() {
+    let mut model = Model::cluster("members: 5");
+    let (before, snapshot) = (model.members(), model.snapshot());
+    let retiring = model.host_of(MemberId(1));
+    let mates = snapshot
+        .hosts
+        .iter()
+        .filter(|(name, it)| it.zone == snapshot.hosts[&retiring].zone && **name != retiring);
+    let hosts = Vec::from_iter(mates.map(|(name, _)| name.clone()));
+    model.ask(Command::Maintenance { hosts, duration: Duration::from_secs(60), run: None });
+    model.ask(retire(&[retiring], false));
+    model.run_for(30);
+    assert_eq!(model.members(), before);
+    model.assert_waits_on("maintenance ends");
+    model.run_for(40);
+    model.converge();
+    assert!(!model.members().contains(&MemberId(1)));
+}
+
+#[test]
 fn a_cancel_brings_back_every_leaver_that_is_not_retired() {
     for stage in [Stage::Marked, Stage::Excluded, Stage::Drained] {
         let mut model = Model::cluster("members: 15");

@@ -160,6 +160,19 @@ impl Transaction<'_> {
             Write::AbandonRestore => self.check_is_destroyed(cluster.id)?,
             Write::FinishRestore => cluster.requests.restore = None,
             Write::ConfirmAdoption => cluster.requests.adopted = false,
+            Write::Recall { member } => {
+                let last =
+                    self.objects().newest_record(cluster.id, member).filter(|it| it.stage <= Stage::Verified);
+                let last = last
+                    .cloned()
+                    .ok_or_else(|| Error::conflict(format!("member {member} is not leaving")))?;
+                let (at, by) = (self.now.wall, "operator".into());
+                let reason = "too many of the members that stay are down".into();
+                self.append(
+                    cluster.id,
+                    Record { stage: Stage::Cancelled, at, by, reason, proof: None, ..last },
+                );
+            }
             Write::HoldForLostRequest { number } => {
                 (cluster.requests.paused, cluster.requests.count) = (true, number);
                 let name = cluster.name();

@@ -408,8 +408,9 @@ impl World {
         for record in self.orchestrator.ledger() {
             let last = stages.insert(record.member_id, record.stage);
             let member = record.member_id;
-            let is_recalled =
-                self.story.person.recalled.contains(&member) && record.stage == Stage::Cancelled;
+            let is_recalled = (self.story.person.recalled.contains(&member)
+                || record.reason.ends_with("that stay are down"))
+                && record.stage == Stage::Cancelled;
             require!(
                 DestroyedOnlyOnProof,
                 record.stage.may_follow(last) || is_recalled,
