@@ -26,8 +26,8 @@ const GRACE: Duration = Duration::from_millis(10);
 const HOLD_LIMITS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
 /// After each hold, so that a distant primary can't stall the others for more than a tenth of the time.
 const REST_IN_HOLDS: u32 = 9;
-const CUT_ATTEMPTS: u32 = 3;
-/// A void cut is most often due to a change of primary, which is over by then.
+const CUT_ATTEMPTS: u32 = 4;
+/// A void cut is most often due to changes of primary. In a lull, those under way are over by then.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// What a backup asks of a cluster.
@@ -53,6 +53,8 @@ pub struct Members {
     rests_until: watch::Sender<Instant>,
     /// How far the members' clocks were ahead of this one at the last cut.
     ahead: watch::Sender<SignedDuration>,
+    /// Whether the coordinators should be asked for one.
+    pub wants_lull: watch::Sender<bool>,
 }
 
 struct Known {
@@ -137,6 +139,7 @@ impl Members {
             known: Arc::default(),
             rests_until: watch::Sender::new(Instant::now()),
             ahead: watch::Sender::default(),
+            wants_lull: watch::Sender::default(),
         }
     }
 
@@ -261,15 +264,19 @@ impl Members {
         loop {
             let rested = *self.rests_until.borrow();
             sleep_until(rested).await;
+            if attempt > 1 {
+                self.wants_lull.send_replace(true);
+                sleep(RETRY_AFTER * (attempt - 1)).await;
+            }
             let logs = self.logs(&keep).await;
             let mut cut = self.cut(&logs, is_at_commit).await;
             if let Some(cut) = cut.as_mut().filter(|_| !is_at_commit) {
                 cut.connections.drain(..).for_each(|connection| self.put_back(connection));
             }
             if cut.is_some() || attempt == CUT_ATTEMPTS {
+                self.wants_lull.send_if_modified(std::mem::take);
                 return (logs, cut);
             }
-            sleep(RETRY_AFTER * attempt).await;
             attempt += 1;
         }
     }

@@ -155,7 +155,7 @@ async fn create(
             }
             Some(BackupRequest { to, .. }) => {
                 let so_far = status.requested_backup.take().unwrap_or_default();
-                let cause = so_far.trouble.as_ref().or(status.foremost_wait());
+                let cause = so_far.trouble.as_ref().or(so_far.neglect.as_ref()).or(status.foremost_wait());
                 let cause = cause.map_or(String::new(), |cause| format!("; waiting on: {cause}"));
                 let line = || format!("{}% uploaded to {to}{cause}", so_far.uploaded_percent.unwrap_or(0));
                 progress.show(line, || line() + "\n");

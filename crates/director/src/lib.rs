@@ -24,6 +24,7 @@ mod epochs;
 mod facts;
 mod health;
 mod knowledge;
+mod lull;
 mod map;
 mod observe;
 mod ping;

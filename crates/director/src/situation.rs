@@ -196,9 +196,14 @@ impl<'a> Situation<'a> {
 
     /// Whether the proposal takes the lead from a leaver that serves as well as ever.
     pub fn is_planned_handover(&self, next: &Proposal) -> bool {
-        let is_well = |it: &Replica| !self.has_stalled(it.member) && !self.is_sidelined(it.member);
         self.active().is_some_and(|it| it.primary != next.epoch.primary && self.is_leaving(it.primary))
-            && self.is_fully_replicated()
+            && self.can_wait(next)
+    }
+
+    /// Whether the shard serves as well as ever without the proposal.
+    pub fn can_wait(&self, next: &Proposal) -> bool {
+        let is_well = |it: &Replica| !self.has_stalled(it.member) && !self.is_sidelined(it.member);
+        self.is_fully_replicated()
             && self.replicas().iter().all(is_well)
             && !(next.decision().is_some() || self.known.attempt.abandoned)
     }

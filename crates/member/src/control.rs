@@ -64,7 +64,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 }
                 let mut core = member.node.borrow_mut();
                 member.copies.take_turns(core.pace());
-                allocator.adapt(member.now(), core.data_bytes(), core.store().back_pressure() > 0.0);
+                let is_overloaded = core.store().back_pressure() > 0.0 || member.backups.is_restoring();
+                allocator.adapt(member.now(), core.data_bytes(), is_overloaded);
                 core.store().set_sync_drag(member.endpoint.disk_drag());
             }
             Some(LinkEvent::SessionOpened) => {

@@ -40,6 +40,7 @@ use crate::comparer::Comparer;
 use crate::copies::Copies;
 use crate::facts::Facts;
 use crate::knowledge::{FINDING_LASTS, Fault, Knowledge};
+use crate::lull::Lull;
 use crate::observe::Observer;
 use crate::ping::{Confirmed, PingRounds};
 use crate::planning::{Planner, Planning};
@@ -87,6 +88,7 @@ pub struct Director {
     rooms: Rooms,
     proofs: Proofs,
     comparer: Comparer,
+    lull: Lull,
     read_backs: ReadBacks,
     pings: PingRounds,
     publisher: Publisher,
@@ -119,6 +121,7 @@ impl Director {
             rooms: Rooms::default(),
             proofs: Proofs::new(seed),
             comparer: Comparer::default(),
+            lull: Lull::default(),
             read_backs: ReadBacks::default(),
             pings: PingRounds::default(),
             publisher: Publisher::default(),
@@ -335,6 +338,10 @@ impl Director {
                     return;
                 };
                 AdminReply::Refused(refusal)
+            }
+            AdminRequest::Lull(is_wanted) => {
+                self.lull.ask(self.facts.now, is_wanted);
+                AdminReply::Done
             }
             AdminRequest::Compare(round) => {
                 let step = Step::Change { fence: map.fence, change: Change::Compare(round) };

@@ -78,8 +78,9 @@ impl Director {
                 self.try_another_primary(map, shard, stuck.epoch.primary)
             }
             (Some(ShardStep::Propose(next)), None)
-                if situation.is_planned_handover(&next)
-                    && self.planning.awaits_next_leader(self.facts.view(map)) =>
+                if self.lull.lasts(self.facts.now) && situation.can_wait(&next)
+                    || situation.is_planned_handover(&next)
+                        && self.planning.awaits_next_leader(self.facts.view(map)) =>
             {
                 self.copies.withdraw(shard);
                 self.facts.unfinished.insert(shard);

@@ -22,6 +22,22 @@ fn a_new_cluster_is_even_and_as_narrow_as_asked() {
 }
 
 #[test]
+fn a_lull_puts_a_drains_epoch_changes_off_but_cannot_stop_it() {
+    let mut cluster = Cluster::new(&[3; 5], 128, MIB);
+    let leavers = cluster.pick(&[1; 5]);
+    cluster.request(AdminRequest::Lull(true));
+    let before = cluster.epoch_changes();
+    cluster.exclude(&leavers);
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.epoch_changes(), before);
+    for _ in 0..200 {
+        cluster.request(AdminRequest::Lull(true));
+        cluster.run_for(millis(100));
+    }
+    assert_eq!(cluster.bytes_on(&leavers), 0);
+}
+
+#[test]
 fn a_shrink_moves_only_the_leavers_bytes_and_keeps_every_survivor_busy() {
     // Each starts with about 4 peers a member. The limits are within 3% of what placement achieves.
     for (zones, leaving, shards, most_peers) in [

@@ -30,6 +30,12 @@ pub struct Restores {
     shards: BTreeMap<ShardId, Restoring>,
 }
 
+impl super::Backups {
+    pub fn is_restoring(&self) -> bool {
+        self.restores.borrow().is_running
+    }
+}
+
 /// Says how far each shard that it leads has got, and sees to those that aren't whole.
 pub fn go_on(member: &Rc<Member>, source: Source) -> Vec<Restoring> {
     let (mut core, mut restores) = (member.feed(), member.backups.restores.borrow_mut());
@@ -143,8 +149,10 @@ fn check_may_load(member: &Member, shard: ShardId) -> Result<()> {
 async fn log(member: &Member, term: Term, rows: &[Row], reached: Restored) -> Result<()> {
     loop {
         check_may_load(member, term.0)?;
-        let is_logged =
-            member.feed().restore(term, rows, reached).ok_or_else(|| failed("the epoch is over"))?;
+        // Rows that wait for a flush take memory, and no client waits for these.
+        let keeps_up = member.node.borrow().store().back_pressure() == 0.0;
+        let is_logged = keeps_up
+            && member.feed().restore(term, rows, reached).ok_or_else(|| failed("the epoch is over"))?;
         if is_logged {
             yield_now().await;
             return Ok(());

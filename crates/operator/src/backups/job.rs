@@ -138,6 +138,7 @@ impl Job {
             lineage: cluster.state.lineage,
             wrote_in: backup_places.lineages(&self.to).cloned(),
             is_copy: backup_places.is_copy,
+            may_be_unmarked_copy: !is_finalized(),
             takes_over: wish.request.is_some() && backup.as_ref().is_some_and(|it| it.takes_over),
         };
         let is_disowned = claim.wrote_in.as_ref().is_some_and(BTreeSet::is_empty);

@@ -8,8 +8,11 @@ mod work;
 use std::collections::BTreeMap;
 
 use ebb_backup::{Members, Observed};
+use ebb_net::admin::AdminClient;
 use ebb_net::{Endpoint, OPERATOR};
 use ebb_protocol::BootId;
+use ebb_protocol::admin::AdminRequest;
+use ebb_protocol::format::is_finalized;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tracing::Instrument;
@@ -18,6 +21,18 @@ use self::work::{Work, wanted};
 use crate::Failure;
 use crate::catch_up::CatchUp;
 use crate::links::OrchestratorLink;
+
+async fn ask_for_lulls(link: OrchestratorLink, peer_key: String, mut wanted: watch::Receiver<bool>) {
+    let cluster = link.snapshots.borrow().cluster.id;
+    let mut client = AdminClient::new(cluster, &peer_key, &link.session.keyring, Default::default());
+    while wanted.changed().await.is_ok() {
+        if is_finalized() {
+            client.set_directory(ebb_plan::directory(&link.snapshots.borrow()));
+            let request = AdminRequest::Lull(*wanted.borrow_and_update());
+            let _ = client.request(&request).await;
+        }
+    }
+}
 
 pub async fn tend(
     mut link: OrchestratorLink,
@@ -28,6 +43,7 @@ pub async fn tend(
     let cluster = link.snapshots.borrow().cluster.id;
     let members = Members::new(Endpoint::new(cluster, OPERATOR, BootId(0), &peer_key, &link.session.keyring));
     let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
+    tasks.spawn(ask_for_lulls(link.clone(), peer_key, members.wants_lull.subscribe()));
     loop {
         let snapshot = link.snapshots.borrow_and_update().clone();
         for work in wanted(&snapshot.cluster) {
