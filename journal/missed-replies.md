@@ -12,13 +12,16 @@ That overlooked two things. The gateway sees the first connection end badly. And
 A pool's connection keeps the digests of its last pipeline's writes. Its client may have missed replies if the connection is reset, ends while anything is owed, half sent or unacknowledged, or ends after a late reply once the library's
 timeout has passed. For 15 s, as many equal writes from that address and library then get `UNCERTAIN`, and don't run.
 
-Giving the first reply again would save a `GETDEL`'s value. But if the write were a neighbour's, it would be acknowledged and never run.
+Giving the first reply again would save a `GETDEL`'s value. But if the write were a neighbour's, it would be acknowledged and never run. So that value is lost, as it is when a gateway is
+[cut off for 20 s](bugs/dead-gateway-leaves-values-for-ever.md). Either way its caller gets `UNCERTAIN`, and only `ONCE` brings it back.
 
 | Script, one run each | Before | After |
 | --- | --- | --- |
 | `plain_blocking_pipeline_on_a_slow_link` | The `INCR` ran twice | Once, and an error |
 | `plain_asyncio_getdel_on_a_slow_link` | 10 of 10 were told that there is no such key | None was |
 | `stalled_link_doubles_a_pipelines_head` | Both `INCR`s ran twice | Once, and an error |
+| `asyncio_loop_outlasts_its_timeout` | 8 of 30 `INCR`s ran twice | None did |
+| `plain_asyncio_refusals_outlast_the_margin` | Not rerun | None did, in nine stalls |
 
 ## Costs
 

@@ -21,7 +21,7 @@ async def trial():
         await asyncio.gather(*(client.get(key) for key in KEYS))
         lab.ebb("chaos", "freeze", "db-2", "db-3")
         loop = asyncio.get_running_loop()
-        loop.call_later(4, time.sleep, 0 if "--control" in sys.argv else 1.6)
+        loop.call_later(4, time.sleep, 0 if "--control" in sys.argv else 6 if "--long" in sys.argv else 1.6)
         replies = asyncio.gather(*(client.incr(key) for key in KEYS), return_exceptions=True)
         await asyncio.sleep(6)
         await asyncio.to_thread(lab.ebb, "chaos", "heal")

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As asyncio_refusals_outlast_the_margin, but its writes have no token."""
 
 import runpy
