@@ -6,7 +6,7 @@ Each library runs with its defaults, and without its name. Its workers send lone
 bursts on one key, with and without `ONCE`. Where it can, it also sends a stream that never waits, and a write right behind a transaction.
 The rounds go through each cause of a move, with the clients busy or idle. The seed decides their order and the workers' pauses.
 
-A wrong order or count fails it. Errors are only counted, as the moves of each kind of client that had any.
+A wrong order or count fails it. Failed writes are only counted, as the moves of each kind of client that had any.
 
 SEED, ROUNDS, COPIES (of each client), CLIENTS, WAYS, CAUSES and STATES may be set, and more than 5 rounds need a longer TIMEOUT.
 LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
@@ -122,7 +122,7 @@ with Lab() as lab:
         calls, move = mishap["calls"], (mishap["name"], mishap["hand_over"])
         values = reader.insist([("GET", key) for key in calls], time.monotonic() + 10)
         is_doubled = any(int(value or 0) > calls[key] for key, value in zip(calls, values))
-        if mishap.get("error"):
+        if mishap.get("error") and calls:
             failed[mishap["kind"]].add(move)
         if is_doubled or mishap.get("fell") or not mishap.get("error"):
             outcome = "doubled" if is_doubled else "reordered" if calls else "miscounted"
@@ -130,9 +130,13 @@ with Lab() as lab:
     for what, moves in sorted(wrong.items()):
         lab.say(f"{', '.join(what)}: {len(moves)}")
     count = (len(hand_overs) - 1) * COPIES
-    lab.say(f"moves with an error, of {count} each: { {kind: len(moves) for kind, moves in failed.items()} }")
+    lab.say(f"moves with a failed write, of {count} each: { {kind: len(moves) for kind, moves in failed.items()} }")
+    scans, writes = (
+        set().union(*(moves for what, moves in wrong.items() if (what[1] == "scan") == is_scan))
+        for is_scan in (True, False)
+    )
     lab.figure = (
-        f"of {count * len(CLIENTS)} moves of a client, {len(set().union(*wrong.values()))} had a wrong order or count, "
-        f"and {sum(map(len, failed.values()))} an error"
+        f"of {count * len(CLIENTS)} moves of a client, {len(writes)} doubled or reordered a write, {len(scans)} had a wrong scan, "
+        f"and {sum(map(len, failed.values()))} a failed write"
     )
     lab.expect(not wrong, "each write counts once and in its order, and each scan is whole")

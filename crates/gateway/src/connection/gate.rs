@@ -203,7 +203,7 @@ impl<S> Connection<S> {
         redirect(departure, to, backend)
     }
 
-    fn is_redis_py(&self) -> bool {
+    pub(super) fn is_redis_py(&self) -> bool {
         self.follows_redirects() && self.session.library().is_some_and(|name| name.starts_with(b"redis-py"))
     }
 

@@ -84,7 +84,18 @@ impl<S> Connection<S> {
             Way::Plain
         };
         let (footprint, age) = (Footprint::of(request, caller), now.saturating_sub(self.last_read));
-        Entrant { caller, digest: digest(request), footprint, age, run, may_wait: false, way }
+        let may_share_its_connection =
+            self.is_a_cluster_library() && !self.is_redis_py() && !self.library.resends_in_any_order;
+        Entrant {
+            caller,
+            digest: digest(request),
+            footprint,
+            age,
+            run,
+            may_wait: false,
+            may_share_its_connection,
+            way,
+        }
     }
 
     pub(super) fn review_ticket_check(&mut self) {

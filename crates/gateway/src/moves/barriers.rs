@@ -33,6 +33,7 @@ struct Asked {
     wanted: (u64, Time),
     /// The one that has no answer yet, and when it was last sent.
     open: Option<(u64, Time)>,
+    is_repeated: bool,
     passed: u64,
 }
 
@@ -69,6 +70,11 @@ impl Barriers {
         let asked = self.asked.entry((caller, at)).or_default();
         asked.wanted = (asked.wanted.0.max(number), now);
         asked.passed >= number
+    }
+
+    /// Whether that gateway is slow to pass one, and so may have requests of the caller.
+    pub fn is_open(&self, caller: Caller, at: SocketAddr) -> bool {
+        self.asked.get(&(caller, at)).is_some_and(|asked| asked.open.is_some() && asked.is_repeated)
     }
 
     pub fn note_passed(&mut self, caller: Caller, at: SocketAddr, number: u64) {
@@ -117,7 +123,7 @@ impl Barriers {
                 }
                 _ => continue,
             };
-            asked.open = Some((number, now));
+            asked.is_repeated = asked.open.replace((number, now)).is_some();
             send(
                 at,
                 Message::Barrier {

@@ -277,10 +277,11 @@ impl Pilots {
         self.overdue.retain(|_, pilot| now < pilot.until);
     }
 
-    /// Whether a client at that address has just been sent to a stopover, by this gateway or to it.
-    pub fn is_any_stopping_over(&self, client: Source) -> bool {
-        self.sent.values().any(|it| it.caller.source == client && it.to.series.is_some())
-            || self.expected.values().any(|it| it.caller.source == client && it.series.is_some())
+    /// The gateways that have just sent a client at that address to a stopover, as far as this one knows.
+    pub fn origins_of_stopovers(&self, client: Source, myself: SocketAddr) -> Vec<(Caller, SocketAddr)> {
+        let sent = self.sent.values().filter(|it| it.to.series.is_some()).map(|it| (it.caller, myself));
+        let expected = self.expected.values().filter_map(|it| Some((it.caller, it.series?.0)));
+        sent.chain(expected).filter(|(caller, _)| caller.source == client).collect()
     }
 
     pub fn is_any_late(&self, caller: Caller) -> bool {

@@ -46,6 +46,7 @@ pub struct Entrant<'a> {
     /// Its connection keeps this until the requests that it has started on tickets have ended.
     pub run: &'a Arc<()>,
     pub may_wait: bool,
+    pub may_share_its_connection: bool,
     pub way: Way,
 }
 
@@ -172,7 +173,8 @@ impl Tickets {
         });
         let holds_it_up = |number: &u64| match &self.all[number] {
             Ticket { state: State::Running(run), .. } => !entrant.owns(run) && run.strong_count() > 0,
-            // If it was sent again out of turn, the earlier one may be behind it on this connection.
+            // In these two cases the redirected request may be behind it on its connection, where no wait would help.
+            Ticket { is_for_a_stopover: false, .. } if entrant.may_share_its_connection => false,
             Ticket { issued_at, .. } => own.is_none() && now < *issued_at + AWAITED_FOR,
         };
         if entrant.may_wait && ahead.iter().any(holds_it_up) {

@@ -23,11 +23,10 @@ use super::contacts::Contacts;
 use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
 use super::view::{KeyCount, Outlook};
-use super::{Entrance, counting};
+use super::{Entrance, Role, counting};
 use crate::block::SidePort;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
-use crate::moves::Tie;
 use crate::ranking::Source;
 use crate::traffic::Recorder;
 
@@ -213,22 +212,25 @@ impl Server for Front<'_> {
     fn topology(&self) -> Topology {
         let (Service { contacts, map, .. }, viewer) = (self.service, self.viewer);
         map.gateway_for(viewer.source).inspect(|gateway| contacts.sightings.note_named(*gateway));
-        let spares = viewer.may_know_spare_nodes().then(|| {
-            contacts.post.moves(|moves, now| {
-                let mut spares = moves.predecessors(viewer.source, now);
-                // ioredis keeps a node for good if it has no connection there to lose.
-                if viewer.stops_over
-                    && !moves.pilots.is_any_stopping_over(viewer.source)
-                    && format::is_finalized()
-                {
-                    spares.retain(|_, tie| *tie != Tie::Done);
-                }
-                spares
-            })
+        // ioredis asks the endpoint only as it starts, and keeps a node for good if it has no connection there to lose.
+        let is_starting = viewer.stops_over && contacts.role == Role::Endpoint && format::is_finalized();
+        if is_starting || !viewer.may_know_spare_nodes() {
+            return map.topology(viewer, &[]);
+        }
+        let (spares, successors) = contacts.post.moves(|moves, now| {
+            let mut spares = Vec::from_iter(moves.predecessors(viewer.source, now).into_keys());
+            let origins = moves.pilots.origins_of_stopovers(viewer.source, moves.myself);
+            if viewer.stops_over && !origins.is_empty() {
+                spares.retain(|it| {
+                    origins
+                        .iter()
+                        .any(|&(caller, origin)| origin == *it || moves.barriers.is_open(caller, *it))
+                });
+            }
+            (spares, moves.stopovers.gateways(viewer.source, now))
         });
-        let mut topology = map.topology(viewer, &Vec::from_iter(spares.unwrap_or_default().into_keys()));
-        if viewer.stops_over && viewer.may_know_spare_nodes() {
-            let successors = contacts.post.moves(|moves, now| moves.stopovers.gateways(viewer.source, now));
+        let mut topology = map.topology(viewer, &spares);
+        if viewer.stops_over {
             map.add_stopovers(&mut topology, successors);
         }
         topology

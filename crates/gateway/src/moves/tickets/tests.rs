@@ -45,7 +45,16 @@ impl Successor {
 
     fn admit(&mut self, (key, digest): Set, way: Way) -> Admission {
         let (caller, footprint, run) = (CALLER.hash(), footprint(key), &self.run);
-        let entrant = Entrant { caller, digest, footprint, age: Duration::ZERO, run, may_wait: true, way };
+        let entrant = Entrant {
+            caller,
+            digest,
+            footprint,
+            age: Duration::ZERO,
+            run,
+            may_wait: true,
+            may_share_its_connection: false,
+            way,
+        };
         self.tickets.admit(&entrant, self.now)
     }
 }
