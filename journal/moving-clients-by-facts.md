@@ -1,24 +1,52 @@
 # Moving clients by facts, not guesses
 
-This is a design, and none of it is built.
+## The problem
 
-Today's pilots guess what a client will resend and when. Replace them with facts that the new gateway has.
+[Pilots and barriers](order-across-gateways.md) guess what a client will send again, and when. Fifteen scripts showed that a wrong guess left a key with an earlier value.
+With idle clients, `ONCE` and nameless libraries added, `generators/hand_overs` reordered a write in 22 of 182 moves.
 
-**Unit.** A *client* is a source address, since nothing else ties a nameless client's connections together. Neighbours then cost each other errors, never order. A name may narrow it to (address, library), which only spares errors. `proxy` connections hold no map and are outside this.
+## The rules
 
-**One owner.** A gateway runs a cluster client's keyed request only while it holds that client's *tenure* (client, number). Any other gateway, standbys included, first asks the owner for it: the owner stops starting that client's requests, ends those under way, and grants number+1 with its watches. It grants only if it is sealing, or the ranking names the asker; otherwise the asker sends the client back as below. A dead or silent owner is succeeded after LONGEST_LIFETIME (its writes have expired by then), at once if its port refuses. An owner that stood still that long asks again before it serves. The grant is an acknowledged letter: no notice, map or MOVED leaves before the acknowledgement (slow_gateways...). This ends freed_host, spare_node, standby_reads and ioredis_once, and replaces barriers, ties and `Following`.
+1. **A redirect needs a ticket.** Each gateway notes when a caller, which is an address and a library's name, last used each key. Before the old gateway says `MOVED`, it asks the successor, which says no if the caller has used those keys
+   there since the move began. A later request on the keys voids the ticket. Either way the client gets `UNCERTAIN not run`.
+2. **One gateway serves a client.** A gateway that isn't the client's own first asks that one whether it serves the caller, and then redirects by rule 1.
+3. **A notice waits** until the successor has acknowledged the hand-over, or until the connection is sealed and has nothing under way.
+4. **A pool's silent connection isn't closed,** since a pipeline may have taken it, and would be sent again with no ticket. A rebalance goes on redirecting an address for as long as it has one.
+5. **A map has no node that its client would misuse.** ioredis and node-redis get no standby, and a client that says `READONLY` gets replicas for one slot only.
 
-**Redirected writes.** From the grant on, the new owner keeps `touched`: the key hashes on which anything of that client has started there (a Bloom filter; a false hit is only an error). Before the old gateway answers a write with MOVED, it registers a *ticket* (digest, keys, sequence) at the owner and awaits the answer.
-- If a key is touched already, or no answer comes within the client's wait, the old gateway says `UNCERTAIN not run`.
-- At the owner, a request that matches a ticket runs only if its keys are touched by nothing except earlier tickets of the same connection. Otherwise `UNCERTAIN not run`.
-- Any other request on a ticket's keys waits for the ticket, up to a timer, and then runs and touches them. So the timer decides only who gets an error.
-- Tickets stay until used, or for a day, bounded; on overflow the old gateway refuses instead of redirecting.
-- An equal new call can pass for the ticket, with the true resend behind it (equal_calls_swap_replies). So a used ticket keeps refusing its digest for the library's retry time, unless it came by the unlisted port, which proves it (keep the stopover as that kindness).
-- A ticket per request makes long pipelines costly: register per read, and past 64 per connection refuse.
-This ends first_pipeline, notice_splits, scan_then_rebalance, long_pipeline (later part touched first, so the earlier is refused), latecomers, redirected_transaction and unrecognized_ioredis.
+Rules 1 to 3 need new letters, so they wait for format 2.
 
-**A refused client still moves.** Redirect a read if its connection has no refused or ticketed write on that key; send the notice; close when nothing is owed, with `Connection::dismiss`.
+## Options
 
-**Not covered.** idle_ioredis_runs_a_transaction_late is reordered inside the library before any gateway sees it: show ioredis no standby. Scans stay exempt from tenure.
+| Option | Verdict |
+| --- | --- |
+| Delete pilots and barriers, and give each client a tenure at one gateway | The first design. Not built: pilots spare busy clients errors, and release 0.4.0 needs them in an upgrade. So there are two layers, which is more code than one |
+| Always redirect, and let the successor refuse | An equal call can take the refusal. Kept only for a client that is still sending to the old gateway 500 ms after a refusal |
+| One letter for each request | Not built. Replies are reserved instead, and one letter covers all that has been parsed |
+| A Bloom filter of times, with 131,072 cells | It refused 1 of 24 innocent pipelines. A set-associative cache of 2 MiB refused none |
+| Every later request waits a second for a ticket | valkey-glide's resend was behind the waiting request on its one connection, and all its calls timed out for over 20 s. Such a connection now voids the ticket at once |
+| Redirect ioredis to the main port if a late pilot has waited 2 s | The simulator's seed 7 reordered it, since equal pilots take turns. Kept only for a silent successor |
+| Only take ioredis's standby away | Idle clients still lost their order, since they kept their former gateway, and those of their neighbours. Now they are shown only their own, which closes the connection |
 
-**Order of work.** (1) acknowledged letters; (2) tickets + touched in moves/, under the connection simulator, deleting pilots' loss/overdue/twin rules; (3) tenure, deleting barriers. Gate on the next format. Cheap first step: refuse, never redirect, a pooled connection's write that arrives after its notice (4 scripts).
+## Counts
+
+In 70 moves of ioredis, redis-py and redis-rs, no write doubled or lost its order, and 11 had a failed write.
+
+## Cost
+
+- Neighbours cost each other errors. A client that wakes after a move is refused if another at its address, with its library, has used the key since. `retire_breaks_scans_and_transactions` and `watch_stays_at_the_old_gateway` demand no error there, and now fail.
+  Both gateways get the same bytes from those two clients as from one whose pipeline was split.
+- ioredis's `ONCE` and `DELIFEQ` can be refused in a hand-over. So can calls of valkey-glide and redis-rs until they load a map, if their gateway was switched off.
+- ioredis depends on the addresses that it was given whenever its gateway dies. Before, that held only until its first move.
+- An isolated gateway loses ioredis after about 24 s, where release 0.4.0 took 13.
+- A request takes a hash and a cache line for each key, and a cluster in use 2 MiB at its gateway. Neither was timed.
+
+## What is left
+
+- A request that is sent again because its connection broke has no ticket (`dead_gateway_splits_a_pipeline`). The successor gets the same bytes as from a client that meant that order. A gateway that is frozen for over 5 s counts as dead.
+- If the successor is silent, reads are redirected with no ticket. So is a lone write that comes after a refusal, or an isolated gateway would keep its clients for good.
+- At a main port an equal call can use a ticket. The real one is then refused for 4 s, or for 500 ms from the first refusal. Those two timers can still decide an order. A client that gives no sign of being a library isn't doubted.
+- For a connection that is made after a seal, the move counts from 2.75 s before it. A successor that restarts forgets its tickets and keys.
+- An ioredis that is started at a gateway during a neighbour's move can keep a spare node.
+- valkey-glide and a nameless node-redis scan the successor again from cursor 0, which looks like a new scan.
+- A pipeline that is paced like a stream can still be redirected in part. That wasn't provoked.

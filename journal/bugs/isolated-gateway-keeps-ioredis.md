@@ -1,7 +1,9 @@
 # An isolated gateway keeps ioredis
 
-Open. **Found by** an independent test of clients, by a model.
+**Found by** an independent test of clients, by a model. ioredis had not moved after 50 s, where 200e88c9 took 13.
 
-ioredis had not moved after 50 s, where 200e88c9 took 13. A late pilot needs its successor's word, which an isolated gateway never gets.
+**Cause.** A late pilot needs its successor's word, which an isolated gateway never gets.
 
-**Test.** The script `isolated_gateway_keeps_ioredis`, which is expected to fail.
+**Fix.** If the successor is silent, one write is refused, and the next lone one is redirected. It moves after about 24 s.
+
+**Test.** The script `isolated_gateway_keeps_ioredis`.

@@ -1,7 +1,9 @@
 # Redirects that nobody follows shut out ioredis
 
-Open. **Found by** an independent test of clients, by a model.
+**Found by** an independent test of clients, by a model. A plain ioredis polled a sealed gateway, and cluster clients at its address waited 30 s and failed.
 
-A plain ioredis polled a sealed gateway, and cluster clients at its address waited 30 s and failed. They wait for late pilots that never come.
+**Cause.** They waited for late pilots that never came.
 
-**Test.** The script `unfollowed_redirects_shut_out_ioredis`, which is expected to fail.
+**Fix.** Only requests on a [ticket's](../moving-clients-by-facts.md) keys wait, for a second at most.
+
+**Test.** The script `unfollowed_redirects_shut_out_ioredis`.
