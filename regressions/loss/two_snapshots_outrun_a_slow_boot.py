@@ -39,12 +39,12 @@ with Lab() as lab:
         lab.expect(early != b"old", "no read is stale until a person decides")
         lab.ebb("chaos", "down", host := lab.members()[third]["host"])
         late_third.forget(lab, third, host, keys)
-        sys.exit()
-    lab.ebb("chaos", "heal")
-    lab.ebb("wait", "db", "--timeout", "30s", check=False)
-    lab.show()
-    seen = collections.Counter(Client(lab.url, 5).insist([("GET", key) for key in keys], time.monotonic() + 15))
-    status = lab.status()
-    lab.figure = f"the keys read back as {dict(seen)}, and status says {status['state']}, {status['safety']}"
-    lab.expect(early != b"old", "no read is stale while the third boots")
-    lab.expect(set(seen) == {b"new"}, "every acknowledged write reads back")
+    else:
+        lab.ebb("chaos", "heal")
+        lab.ebb("wait", "db", "--timeout", "30s", check=False)
+        lab.show()
+        seen = collections.Counter(Client(lab.url, 5).insist([("GET", key) for key in keys], time.monotonic() + 15))
+        status = lab.status()
+        lab.figure = f"the keys read back as {dict(seen)}, and status says {status['state']}, {status['safety']}"
+        lab.expect(early != b"old", "no read is stale while the third boots")
+        lab.expect(set(seen) == {b"new"}, "every acknowledged write reads back")

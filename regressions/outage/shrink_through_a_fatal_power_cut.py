@@ -3,11 +3,11 @@
 coordinators' leader never boots again.
 
 The shrink must end after one `ebb forget`, and nothing lost. `--members N` sets the size, which is 15. With `--five` there are five
-coordinators. With `--late` the machine boots once its shards have gone on. With `--control` no host reboots.
+coordinators. With `--late` the machine boots once its shards have gone on, and with `--returns` in place of the command. With `--control` no host reboots.
 """
 
 from backups import *
-from outages import forget_awaited
+from outages import expect_wait, forget_awaited
 
 size = int(sys.argv[sys.argv.index("--members") + 1]) if "--members" in sys.argv else 15
 with Lab() as lab:
@@ -30,14 +30,20 @@ with Lab() as lab:
     takes_writes = lambda: (lab.status()["shards"] or {}).get("writable") == 8 * size
     time.sleep(2)
     began = time.monotonic()
-    if "--control" not in sys.argv:
+    if "--returns" in sys.argv:
+        expect_wait(lab, dead)
+        lab.ebb("chaos", "revive", dead)
+    elif "--control" not in sys.argv:
         forget_awaited(lab, dead)
     lab.expect(lab.until(takes_writes, began + 60 - time.monotonic(), 0.5), "every shard takes writes within 60 s")
     served = time.monotonic() - cut
-    assert not lab.get("hosts").get(dead, {}).get("ready") or "--control" in sys.argv
+    assert not lab.get("hosts").get(dead, {}).get("ready") or {"--control", "--returns"} & set(sys.argv)
     if "--late" in sys.argv:
         lab.ebb("chaos", "revive", dead)
     lab.converges(60 + size // 2, size * 3 // 5)
+    if "--late" in sys.argv:
+        is_kept = lambda: any(lab.home.glob(f"hosts/{dead}/volumes/**/set-aside/*"))
+        lab.expect(lab.until(is_kept, 20), "what it held is set aside")
     lab.say(f"set aside: {[str(it.relative_to(lab.home)) for it in lab.home.glob('hosts/*/volumes/**/set-aside')]}")
     lab.figure = (
         f"all shards took writes after {served:.0f} s, and the shrink ended after {time.monotonic() - cut:.0f} s"

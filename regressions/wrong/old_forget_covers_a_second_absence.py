@@ -20,7 +20,7 @@ with Lab() as lab:
 
     def forget():
         lab.expect(lab.until(lambda: "`ebb forget a-1`" in lab.complaints(), 30), "status gives the command")
-        assert lab.until(lambda: not lab.get("hosts")["a-1"]["ready"], 20)
+        assert lab.until(lambda: not lab.get("hosts").get("a-1", {}).get("ready"), 20)
         lab.say(lab.ebb("forget", "a-1").stderr)
 
     assert put("first")
@@ -48,8 +48,8 @@ with Lab() as lab:
     if "--forget" in sys.argv:
         forget()
         lab.expect(not any(isinstance(value, Refusal) for value in get(20)), "the shards go on")
-        sys.exit()
-    if "--control" not in sys.argv:
+    elif "--control" not in sys.argv:
         lab.expect("`ebb forget a-1`" in lab.complaints(), "status asks for a new command")
         lab.ebb("chaos", "revive", "a-1")
-    lab.expect(set(get(20)) == {b"new"}, "every acknowledged write reads back")
+    if "--forget" not in sys.argv:
+        lab.expect(set(get(20)) == {b"new"}, "every acknowledged write reads back")

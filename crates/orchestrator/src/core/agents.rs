@@ -138,7 +138,17 @@ impl Transaction<'_> {
         report.disk.into_iter().for_each(|disk| self.note_disk(name, disk));
         report.pods.into_iter().for_each(|pod| self.update_pod(name, pod));
         for uid in report.removed {
-            if self.objects().tombstones.get(&uid).is_some_and(|volume| volume.host == *name) {
+            if let Some(gone) =
+                self.objects().tombstones.get(&uid).filter(|volume| volume.host == *name).cloned()
+            {
+                if gone.is_kept && !gone.cluster_destroyed {
+                    let message = format!(
+                        "the folder of {} may have writes that its shards went on without, so it is kept in `{}` on {name}",
+                        gone.metadata.name,
+                        ebb_protocol::recovery::SET_ASIDE
+                    );
+                    self.warn(Some(&gone.cluster), "VolumeSetAside", message);
+                }
                 self.change(Change::Tombstone(uid, None));
             }
         }
