@@ -74,8 +74,13 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
     let advising = || world.blockages().filter(|it| it.text.contains(FORGET));
     let awaited = world.members().filter(|it| advising().any(|blockage| blockage.members.contains(&it.id)));
     if let Some((before, rest)) = text.split_once(FORGET)
-        && let Some(((_, after), command)) = rest.split_once('`').zip(forget_command(awaited))
+        && let Some(((_, after), command)) =
+            rest.split_once('`').zip(crate::forgets::give_up_command(world, awaited))
     {
+        let before = match command.starts_with(FORGET) {
+            true => before.to_owned(),
+            false => before.replace("its host", "its disk").replace("their hosts", "their disks"),
+        };
         text = format!("{before}{command}{after}");
     }
     let is_awaited = |stray: &&MemberView| members.contains(&stray.spec.id) && !world.is_lost(stray);
