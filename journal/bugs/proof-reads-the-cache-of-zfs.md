@@ -1,4 +1,4 @@
-# Open: on ZFS a proof reads a cache
+# On ZFS a proof read a cache
 
 **Found by** a review of the journal, by a model.
 
@@ -11,6 +11,11 @@ With `primarycache=metadata` both were found first. OpenZFS wasn't tried, since 
 
 - Setting `primarycache`, or running `zpool scrub`, takes rights over the pool that a member doesn't have.
 - Reading other data until the cache is flushed proves nothing, since ZFS keeps what is read often.
-- Vouching for nothing on ZFS would stop every shrink and replacement there. To spare the datasets that are set up well, a member would have to run `zfs get`. That is the next thing to try.
+- Writing each file again from the cache would mend the device, but costs all the data at each shrink, and as much again in any snapshot.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** A check that can't be made holds the removal. The agent asks `zfs get` once for each mount, and reports whether data may be cached. No proof counts while a staying member is on such a host, and
+`status` gives the setting.
+
+**Cost.** With the defaults of ZFS, no shrink or replacement ends until a person sets `primarycache=metadata`, which slows reads. Only a reboot empties the cache, but a restart of the agent is enough to be believed.
+
+**Test.** `no_volume_goes_on_the_word_of_a_replica_that_can_only_read_a_cache`, and the script of this name. That now accepts the wait with its reason, and its control still has to find the damage.

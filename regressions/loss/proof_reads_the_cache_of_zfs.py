@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """On ZFS too, a volume must not be destroyed on the word of replicas that are damaged on their devices.
 
 Two of three members keep their volumes in a pool. One value goes bad on the device, under the cache of ZFS, in the table of each.
-The third member is replaced, and the proof should find the damage first.
+The third member is replaced, and the proof should find the damage first. If it can't read the device, the removal must wait, and say why.
 
 --control sets primarycache=metadata. Needs root and zfs-fuse, whose daemon must not be running.
 """
@@ -50,7 +49,8 @@ with Lab() as lab:
         found = lambda: sum("found damage" in log.read_text() for log in lab.home.glob("hosts/[ab]-1/pods/db-*/log"))
         lab.until(lambda: found() == 2 or "destroyed" in lab.stages().get(leaver, []), 50, 1)
         lab.figure = f"{leaver} is {lab.stages()[leaver][-1]}, and {found()} of 2 bad copies were found"
-        lab.expect(found() == 2, "both members find their damage before the leaver is destroyed")
+        waits = cache == "all" and lab.stages()[leaver][-1] == "drained" and "ZFS" in lab.complaints()
+        lab.expect(found() == 2 or waits, "both members find their damage before the leaver is destroyed")
     finally:
         lab.ebb("down", check=False)
         while lab.mounts:

@@ -132,7 +132,7 @@ impl Memory {
 
     /// Creates a member's folder of marks if it is missing.
     pub fn marks(&self, host_dir: &Path, cluster: ClusterId, member: MemberId) -> Result<PathBuf> {
-        let marks = self.of_host(host_dir)?.join(format!("{cluster}-{member}"));
+        let marks = marks_in(&self.of_host(host_dir)?, cluster, member);
         create_private_dir(&marks)?;
         Ok(marks)
     }
@@ -175,6 +175,10 @@ impl Memory {
             let _ = fs::remove_dir(&host);
         }
     }
+}
+
+pub(crate) fn marks_in(of_host: &Path, cluster: ClusterId, member: MemberId) -> PathBuf {
+    of_host.join(format!("{cluster}-{member}"))
 }
 
 /// Releases without stamps filed marks by the host's path. A link stays there, since only those marks can expose a

@@ -35,8 +35,13 @@ pub fn room_on<'m, 'a: 'm>(members: impl IntoIterator<Item = &'m Member<'a>>) ->
 }
 
 /// Drained leavers that are kept, because without them the survivors would be refusing writes, or about to. One that
-/// is dead, or was asked to go, or whose own disk needs the space, is no help.
+/// is dead, or was asked to go, or whose own disk needs the space, is no help. All are kept while no proof counts.
 pub fn held_leavers(world: &World, plan: &Membership) -> BTreeSet<MemberId> {
+    if !hosts_that_cache_reads(world).is_empty() {
+        return ids(world
+            .members()
+            .filter(|it| it.stage >= Some(Stage::Drained) && Seen::of(it) == Seen::Drained));
+    }
     let could_help = |member: &&Member| {
         let disk = member.host.and_then(|host| host.disk.as_ref());
         member.stage == Some(Stage::Drained)
@@ -54,10 +59,24 @@ pub fn held_leavers(world: &World, plan: &Membership) -> BTreeSet<MemberId> {
     held
 }
 
+/// No proof counts while a member that stays is on one of these.
+fn hosts_that_cache_reads<'a>(world: &'a World) -> Vec<&'a str> {
+    let members = world.staying().filter(|it| it.host.is_some_and(Host::caches_reads));
+    Vec::from_iter(BTreeSet::from_iter(members.map(|it| it.volume.host.as_str())))
+}
+
 pub fn held_removals(world: &World, plan: &Membership) -> Option<Wait> {
     let wait = Wait::about(world, held_leavers(world, plan), |names| {
         format!("the removal of {names} waits for space: the other members have too little room for the data")
     })?;
+    if let hosts @ [_, ..] = &hosts_that_cache_reads(world)[..] {
+        let text = format!(
+            "no proof can be made, since ZFS may answer its reads from a cache on {}; set that cache to \
+             metadata, and reboot each host in a maintenance",
+            list(hosts.iter().map(|host| host.to_string()))
+        );
+        return Some(Wait { text, ..wait }.helped_by("zfs set primarycache=metadata DATASET"));
+    }
     Some(wait.helped_by(remedy(world)))
 }
 

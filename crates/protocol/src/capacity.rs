@@ -185,6 +185,12 @@ pub struct DiskReport {
     pub held: Vec<(ClusterId, MemberId, u64)>,
     /// Why it can't be written to, unless that is only because it is full.
     pub fault: Option<String>,
+    /// It answers reads from a cache that no process can bypass, so its replicas can't be read back for a proof.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub caches_reads: bool,
+    /// See [`crate::launch::BROKEN_END`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub broken_ends: Vec<(ClusterId, MemberId)>,
 }
 
 /// Where a member will be once an accepted change is done, and how much it will hold.

@@ -22,6 +22,8 @@ pub const TAKEN_OVER: &str = "taken-over";
 
 /// The file in [`MemberLaunch::marks`] that says how far a coordinator's log went.
 pub const COORDINATOR_MARK: &str = "coordinator";
+/// An empty file among the marks. The log ended in a broken frame, and no mark showed that it was never synced.
+pub const BROKEN_END: &str = "broken-end";
 
 /// A member that can't run with its configuration exits with this code.
 pub const BAD_CONFIG_EXIT_CODE: i32 = 78;

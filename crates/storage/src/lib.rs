@@ -25,4 +25,5 @@ pub use disk::{
 pub use disk_usage::{DISK_USAGE_FILE, Owner, SpaceMeter};
 pub use mark::Mark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};
+pub use pools::caches_reads;
 pub use removal::remove_gently;

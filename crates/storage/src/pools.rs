@@ -3,6 +3,7 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 
 use procfs::process::{MountInfo, Process};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statvfs, statx};
@@ -16,9 +17,21 @@ pub fn device_of(folder: &Path) -> io::Result<u64> {
 
 /// Names the btrfs or the ZFS pool that a folder is in, where each subvolume or dataset is a device of its own.
 pub fn pool_of(folder: &Path) -> Option<u64> {
+    pool_of_mount(&mount_of(folder)?).map(|pool| xxh3_64(pool.as_bytes()))
+}
+
+/// Whether the folder is on ZFS, whose cache may answer even direct reads, and isn't known to keep data out of that.
+pub fn caches_reads(folder: &Path) -> bool {
+    mount_of(folder).filter(|mount| ["zfs", "fuse.zfs"].contains(&&*mount.fs_type)).is_some_and(|mount| {
+        let words = ["get", "-H", "-o", "value", "primarycache"];
+        let setting = Command::new("zfs").args(words).args(mount.mount_source).output();
+        !setting.is_ok_and(|it| matches!(it.stdout.trim_ascii(), b"metadata" | b"none"))
+    })
+}
+
+fn mount_of(folder: &Path) -> Option<MountInfo> {
     let mount = statx(CWD, folder, AtFlags::empty(), StatxFlags::MNT_ID).ok()?.stx_mnt_id;
-    let mounts = Process::myself().ok()?.mountinfo().ok()?;
-    pool_of_mount(mounts.iter().find(|it| it.mnt_id as u64 == mount)?).map(|pool| xxh3_64(pool.as_bytes()))
+    Process::myself().ok()?.mountinfo().ok()?.into_iter().find(|it| it.mnt_id as u64 == mount)
 }
 
 fn pool_of_mount(mount: &MountInfo) -> Option<&str> {

@@ -142,6 +142,10 @@ impl Host {
         self.forgotten && !self.ready
     }
 
+    pub fn caches_reads(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.caches_reads)
+    }
+
     /// Why its disk can't be written to.
     pub fn fault(&self) -> Option<&str> {
         self.disk.as_ref()?.fault.as_deref()

@@ -18,6 +18,8 @@ pub struct Scan {
     pub is_worn: bool,
     /// A block that can't be read may have a later frame than any of these.
     pub may_hide_frames: bool,
+    /// A later frame has only its header sound. It was torn, or damaged before its trailer was durable.
+    pub has_broken_end: bool,
     pub tail: Tail,
 }
 
@@ -137,6 +139,7 @@ impl Found {
             synced: self.synced,
             is_worn: first_mended.is_some() || !bad_blocks.is_empty(),
             may_hide_frames,
+            has_broken_end: self.broken.iter().any(|it| it.number > last),
             tail: Tail { last, end: (fresh * BLOCK_BYTES) as u64, open_block, is_ahead, unproved },
         }
     }

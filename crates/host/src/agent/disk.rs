@@ -9,12 +9,15 @@ use std::time::Duration;
 use anyhow::Result;
 use ebb_api::HEARTBEAT;
 use ebb_protocol::capacity::DiskReport;
-use ebb_storage::SpaceMeter;
+use ebb_protocol::launch::BROKEN_END;
+use ebb_storage::{SpaceMeter, caches_reads};
 use rustix::fs::{StatVfsMountFlags, statvfs};
 use rustix::io::Errno;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::shared::Agent;
+use crate::host_dir::children;
+use crate::memory::marks_in;
 use crate::runtime::off_thread;
 
 /// A trial write syncs, which a busy disk should be spared at every measurement.
@@ -30,8 +33,8 @@ pub(super) async fn watch(agent: Arc<Agent>) {
         if with_trial {
             next_trial = Instant::now() + TRIAL_INTERVAL;
         }
-        let for_thread = agent.clone();
-        let mut looking = std::pin::pin!(off_thread(move || look(&for_thread, with_trial)));
+        let (for_thread, last) = (agent.clone(), report.clone());
+        let mut looking = std::pin::pin!(off_thread(move || look(&for_thread, last, with_trial)));
         let looked = loop {
             if let Ok(looked) = timeout(HUNG, &mut looking).await {
                 break looked;
@@ -48,7 +51,7 @@ pub(super) async fn watch(agent: Arc<Agent>) {
     }
 }
 
-fn look(agent: &Agent, with_trial: bool) -> Result<DiskReport> {
+fn look(agent: &Agent, last: DiskReport, with_trial: bool) -> Result<DiskReport> {
     if let Err(unmounted) = agent.dir.check_mount() {
         return Ok(DiskReport { fault: Some(unmounted.to_string()), ..DiskReport::default() });
     }
@@ -59,10 +62,21 @@ fn look(agent: &Agent, with_trial: bool) -> Result<DiskReport> {
     let harmless = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
     let is_fault = |error: &io::Error| Errno::from_io_error(error).is_none_or(|it| !harmless.contains(&it));
     let fault = takes_writes(&volumes, with_trial).err().filter(is_fault).map(|error| error.to_string());
-    let measured = SpaceMeter::new(&volumes, &agent.ports.memory.of_host(&agent.dir.0)?).measure();
+    let memory = agent.ports.memory.of_host(&agent.dir.0)?;
+    let measured = SpaceMeter::new(&volumes, &memory).measure();
     let (space, members) = if fault.is_some() { measured.unwrap_or_default() } else { measured? };
-    let held = members.into_iter().map(|((cluster, member), usage)| (cluster, member, usage.data)).collect();
-    Ok(DiskReport { space, held, fault })
+    let held =
+        Vec::from_iter(members.into_iter().map(|((cluster, member), usage)| (cluster, member, usage.data)));
+    // A change of the setting leaves in the cache what is there, so it is read only once for each mount.
+    let caches_reads = if space.id == last.space.id { last.caches_reads } else { caches_reads(&volumes) };
+    let mut broken_ends = last.broken_ends;
+    for marks in
+        with_trial.then(|| children(&memory)).into_iter().flatten().filter(|it| it.join(BROKEN_END).exists())
+    {
+        let owner = held.iter().map(|it| (it.0, it.1)).find(|it| marks_in(&memory, it.0, it.1) == marks);
+        broken_ends.extend(owner.filter(|it| !broken_ends.contains(it)));
+    }
+    Ok(DiskReport { space, held, fault, caches_reads, broken_ends })
 }
 
 fn takes_writes(folder: &Path, with_trial: bool) -> io::Result<()> {

@@ -294,8 +294,12 @@ impl Transaction<'_> {
     fn check_witnesses(&self, cluster: &str, proof: &Proof) -> Result<()> {
         let leaver_vouched = proof.leavers.iter().any(|(leaver, _)| proof.replicas.contains(leaver));
         let witnesses =
-            self.objects().volumes_of(cluster).filter(|(member, _)| proof.replicas.contains(member));
-        let zones: BTreeSet<_> = witnesses.map(|(_, volume)| &volume.zone).collect();
+            || self.objects().volumes_of(cluster).filter(|(member, _)| proof.replicas.contains(member));
+        let mut hosts = witnesses().filter_map(|(_, volume)| self.objects().hosts.get(&volume.host));
+        if let Some(host) = hosts.find(|host| host.caches_reads()) {
+            return Err(Error::refused(format!("the proof may have read a cache on {}", host.metadata.name)));
+        }
+        let zones: BTreeSet<_> = witnesses().map(|(_, volume)| &volume.zone).collect();
         let has_shards = proof.leavers.iter().any(|(_, shards)| *shards > 0);
         if leaver_vouched || (has_shards && zones.len() < COPIES) {
             return Err(Error::refused(format!(

@@ -91,7 +91,7 @@ impl Fleet {
             let size = capacity * GIB + LOG_RESERVE_BYTES;
             let space = DiskSpace { id, size, free: size - usage.data, usage };
             let fault = (failed == Some(&host)).then(|| "Input/output error".into());
-            let disk = Some(DiskReport { space, held, fault });
+            let disk = Some(DiskReport { space, held, fault, ..DiskReport::default() });
             self.story.send(Request::Report(Report { host, disk, ..Default::default() })).unwrap();
         }
     }

@@ -340,6 +340,17 @@ fn no_setting_lets_a_folder_go_on_an_older_proof() {
 }
 
 #[test]
+fn no_volume_goes_on_the_word_of_a_replica_that_can_only_read_a_cache() {
+    let report = |story: &mut Story| {
+        let witness = ebb_api::member_name("db", *proof(2).replicas.first().unwrap());
+        let host = story.objects().volumes[&witness].host.clone();
+        let disk = Some(ebb_protocol::capacity::DiskReport { caches_reads: true, ..Default::default() });
+        story.send(Request::Report(Report { host, disk, ..Default::default() })).unwrap();
+    };
+    assert_kept_after(report, ErrorKind::Refused, "may have read a cache");
+}
+
+#[test]
 fn a_new_watch_learns_which_members_were_destroyed() {
     let mut story = Story::with_verified_leaver();
     let ticket = story.ticket(LEAVER);

@@ -183,6 +183,10 @@ impl DiskStore {
             };
             tracing::error!("{why}, so it takes a new id: {}", mark.disk);
             aside::keep_what_the_log_has_lost(&volume, &found)?;
+        } else if found.has_broken_end && !mark.continues_an_earlier_boot() {
+            tracing::warn!("the log's last frame is broken, and is taken for a torn write");
+            std::fs::create_dir_all(&options.marks_dir)?;
+            std::fs::write(options.marks_dir.join(ebb_protocol::launch::BROKEN_END), "")?;
         }
         let fragments = fragments::add_to_stored(&volume, &found.fragments);
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;

@@ -41,6 +41,8 @@ pub struct Recovered {
     pub clock: u64,
     /// Something that was synced is missing.
     pub damaged: bool,
+    /// See [`ebb_protocol::launch::BROKEN_END`].
+    pub has_broken_end: bool,
     /// Sound entries that the replicas' logs don't reach.
     pub fragments: Fragments,
     /// Entries that no segment is sure to have under their shards' ids.
@@ -53,10 +55,12 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     let segments = reader.numbers.clone();
     let highest_segment = segments.last().copied().unwrap_or(0);
     let (mut damaged, mut synced, mut end, mut is_unproved) = (false, 0, None, false);
+    let mut has_broken_end = false;
     for &number in segments.iter().rev() {
         let segment = reader.read(number)?;
         let frames = &segment.frames.sound;
         damaged |= segment.end_is_in_doubt;
+        has_broken_end |= segment.has_broken_end;
         synced = synced.max(segment.frames.synced);
         if frames.first().is_some_and(|frame| frame.is_first()) {
             is_unproved = frames.last().is_some_and(|last| segment.is_unproved(last));
@@ -118,6 +122,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         highest_segment,
         clock: contents.clock,
         damaged,
+        has_broken_end,
         fragments,
         to_repeat: contents.to_repeat,
     })

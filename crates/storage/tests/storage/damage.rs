@@ -147,6 +147,22 @@ fn the_mark_exposes_damage_in_the_last_frame() {
 }
 
 #[test]
+fn a_broken_last_frame_that_no_mark_explains_is_reported() {
+    for is_broken in [false, true] {
+        let home = Home::new();
+        let (_, disk, ends) = short_log(&home);
+        let path = &home.files("log")[0];
+        zero(path, layout(path).1);
+        if is_broken {
+            flip_two_bits(path, ends[4] - 1);
+        }
+        home.lose_mark();
+        assert_eq!(home.open(Limits::default()).store.disk_id(), disk);
+        assert_eq!(home.options().marks_dir.join(ebb_protocol::launch::BROKEN_END).exists(), is_broken);
+    }
+}
+
+#[test]
 fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
     const LAST: u64 = 600;
     let home = Home::in_memory();

@@ -186,7 +186,7 @@ impl World {
         Some(DiskReport {
             space: self.space.disks[disk].measured,
             held: held.chain(others).collect(),
-            fault: None,
+            ..DiskReport::default()
         })
     }
 

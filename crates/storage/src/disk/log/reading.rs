@@ -51,6 +51,7 @@ pub struct Segment {
     pub frames: Frames,
     /// Damage was seen that may hide the last frames.
     pub end_is_in_doubt: bool,
+    pub has_broken_end: bool,
     /// The file has shown damage.
     is_worn: bool,
     tail: Tail,
@@ -94,8 +95,9 @@ impl Segment {
         let (frames, scan) = read_file(volume, Kind::Segment, number, &mut bytes)?;
         let is_worn = scan.is_worn || frames.first_gap().is_some();
         let end_is_in_doubt = scan.may_hide_frames || (scan.is_worn && frames.is_version_1);
+        let Scan { has_broken_end, tail, .. } = scan;
         let mut segment =
-            Self { own_bytes: bytes.len(), bytes, frames, end_is_in_doubt, is_worn, tail: scan.tail };
+            Self { own_bytes: bytes.len(), bytes, frames, end_is_in_doubt, has_broken_end, is_worn, tail };
         let length = |kind| volume.path(kind, number).metadata().map_or(0, |file| file.len() as usize);
         let Frames { sound, synced, .. } = &segment.frames;
         let ends_in_a_trailer = !is_worn && sound.last().is_some_and(|last| last.number == *synced);
