@@ -120,8 +120,10 @@ impl Salvage {
                 (self.hole, self.remains) = (Some((from.clone(), local.now)), Remains::default());
             }
             let is_holder = |member: &&MemberId| record.names(**member) || record.former.contains(member);
-            let mut holders = self.were_up.iter().filter(is_holder).chain(candidate.testimonies.keys());
-            if holders.any(|member| *member != local.me && !self.remains.rests.contains_key(member)) {
+            let holders = self.were_up.iter().filter(is_holder).chain(candidate.testimonies.keys());
+            // Each is asked, whatever the map now says of it.
+            self.asking.givers.extend(holders.filter(|member| **member != local.me));
+            if self.asking.givers.iter().any(|member| !self.remains.rests.contains_key(member)) {
                 self.asking.ask(local, term, record, &from, true);
                 return self.hole.as_ref().is_some_and(|(_, since)| local.since(*since) > PATIENCE);
             }
