@@ -298,6 +298,8 @@ impl Leader {
             reply => reply.ok(),
         };
         if let Some(reason) = view.lacks_the_time {
+            // Otherwise a replica that is out of reach would owe nothing, and never be reported.
+            self.wants_round = true;
             local.reply(request.cookie, Outcome::ClusterDown(reason));
             return None;
         }

@@ -167,6 +167,19 @@ fn a_replica_vouches_while_the_nonce_is_being_committed_and_the_proof_waits_for_
 }
 
 #[test]
+fn a_replica_whose_clock_is_out_of_reach_is_reported_though_nothing_is_logged() {
+    let mut cluster = Cluster::new();
+    cluster.wait_seconds(1);
+    cluster.cut_links.insert((1, 3));
+    cluster.wait_seconds(6);
+    assert!(!cluster.news.contains(&ShardNews::Stalled(MemberId(3))), "it owes nothing yet");
+    assert!(matches!(cluster.ask(1, support::Op::Clock), Some(ClusterDown(_))));
+    cluster.wait_seconds(2);
+    let is_reported = |member| cluster.news.contains(&ShardNews::Stalled(MemberId(member)));
+    assert_eq!([2, 3].map(is_reported), [false, true]);
+}
+
+#[test]
 fn a_returning_replica_takes_only_what_it_missed() {
     let mut cluster = Cluster::new();
     cluster.cut_off.insert(3);

@@ -56,7 +56,10 @@ impl Leader {
         let mut deadlines =
             effects.iter_mut().filter_map(|it| it.value.as_mut()?.header.deadline.as_mut()).peekable();
         if deadlines.peek().is_some() {
-            let Some(instant) = self.overlay.clock.read(local, &self.epoch.replicas) else { return false };
+            let Some(instant) = self.overlay.clock.read(local, &self.epoch.replicas) else {
+                self.wants_round = true;
+                return false;
+            };
             for deadline in deadlines {
                 let own = deadline.get().saturating_add_signed(-instant.now().unix_offset_millis);
                 *deadline = Deadline::new(own).unwrap_or(Deadline::MIN);

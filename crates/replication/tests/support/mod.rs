@@ -32,6 +32,8 @@ pub enum Op {
     Named(u8),
     /// Writes this many bytes to another key, and leaves the counter alone.
     Bulk(usize),
+    /// Reads the shard's clock, as a command on a key with a deadline does, and replies with 0.
+    Clock,
     /// Counts the keys instead.
     Scan,
     /// Reads that other key, and replies with 0.
@@ -53,7 +55,7 @@ impl Operation for Op {
     }
 
     fn may_write(&self) -> bool {
-        !matches!(self, Op::Read | Op::Scan | Op::ReadBulk)
+        !matches!(self, Op::Read | Op::Clock | Op::Scan | Op::ReadBulk)
     }
 
     fn run_once(&self, shard: &mut dyn Receipts) -> Result<u8, ReadError> {
@@ -82,6 +84,9 @@ impl Operation for Op {
         }
         if let Op::ReadBulk = self {
             return keys.get(b"bulk").map(|_| 0);
+        }
+        if let Op::Clock = self {
+            return keys.now().map(|_| 0);
         }
         if let Op::Scan = self {
             return Ok(keys.scan(0, 100)?.keys.len() as u8);
