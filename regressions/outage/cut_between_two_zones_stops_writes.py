@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """When the link between two sound members fails, the third replica leads their shards (H4, docs/health.md).
 
 Three members in three zones. The two that don't lead the coordinators can't reach each other, and all else works.

@@ -323,6 +323,9 @@ impl Situation<'_> {
             let holes = self.has_holes(member).then_some(!leads_now);
             // A slow link is untimed until a round trip has ended.
             let doubts = [self.health.is_suspect(member), !self.health.has_just_been_quick(self.now, member)];
+            // The other end may already have been left out of the epoch.
+            let mut partners = self.replicas().iter().map(|it| it.member).chain(self.home.iter().copied());
+            let is_cut = partners.any(|it| self.health.is_cut(member, it));
             (
                 (unfit, !current, self.has_stalled(member), self.is_odd(member), holes, Reverse(log)),
                 (
@@ -331,6 +334,8 @@ impl Situation<'_> {
                     doubts.map(|doubt| doubt && is_failover && !leads_now),
                     presence.is_leaving(),
                     !self.home.contains(&member),
+                    self.health.is_unreachable(member),
+                    is_cut,
                     self.replicas().iter().any(|it| self.health.is_bad_link(member, it.member)),
                     // Taking the lead stalls writes for several of its round trips.
                     !leads_now && self.health.delay(member) >= OVERDUE,

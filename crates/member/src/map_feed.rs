@@ -123,6 +123,10 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
                     member.node.borrow().sidelined().is_some_and(|it| it.slowness.part == SlowPart::Answers);
                 writer.send(&Welcome { keys: sum_of_led_keys(member), is_slow }).await?;
             }
+            Question::Unreachable(members) => {
+                member.control.report(Report::Unreachable(members));
+                writer.send(&()).await?;
+            }
             // A sum can't say which shards it leaves out.
             Question::Keys if !serves_all_that_it_leads(member) => return Ok(()),
             Question::Keys => {

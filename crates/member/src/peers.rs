@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use ebb_net::leader::SUSPICION;
@@ -34,6 +34,8 @@ struct Link {
     queued_bytes: Cell<usize>,
     has_queued: Notify,
     close: Notify,
+    /// One that the peer made meanwhile. It takes over, since the peer may be unable to take connections.
+    standby: RefCell<Weak<Link>>,
 }
 
 impl Link {
@@ -102,7 +104,10 @@ impl Peers {
     fn remove(&self, peer: MemberId, link: &Rc<Link>) {
         let mut links = self.0.borrow_mut();
         if links.get(&peer).is_some_and(|current| Rc::ptr_eq(current, link)) {
-            links.remove(&peer);
+            match link.standby.take().upgrade().filter(|standby| standby.boot == link.boot) {
+                Some(standby) => links.insert(peer, standby),
+                None => links.remove(&peer),
+            };
         }
     }
 }
@@ -142,7 +147,9 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, socket: Socket) {
             Some(boot) if boot == peer.boot => member.launch.member < id,
             boot => boot.is_some() && boot == named,
         };
-        if !links.get(&id).is_some_and(keeps_own) {
+        if let Some(own) = links.get(&id).filter(|own| keeps_own(own)) {
+            own.standby.replace(Rc::downgrade(&link));
+        } else {
             links.insert(id, link.clone());
         }
     }

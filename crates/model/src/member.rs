@@ -258,7 +258,9 @@ impl<H: Hardware> World<H> {
     }
 
     fn send_to_peer(&mut self, from: MemberId, to: MemberId, delay: Duration, input: Input) {
-        if [from, to].iter().all(|end| self.members.get(end).is_some_and(|member| !member.cut_off)) {
+        if [from, to].iter().all(|end| self.members.get(end).is_some_and(|member| !member.cut_off))
+            && !self.cut_links.contains(&[from.min(to), from.max(to)])
+        {
             self.send(to, delay, input);
         }
     }

@@ -32,6 +32,8 @@ pub struct World<H: Hardware> {
     pub hardware: H,
     pub map: ClusterMap,
     pub members: BTreeMap<MemberId, Member>,
+    /// Pairs between which no message passes, the lower id first.
+    pub cut_links: Vec<[MemberId; 2]>,
     pub leader_paused: bool,
     pub totals: Totals,
     /// Of the requests that have been answered.
@@ -62,6 +64,7 @@ impl<H: Hardware> World<H> {
             hardware,
             map: ClusterMap::default(),
             members: BTreeMap::new(),
+            cut_links: Vec::new(),
             leader_paused: false,
             totals: Totals::default(),
             latencies: Vec::new(),

@@ -54,6 +54,8 @@ pub enum Report {
     Overdue(BTreeMap<MemberId, Duration>),
     /// Answers [`Order::NoteVersion`], once the note is synced.
     VersionNoted(u64),
+    /// From format 2. The gateway of its host can't connect to these. Sent every second while there are any.
+    Unreachable(BTreeSet<MemberId>),
 }
 
 /// What a member can say for its shards at the instant of a ping.

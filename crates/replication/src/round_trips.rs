@@ -73,7 +73,8 @@ impl RoundTrips {
 
     /// One for each heartbeat, so that pings add little to a cluster that is slow all over.
     fn next_to_ping(&mut self, now: Time, can_answer: impl Fn(MemberId) -> bool) -> Option<MemberId> {
-        self.watched.retain(|peer, it| now < it.until && can_answer(*peer));
+        // Nothing else would tell the leader that a cut link has healed.
+        self.watched.retain(|peer, it| (now < it.until || it.is_overdue) && can_answer(*peer));
         let (peer, watched) = self.watched.iter_mut().min_by_key(|(_, it)| it.pinged_at)?;
         watched.pinged_at = now;
         Some(*peer)

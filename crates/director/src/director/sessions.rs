@@ -66,12 +66,18 @@ impl Director {
                     session.noted = session.noted.max(version);
                 }
             }
+            Report::Unreachable(members) => {
+                self.facts.health.note_unreachable(self.facts.now, &self.facts.roster, member, members);
+            }
             Report::Pong(pong) => self.pings.on_pong(member, session, pong),
             // All other news is repeated.
             Report::Shard { shard, epoch, news }
                 if (self.facts.roster.is_up(member) || matches!(news, ShardNews::Installed { .. }))
                     && self.exists(shard) =>
             {
+                if let ShardNews::Prepared { full, .. } = &news {
+                    self.facts.health.note_answers(member, full.iter().copied());
+                }
                 self.on_news(map, member, shard, epoch, news);
                 self.dirty.insert(shard);
             }

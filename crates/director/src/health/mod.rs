@@ -21,6 +21,7 @@
 
 mod evidence;
 mod overdue;
+mod reach;
 mod remedies;
 mod stalls;
 mod thresholds;
@@ -46,11 +47,29 @@ pub(crate) struct Health {
     stalls: Stalls,
     cases: Cases,
     overdue: overdue::Reports,
+    reach: reach::Reach,
 }
 
 impl Health {
     pub fn note_heartbeat(&mut self, now: Time, roster: &Roster, member: MemberId, waits: Waits) {
+        let answered = waits.followers.iter().filter(|(_, samples)| samples.mean().is_some());
+        self.note_answers(member, answered.map(|(follower, _)| *follower));
         self.evidence.note(now, roster, member, waits);
+    }
+
+    /// The primary has just heard from these, so its links to them aren't cut.
+    pub fn note_answers(&mut self, primary: MemberId, followers: impl Iterator<Item = MemberId>) {
+        followers.for_each(|follower| self.reach.note_round_trip(primary, follower));
+    }
+
+    pub fn note_unreachable(
+        &mut self,
+        now: Time,
+        roster: &Roster,
+        reporter: MemberId,
+        members: BTreeSet<MemberId>,
+    ) {
+        members.into_iter().for_each(|member| self.reach.note_failed_dial(now, roster, [reporter, member]));
     }
 
     /// Scores the latest evidence. Returns the members whose disks have begun or ceased to hang, or links to be bad.
@@ -63,7 +82,18 @@ impl Health {
         self.cases.review(now, roster, &self.evidence);
         let mut changed = self.stalls.review(now, roster, &self.evidence);
         changed.extend(bad_links(&self.evidence).symmetric_difference(&bad_before).flatten());
+        changed.extend(self.reach.review(now, roster, self.patience()));
         changed
+    }
+
+    /// Both ends are up, and nothing passes between them.
+    pub fn is_cut(&self, one: MemberId, other: MemberId) -> bool {
+        self.reach.is_cut(one, other)
+    }
+
+    /// Some gateway can't connect to it, even through other members.
+    pub fn is_unreachable(&self, member: MemberId) -> bool {
+        self.reach.is_unreachable(member)
     }
 
     /// The round trip that all who talk to the member have to allow for.

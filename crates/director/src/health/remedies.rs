@@ -428,6 +428,7 @@ impl Health {
         };
         self.verdicts(roster)
             .chain(self.slow_links(roster))
+            .chain(self.reach.blockages(roster))
             .chain(self.in_doubt().filter(|member| roster.is_up(*member)).map(doubt))
     }
 

@@ -138,6 +138,9 @@ impl Health {
         if !unjudged.is_empty() && self.stalls.patience < LONGEST_PATIENCE {
             self.stalls.check_budget(now, roster);
         }
+        for stall in unjudged.iter().filter(|stall| stall.primary != stall.late) {
+            self.reach.note_stall(now, roster, [stall.primary, stall.late]);
+        }
         let judge = |stall @ Stall { primary, late, .. }: Stall| {
             let (first, _) = self.stalls.reports.get(&[primary, late])?;
             let lasted = (STALL + now - *first).max(self.evidence.syncing_for(late));

@@ -8,6 +8,7 @@ mod leases;
 mod moves;
 mod proofs;
 mod random;
+mod reach;
 mod rebalancing;
 mod reboots;
 mod recovery;

@@ -69,6 +69,8 @@ pub struct Contacts {
     pub endpoint: Endpoint,
     pub runtime: Handle,
     pub count_turn: Mutex<()>,
+    /// The members that are up, and that no dial reaches by any way.
+    pub unreachable: watch::Sender<BTreeSet<MemberId>>,
     /// Since when each of these members has refused dials, and not been tried through others.
     refusing: Mutex<BTreeMap<MemberId, Instant>>,
     late_answers: std::sync::Mutex<LateAnswers>,
@@ -157,6 +159,7 @@ impl Contacts {
             key_count: watch::Sender::default(),
             runtime: Handle::current(),
             count_turn: Mutex::new(()),
+            unreachable: watch::Sender::default(),
             refusing: Mutex::default(),
             late_answers: Default::default(),
             detours: watch::Sender::default(),
@@ -230,16 +233,33 @@ impl Contacts {
         self.runtime.spawn(async move {
             let link = async {
                 let permit = contacts.dials.links.clone().acquire_owned().await.ok()?;
-                let dial = |address| {
-                    let dial = contacts.endpoint.dial_link(member, address, Channel::Gateway);
-                    dial.map_ok(move |(peer, socket)| (peer, (socket, address)))
+                let Some((socket, address)) = contacts.in_turn(contacts.either_way(member, mapped)).await
+                else {
+                    contacts.runtime.spawn(contacts.clone().report_until_reached(member));
+                    return None;
                 };
-                let either_way = contacts.either_way(member, contacts.dial(member, mapped, dial));
-                let (socket, address) = contacts.in_turn(either_way).await?;
                 Some(Connection { socket, address, permit })
             };
             contacts.loops.tell(asker, Event::Dialled(member, link.await));
         });
+    }
+
+    /// It goes on dialling, since a member that has lost its shards for this gets no more requests.
+    async fn report_until_reached(self: Arc<Self>, member: MemberId) {
+        let address_if_up = || {
+            self.members.has_changed().ok()?;
+            self.outlook.borrow().view.members.iter().find(|it| it.id == member && it.is_up)?.address
+        };
+        if !self.unreachable.send_if_modified(|members| members.insert(member)) {
+            return;
+        }
+        while let Some(address) = address_if_up() {
+            sleep(RELAY_AFTER).await;
+            if self.either_way(member, Some(address)).await.is_some() {
+                break;
+            }
+        }
+        self.unreachable.send_if_modified(|members| members.remove(&member));
     }
 
     /// It may start a detour, which lasts for as long as trials show it to be the quicker way.
@@ -265,11 +285,11 @@ impl Contacts {
         });
     }
 
-    async fn either_way(
-        &self,
-        member: MemberId,
-        direct: impl Future<Output = Option<(Socket, SocketAddr)>>,
-    ) -> Option<(Socket, SocketAddr)> {
+    async fn either_way(&self, member: MemberId, mapped: Option<SocketAddr>) -> Option<(Socket, SocketAddr)> {
+        let direct = self.dial(member, mapped, |address| {
+            let dial = self.endpoint.dial_link(member, address, Channel::Gateway);
+            dial.map_ok(move |(peer, socket)| (peer, (socket, address)))
+        });
         if self.detours.borrow().contains(&member)
             && let Ok(Some(relayed)) = timeout(RELAY_AFTER, self.dial_through_others(member)).await
         {

@@ -239,6 +239,13 @@ async fn check_in(
                     true => spells.entry(member).or_insert(now..now).end = now,
                     false => _ = spells.remove(&member),
                 });
+                let unreachable = contacts.unreachable.borrow().clone();
+                if !unreachable.is_empty()
+                    && ebb_protocol::format::is_finalized()
+                    && line.ask::<()>(&Question::Unreachable(unreachable)).await.is_err()
+                {
+                    break;
+                }
                 pause = FIRST_PAUSE;
                 tokio::select! {
                     Ok(()) = pulse.changed() => {}

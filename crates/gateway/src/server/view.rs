@@ -29,6 +29,8 @@ pub enum Question {
     Keys,
     /// From format 2. Answered by a [`ShardCount`] for each of those.
     KeysByShard,
+    /// From format 2. These are up, and can't be dialled, even through others. Answered by `()`.
+    Unreachable(BTreeSet<MemberId>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

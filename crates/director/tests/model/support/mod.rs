@@ -36,6 +36,8 @@ pub struct Plain {
     pub has_clients: bool,
     /// How long members say that they wait for each other, once clients write.
     pub timing: Option<Timing>,
+    /// Whether they report the waits that they have measured instead.
+    pub reports_measured_waits: bool,
     /// Where members that start from now on listen.
     pub on_one_machine: bool,
     /// Added to the time that the coordinators take to commit.
@@ -51,6 +53,7 @@ impl Cluster {
             pace_percent: 100,
             has_clients: false,
             timing: None,
+            reports_measured_waits: false,
             on_one_machine: true,
             commit_delay: Duration::ZERO,
             neglect: Neglect::default(),
@@ -105,7 +108,9 @@ impl Hardware for Plain {
     fn heartbeat(world: &mut World<Self>, id: MemberId) -> Heartbeat {
         let (waits, pace_percent) = (timing::waits(world, id), world.pace_percent);
         let answered = Answered::new(if world.has_clients { world.now.as_millis() as u64 } else { 0 }, 0, 0);
-        Heartbeat { sizes: Vec::new(), waits, pace_percent, answered, ..world.measure(id, Load::default()) }
+        let mut measured = world.measure(id, Load::default());
+        let waits = if world.reports_measured_waits { std::mem::take(&mut measured.waits) } else { waits };
+        Heartbeat { sizes: Vec::new(), waits, pace_percent, answered, ..measured }
     }
 
     fn step(world: &mut World<Self>) -> Vec<Flow> {
@@ -150,5 +155,6 @@ fn flows(world: &World<Plain>) -> Vec<Flow> {
 
 fn reaches(world: &World<Plain>, from: MemberId, to: MemberId) -> bool {
     let is_connected = |member| world.members.get(&member).is_some_and(|it| it.runs() && !it.cut_off);
-    from == to || (is_connected(from) && is_connected(to))
+    let is_cut = world.cut_links.contains(&[from.min(to), from.max(to)]);
+    from == to || (is_connected(from) && is_connected(to) && !is_cut)
 }
