@@ -35,9 +35,12 @@ impl Installation {
         }
         let (client, own) = (Client::for_url(url, token_file)?, Credentials::read(&self.home.token_file()));
         let root = self.home.root().display();
-        if own.is_ok_and(|own| {
-            Ok(own.installation()) != Credentials::read(token_file).map(|it| it.installation())
-        }) {
+        // A controller would follow the upgrade that the home has from its hosts.
+        let has_an_upgrade = ebb_release::Programs::of(&self.home).noted().is_some();
+        let hosts = self.hosts().filter(|_| has_an_upgrade).flat_map(|it| ebb_tls::Keyring::of_host(&it.0));
+        let mut logins = hosts.map(ebb_api::Login::Identity).chain(own.map(ebb_api::Login::Token));
+        let installation = Credentials::read(token_file)?.installation();
+        if logins.any(|login| login.installation() != installation) {
             bail!(Error::refused(format!(
                 "{root} belongs to another installation; choose another home with --home or EBB_HOME"
             )));

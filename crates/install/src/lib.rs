@@ -55,6 +55,7 @@ impl Installation {
     /// Once a home has had an upgrade, its files are for the programs of that upgrade to write. If this is neither, it
     /// becomes the settled one, with the same arguments.
     pub fn defer_to_its_own_program(&self) -> Result<()> {
+        self.set_aside_an_earlier_upgrade()?;
         let (programs, own) = (ebb_release::Programs::of(&self.home), ebb_release::own);
         let Some(upgrade) = programs.upgrade().filter(|it| it.releases().all(|release| release != own()))
         else {
