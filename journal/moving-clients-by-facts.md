@@ -30,7 +30,17 @@ Rules 1 to 3 need new letters, so they wait for format 2.
 
 ## Counts
 
-In 70 moves of ioredis, redis-py and redis-rs, no write doubled or lost its order, and 11 had a failed write.
+These are moves of one client in `generators/hand_overs`, with debug builds at a load of 70 to 190 on 32 cores. **The goal of 1,000 with no wrong order isn't met.**
+
+| Run | Moves | With a wrong order | With a failed write |
+| --- | --- | --- | --- |
+| Before, 13 kinds of client | 182 | 22 | Of 14 each: node-redis with RESP2 12, and nameless redis-py, asyncio and node-redis 3 |
+| After, five kinds | 70 | 0 | Of 14 each: redis-rs 5, nameless ioredis 3, ioredis 2, ioredis 5.6 one, and redis-py none |
+| After, 13 kinds, seeds 1 to 3 | 559 | 4 | Not counted, since each run ended early |
+
+All four were streams that began after an idle move: three of node-redis with RESP2, and one of redis-rs. They weren't traced. Their calls are equal, so one may have passed for a redirected one.
+Those runs made no final check for doubled writes. Seed 1 ended when a maintenance was refused, seed 2 when three scans took over 20 s, and seed 3 when valkey-glide timed out for 20 s after an idle move.
+The run before tickets had no such stall, so they may still be its cause.
 
 ## Cost
 
