@@ -433,8 +433,17 @@ impl Front {
         };
         let wanted = if self.is_closed { BTreeSet::new() } else { closed(self) };
         let opened = wanted.iter().map(|name| self.open(name)).fold(Ok(()), Result::and);
-        self.closed.send_replace(closed(self));
+        self.closed.send_replace(closed(self).into_iter().filter(|it| !self.is_served_beside(it)).collect());
         opened
+    }
+
+    /// Of two controllers at one address, either's endpoint may have the port.
+    fn is_served_beside(&self, cluster: &str) -> bool {
+        let own = self.port_owner(cluster);
+        let owner = self.clusters[cluster].port.and_then(|port| self.ports.memory.owner_of(port));
+        owner.is_some_and(|it| {
+            it != own && own.strip_prefix(self.home.root()).is_ok_and(|end| it.ends_with(end))
+        })
     }
 
     fn open(&mut self, cluster: &str) -> Result<()> {

@@ -65,9 +65,12 @@ impl Memory {
         Ok(folder)
     }
 
+    pub fn owner_of(&self, port: u16) -> Option<PathBuf> {
+        fs::read_link(self.root.join("ports").join(port.to_string())).ok()
+    }
+
     pub fn is_reserved_for_another(&self, port: u16, owner: &Path) -> bool {
-        let holder = fs::read_link(self.root.join("ports").join(port.to_string()));
-        holder.is_ok_and(|holder| holder != owner && !is_gone(&holder))
+        self.owner_of(port).is_some_and(|holder| holder != owner && !is_gone(&holder))
     }
 
     /// Keeps other homes off the port for as long as `owner` exists.
