@@ -8,6 +8,8 @@
 
 **Fix.** There are two parts. `DEL`, `EXISTS`, `STRLEN`, `TYPE`, `TTL` and `WATCH` keep only the header and size of what they read. And a request that is given back partway through over 16 reads finds them again when its next copy comes. Its other reads go on meanwhile, without rests up to 104 MiB, which holds the largest reply. A longer wait at the member would not do, as a copy of a write lives only 3.5 s.
 
-**Test.** `delete_of_large_values_never_runs`, and `limits_are_met_from_disk`, where each limit at its edge takes under 1.5 s from the page cache.
+**Test.** `delete_of_large_values_never_runs`, and `limits_are_met_from_disk`, where each limit at its edge took under 1.5 s from the page cache, and once 9 s on an overloaded machine.
 
-**Cost.** Unused results may take 72 MiB more. A transaction that needs the bytes of over 104 MiB of values for a short reply, as with many a `GETRANGE`, is still read slowly.
+**Cost.** Unused results may take 72 MiB more.
+
+**Still open.** A transaction that needs the bytes of over 80 MiB of values for a short reply, as with `GETRANGE` or `DELIFEQ`, may never run (`transaction_of_many_ranges_never_runs`). Keeping all its reads didn't end it either, and took the member to 2,140 MiB. So it begins again at 80 MiB, and the member stays at 214.

@@ -42,6 +42,10 @@ pub trait BackgroundRead: Send + Sync {
     fn start(self: Arc<Self>, waiting_since: Time);
     /// Its caller holds other results, which it can't use without this one.
     fn hurry(&self) {}
+    /// Of the values in its result.
+    fn held_bytes(&self) -> usize {
+        0
+    }
     fn is_queued(&self) -> bool;
     fn is_done(&self) -> bool;
 }

@@ -11,6 +11,7 @@ use ebb_protocol::Time;
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 
 use super::library::Library;
+use super::pace::Pace;
 
 /// The end of a client's patience, which is kept for reading the rest of what it sends.
 pub const TO_CATCH_UP: Duration = Duration::from_secs(1);
@@ -28,6 +29,7 @@ pub struct Hold {
     pub refusal: Option<&'static str>,
     /// A write has started in that time, so a timeout would make it run twice.
     pub has_written: bool,
+    pub pace: Pace,
     /// When each step since then had been read.
     steps: VecDeque<Time>,
     bytes_in_step: usize,
@@ -51,6 +53,7 @@ impl Hold {
     /// Its socket has been read dry. That makes up for a pause, but a full gateway may be drawing out one long send.
     /// A pooled client's hold ends with its pipeline, whereas another's backlog may never end.
     pub fn note_dry(&mut self, library: Library) {
+        self.pace.note_dry();
         self.is_over = self.since.is_some() && library.times_out && !library.is_pooled && !self.was_for_room;
     }
 

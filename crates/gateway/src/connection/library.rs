@@ -16,6 +16,8 @@ pub struct Library {
     pub patience: Patience,
     /// It gives up on a send or a reply soon after its patience, and sends its requests again as new ones.
     pub times_out: bool,
+    /// Nothing says whether it does, so it is read at a least [pace](super::pace).
+    pub may_time_out: bool,
     /// That timeout may start anew with each part of a pipeline, and no part is larger than a value.
     pub sends_in_parts: bool,
     /// It may have one timeout for a whole send, as redis-py's asyncio client has, so its pipeline starts only when whole.
@@ -43,6 +45,7 @@ pub struct Library {
 const PATIENT: Library = Library {
     patience: Patience::of(LONG_PATIENCE),
     times_out: false,
+    may_time_out: false,
     sends_in_parts: false,
     is_gathered: false,
     is_pooled: false,
@@ -89,7 +92,7 @@ pub fn stops_over(session: &Session) -> bool {
 impl Library {
     /// For `redis-cli`, and for the libraries that pass for it: Jedis 4, go-redis 8 and redis-rb 4.
     pub const NAMELESS: Self =
-        Self { patience: Patience::of(LEAST_PATIENCE), is_redirected: true, ..PATIENT };
+        Self { patience: Patience::of(LEAST_PATIENCE), may_time_out: true, is_redirected: true, ..PATIENT };
 
     pub fn of(session: &Session, greeting: &Greeting, ignores_redirects: bool) -> Self {
         // A guess gets no more patience, since a client that was mistaken for ioredis would time out and resend.
@@ -110,7 +113,9 @@ impl Library {
                 (true, true) => Patience { without_zones: PATIENCE, ..PATIENT.patience },
                 (true, false) => PATIENT.patience,
             };
-            return if ignores_redirects { PATIENT } else { Self { patience, is_redirected, ..PATIENT } };
+            let nameless =
+                Self { patience, may_time_out: !session.has_no_timeout(), is_redirected, ..PATIENT };
+            return if ignores_redirects { PATIENT } else { nameless };
         };
         let heeds_notices = greeting.is_awaited() && session.speaks_resp3();
         let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));

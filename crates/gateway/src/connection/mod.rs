@@ -18,6 +18,7 @@ mod joins;
 mod library;
 mod lost_watches;
 mod orders;
+mod pace;
 mod pauses;
 mod piloting;
 mod redirecting;
@@ -276,7 +277,7 @@ impl<S> Connection<S> {
 
     /// How far past the budget it may be read.
     pub fn claim_to_reserve(&self, now: Time) -> usize {
-        if self.hold.urgent_at(self.library).is_some_and(|at| at <= now) {
+        if self.hold.pace.uses_reserve || self.hold.urgent_at(self.library).is_some_and(|at| at <= now) {
             usize::MAX
         } else if self.is_gathering() || self.library.times_out && !self.is_writable {
             // It frees nothing until its send has ended. So whoever has got furthest goes on, and the others wait.
@@ -315,7 +316,8 @@ impl<S> Connection<S> {
 
     /// Some clients read nothing until they have sent everything, and some time their sends. Both are read ahead.
     pub fn has_bytes_to_read(&self) -> bool {
-        let is_read_ahead = self.is_admitted && (!self.is_writable || self.library.is_read_ahead);
+        let is_read_ahead =
+            self.is_admitted && (!self.is_writable || self.library.is_read_ahead || self.hold.pace.is_behind);
         let has_backlog_room = is_read_ahead
             && !self.is_refusing()
             && (self.input.len() < BACKLOG_BYTES

@@ -155,7 +155,11 @@ impl<S: Socket> Connection<S> {
 
     /// When the timeout began to run for the requests that start now.
     fn waits_since(&self, now: Time) -> Time {
-        match self.hold.since.filter(|_| self.library.times_out || self.was_in_transit) {
+        match self
+            .hold
+            .since
+            .filter(|_| self.library.times_out || self.was_in_transit || self.hold.pace.uses_reserve)
+        {
             held if !self.library.patience.is_renewed => held.unwrap_or(self.last_read),
             held => held.map_or(now, |since| since.max(self.last_written)),
         }

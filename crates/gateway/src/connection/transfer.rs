@@ -32,6 +32,7 @@ impl<S: Socket> Connection<S> {
                 self.note_pause(now);
                 self.note_read_in_departure(count, now);
                 (self.bytes_read, self.last_read_bytes) = (self.bytes_read + count as u64, count);
+                self.hold.pace.note_read(count);
                 if self.library.sends_in_parts {
                     self.hold.note_read(count, now);
                 }

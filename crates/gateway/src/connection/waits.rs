@@ -57,11 +57,21 @@ impl<S: Socket> Connection<S> {
 
     /// Notes whether it is left unread.
     fn review_hold(&mut self, has_budget: bool, now: Time) -> Option<Time> {
-        let is_held = !has_budget || self.library.times_out && !self.has_bytes_to_read();
+        let is_paced = self.library.may_time_out && self.is_admitted;
+        let is_held = !has_budget || (self.library.times_out || is_paced) && !self.has_bytes_to_read();
         if !is_held || !self.is_readable || self.is_ending || self.is_refusing() {
             return None;
         }
-        self.hold.note_no_room(now);
+        if !(is_paced && has_budget) {
+            self.hold.note_no_room(now);
+        }
+        if is_paced {
+            let next_look = self.hold.pace.note_unread(has_budget, now);
+            if next_look.is_none() {
+                self.refuse(NO_ROOM);
+            }
+            return next_look;
+        }
         self.end_long_hold(now);
         [self.hold.urgent_at(self.library), self.hold.ends_at(self.library)]
             .into_iter()

@@ -9,6 +9,7 @@
 //! One that is partway through many reads finds them again when it comes back, or it might never end.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
@@ -48,6 +49,8 @@ const FREE_REPLY_BYTES: usize = 256 << 10;
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 /// So many are made side by side, and end together.
 const FEW_READS: usize = 16;
+/// A request that can't end with this much of earlier reads begins again. It is more than any reply's values.
+const KEPT_READ_BYTES: usize = 80 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// So that a long line doesn't hold up heartbeats.
 const STARTS_IN_A_BATCH: usize = 1024;
@@ -198,8 +201,9 @@ impl<C: Command> Admission<C> {
                 wanted_room: wanted_room.get(),
                 arrived,
             };
-            if request.wanted_room > 0 {
-                // They take as much memory as its reply would.
+            let kept_bytes: usize = request.earlier_reads.iter().map(|read| read.held_bytes()).sum();
+            // If it waits for room, they take as much memory as its reply would.
+            if request.wanted_room > 0 || kept_bytes > KEPT_READ_BYTES {
                 (request.reads, request.earlier_reads) = Default::default();
             }
             let Some(open) = self.links.get_mut(&link) else { continue };
@@ -331,6 +335,8 @@ impl<C: Command> Admission<C> {
             if !reads.is_empty() || latest.len() > FEW_READS && !latest[0].is_queued() {
                 latest.iter().for_each(|read| read.hurry());
                 reads.extend(latest);
+                reads.sort_unstable_by_key(|read| Arc::as_ptr(read).addr());
+                reads.dedup_by(|one, other| Arc::ptr_eq(one, other));
                 self.unfinished.insert((link, id.request), (reads, node.now() + HOLD));
             }
             return self.give(link, id, arrival, queued, Verdict::Late);

@@ -167,6 +167,10 @@ impl BackgroundRead for Read {
         self.is_hurried.store(true, Ordering::Relaxed);
     }
 
+    fn held_bytes(&self) -> usize {
+        self.found.lock().unwrap().as_ref().map_or(0, |found| found.bytes)
+    }
+
     fn is_queued(&self) -> bool {
         self.work.lock().unwrap().is_some()
     }
