@@ -132,6 +132,10 @@ impl Request {
         matches!(self.work, Work::Watch(..))
     }
 
+    pub fn is_watched(&self) -> bool {
+        matches!(&self.work, Work::Transaction(.., watched) if !watched.is_empty())
+    }
+
     /// Whether it may write anything other than deletions.
     pub fn may_add_data(&self) -> bool {
         self.has_token() || self.calls().iter().any(|call| call.command.may_add_data())
@@ -161,10 +165,9 @@ impl Request {
 
     /// The reply that makes its client start again from `WATCH`, if it is a transaction with watched keys.
     pub fn aborted_reply(&self) -> Option<Bytes> {
-        let is_watched = matches!(&self.work, Work::Transaction(.., watched) if !watched.is_empty());
         // An abort says that a token is unused, which only its shard knows.
         let reply = || if self.has_token() { Reply::error(WATCH_AGAIN) } else { Reply::Aborted };
-        is_watched.then(|| reply().to_bytes(self.protocol))
+        self.is_watched().then(|| reply().to_bytes(self.protocol))
     }
 
     /// Whether it has a token, and would only give the replies that are kept for its writes.
@@ -179,7 +182,8 @@ impl Request {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
-        self.calls().iter().flat_map(|call| call.command.keys())
+        let watched = if let Work::Watch(keys, _) = &self.work { &keys[..] } else { &[] };
+        self.calls().iter().flat_map(|call| call.command.keys()).chain(watched)
     }
 
     /// Redis lacks its command, so a library may not know its key, and send it to any primary.

@@ -148,6 +148,11 @@ impl Session {
         }
     }
 
+    /// Makes the next transaction abort.
+    pub fn fail_watch(&mut self) {
+        self.watches.fail();
+    }
+
     pub fn watched_slots(&self) -> impl Iterator<Item = u16> {
         self.watches.slots()
     }

@@ -10,7 +10,9 @@ use ebb_resp::Request;
 
 use super::{Backend, Connection};
 use crate::forward::Tag;
-use crate::moves::{ANSWER_WITHIN, Cleared, Inquired, Moves, NotedSlot, OpenWatch};
+use crate::moves::{
+    ANSWER_WITHIN, Cleared, Inquired, Moves, NotedSlot, OpenWatch, REMEMBERED_FOR, RESENT_WITHIN,
+};
 use crate::ranking::Source;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -22,6 +24,8 @@ pub(super) struct Watching {
     /// By their slots. A pool's connection takes its watch nowhere, so no move reports that.
     open: BTreeMap<u16, (NotedSlot, Option<OpenWatch>)>,
     ended: Option<Ended>,
+    /// By the clock of [`Moves`].
+    first_watched_at: Option<Time>,
     /// Empty replies, each of which holds back that of a `WATCH` until its note is spread, or at most until then.
     unspread: VecDeque<(Tag, NotedSlot, Time)>,
     cleared: Cleared,
@@ -52,6 +56,7 @@ impl<S> Connection<S> {
             let reported = may_move.then(|| moves.watches.begin(caller, slot, has_no_map, now));
             (moves.notes.add(caller, slot, now), reported)
         });
+        self.watching.first_watched_at.get_or_insert(now);
         if self.departure.is_some() {
             moves.watches.hurry(now);
         }
@@ -75,6 +80,7 @@ impl<S> Connection<S> {
     /// Due after [`Self::restore`].
     pub fn restore_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
         self.watching.is_inherited = self.session.is_watching();
+        self.watching.first_watched_at = self.watching.is_inherited.then_some(Time::ZERO);
         for slot in Vec::from_iter(self.session.watched_slots()) {
             self.add_watch(slot, source, moves, now);
         }
@@ -121,15 +127,19 @@ impl<S> Connection<S> {
         {
             return;
         }
-        let Watching { open, ended, .. } = std::mem::take(&mut self.watching);
-        let unanswered = ended.filter(|ended| self.has_left || !self.has_sent(ended.reply));
-        let unanswered =
-            unanswered.into_iter().flat_map(|it| it.slots).map(|(slot, noted)| (slot, (noted, None)));
+        let Watching { open, mut ended, .. } = std::mem::take(&mut self.watching);
+        let answered = ended.take_if(|ended| self.has_sent(ended.reply) && self.deferred.is_none());
         let (caller, is_proxied) = (self.caller(source), self.session.is_proxied());
+        // A reset may have destroyed the reply, but it is also how Jedis closes every connection.
+        for (slot, _noted) in answered.filter(|_| self.has_left).into_iter().flat_map(|it| it.slots) {
+            moves.watches.expect_resend(caller, slot, is_proxied, now);
+            moves.notes.add_lost(caller, slot, RESENT_WITHIN, now);
+        }
+        let unanswered = ended.into_iter().flat_map(|it| it.slots).map(|(slot, noted)| (slot, (noted, None)));
         for (slot, (_noted, reported)) in open.into_iter().chain(unanswered) {
             let watch = reported.unwrap_or_else(|| moves.watches.begin(caller, slot, is_proxied, now));
             moves.watches.cut(watch, now);
-            moves.notes.add_lost(caller, slot, now);
+            moves.notes.add_lost(caller, slot, REMEMBERED_FOR, now);
         }
     }
 
@@ -147,7 +157,8 @@ impl<S> Connection<S> {
         backend: &mut impl Backend,
     ) -> bool {
         let (caller, slot) = (self.caller(backend.source()), slot_of(transaction));
-        let Watching { cleared, inquired, is_inherited, .. } = &mut self.watching;
+        let Watching { cleared, inquired, is_inherited, first_watched_at, .. } = &mut self.watching;
+        cleared.watching_since = first_watched_at.filter(|_| transaction.is_watched());
         *is_inherited = false;
         backend.moves(|moves, now| moves.may_have_lost_a_watch((caller, slot), (cleared, inquired), now))
     }

@@ -40,6 +40,7 @@ struct Held {
     slot: u16,
     target: Target,
     is_write: bool,
+    is_watch: bool,
     deadline: Time,
 }
 
@@ -74,6 +75,7 @@ impl<S> Connection<S> {
             slot: request.slot(),
             target,
             is_write: footprint.is_write,
+            is_watch: request.is_watch(),
             deadline: self.end_of_wait(came).clamp(now + LEAST_WAIT, now + 2 * DELIVER_WITHIN),
         };
         let redirects = self.redirects.get_or_insert_default();
@@ -126,7 +128,7 @@ impl<S> Connection<S> {
         else {
             return asked.as_ref().map(|_| now + LOOK_EVERY);
         };
-        for (place, Held { tag, slot, target, is_write, .. }) in held.into_iter().enumerate() {
+        for (place, Held { tag, slot, target, is_write, is_watch, .. }) in held.into_iter().enumerate() {
             let may_go = match answer.get() {
                 Some(issued) => issued.get(place) == Some(&true),
                 // This gateway may be cut off, and must not keep its clients for ever.
@@ -138,6 +140,9 @@ impl<S> Connection<S> {
                 }
             };
             if !may_go {
+                if is_watch && self.watching.is_elsewhere {
+                    self.session.fail_watch();
+                }
                 let refused_at = &mut self.redirects.get_or_insert_default().first_refused_at;
                 *refused_at = refused_at.filter(|at| *at >= target.since).or(Some(now));
             }

@@ -59,6 +59,11 @@ impl<S> Connection<S> {
                 Gate::Open
             }
             Admission::Wait => Gate::Wait,
+            // A loop's next `WATCH` can pass for the overtaken one, and every watcher is ready for an abort.
+            Admission::Overtaken if request.is_watch() => {
+                self.session.fail_watch();
+                Gate::Open
+            }
             Admission::Overtaken => {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OVERTAKEN))

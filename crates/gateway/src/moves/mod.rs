@@ -45,7 +45,7 @@ use self::stopovers::Stopovers;
 use self::tickets::Tickets;
 pub(crate) use self::tickets::{Admission, Entrant, Way};
 use self::watches::Watches;
-pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR};
+pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR, RESENT_WITHIN};
 use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
@@ -203,7 +203,7 @@ impl Moves {
         now: Time,
     ) -> bool {
         let belongs_here = || self.ranking.choose(caller.source).gateway == Some(self.myself);
-        let is_orphaned = self.notes.may_be_lost((caller, slot), inquired);
+        let is_orphaned = self.notes.may_be_lost((caller, slot), inquired, cleared.watching_since, now);
         (self.watches.may_be_left((caller, slot), cleared, belongs_here, now) || is_orphaned)
             && Guard::LeftWatchesAreReported.holds()
     }

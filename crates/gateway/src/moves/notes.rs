@@ -14,7 +14,7 @@ use ebb_protocol::Time;
 use serde::{Deserialize, Serialize};
 
 use super::letter::Caller;
-use super::watches::{REMEMBERED_FOR, WatchReport, Watches};
+use super::watches::{FirstRefusal, REMEMBERED_FOR, WatchReport, Watches};
 use crate::ranking::{Ranking, Source};
 
 /// For one gateway, or the disk. Twice this is within every client's patience.
@@ -89,6 +89,7 @@ struct Own {
 struct Kept {
     note: Note,
     until: Time,
+    first_refusals: BTreeMap<Option<u16>, FirstRefusal>,
 }
 
 /// Letters with one number, and their answers.
@@ -181,9 +182,10 @@ impl Notes {
     }
 
     /// Has others ask about the slot, for as long as a lost watch is remembered.
-    pub fn add_lost(&mut self, caller: Caller, slot: u16, now: Time) {
+    pub fn add_lost(&mut self, caller: Caller, slot: u16, remembered_for: Duration, now: Time) {
         let noted = self.add(caller, slot, now);
-        self.own.entry(caller).or_default().lost.insert(slot, (noted, now + REMEMBERED_FOR));
+        let (_, until) = self.own.entry(caller).or_default().lost.entry(slot).or_insert((noted, now));
+        *until = (now + remembered_for).max(*until);
     }
 
     /// Takes what another process of this gateway has saved, which is all of its notes.
@@ -202,7 +204,9 @@ impl Notes {
                 (self.kept.entry(note.caller).or_default(), now + REMEMBERED_FOR.saturating_sub(note.age));
             if kept.get(&note.author).is_none_or(|old| (old.note.version, old.until) < (note.version, until))
             {
-                kept.insert(note.author, Kept { note, until });
+                let same = kept.remove(&note.author).filter(|old| old.note.version == note.version);
+                let first_refusals = same.map(|old| old.first_refusals).unwrap_or_default();
+                kept.insert(note.author, Kept { note, until, first_refusals });
             }
             self.due.get_or_insert(now + REPEAT_EVERY);
         }
@@ -283,14 +287,26 @@ impl Notes {
         &mut self,
         (caller, slot): (Caller, Option<u16>),
         inquired: &mut Inquired,
+        watching_since: Option<Time>,
+        now: Time,
     ) -> bool {
         let Some(round) = inquired.round.take() else { return false };
         inquired.ranking = Some(self.ranking_number);
         let answered = self.rounds.remove(&round).unwrap_or_default().answered;
-        let notes = self.kept_for(caller).map(|kept| &kept.note);
-        let orphans = notes.filter(|note| note.concerns(None) && !answered.contains(&note.author));
-        let new = Vec::from_iter(orphans.filter(|note| inquired.void.insert((note.author, note.version))));
-        new.iter().any(|note| note.concerns(slot))
+        let mut refuses = false;
+        for Kept { note, first_refusals, .. } in
+            self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut)
+        {
+            if answered.contains(&note.author) {
+                first_refusals.clear();
+            } else if note.concerns(None)
+                && inquired.void.insert((note.author, note.version))
+                && note.concerns(slot)
+            {
+                refuses |= first_refusals.entry(slot).or_default().refuses(watching_since, now);
+            }
+        }
+        refuses
     }
 
     pub(super) fn receive(

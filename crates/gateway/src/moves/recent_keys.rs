@@ -26,8 +26,13 @@ pub struct Footprint {
 
 impl Footprint {
     pub fn of(request: &Request, caller: u64) -> Self {
-        Self { keys: hashes(request, caller).collect(), is_write: request.may_write() }
+        Self { keys: hashes(request, caller).collect(), is_write: counts_as_a_write(request) }
     }
+}
+
+/// A read that passed a `WATCH` would give a value that the watch doesn't cover.
+fn counts_as_a_write(request: &Request) -> bool {
+    request.may_write() || request.is_watch()
 }
 
 fn hashes(request: &Request, caller: u64) -> impl Iterator<Item = u64> {
@@ -95,7 +100,7 @@ impl RecentKeys {
     }
 
     pub fn note(&self, request: &Request, caller: u64, now: Time) {
-        let (is_write, now) = (request.may_write(), tick(now));
+        let (is_write, now) = (counts_as_a_write(request), tick(now));
         for (set, fingerprint) in hashes(request, caller).map(|key| self.place(key, is_write)) {
             set.note(fingerprint, now);
         }

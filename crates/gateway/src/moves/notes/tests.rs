@@ -153,6 +153,23 @@ fn every_gateway_knows_at_once_of_a_watch_that_was_cut_at_an_endpoint() {
     let (endpoint, now) = (cluster.running.get_mut(&(GATEWAYS - 1)).unwrap(), cluster.now);
     let watch = endpoint.watches.begin(CALLER, 7, true, now);
     endpoint.watches.cut(watch, now);
-    endpoint.notes.add_lost(CALLER, 7, now);
+    endpoint.notes.add_lost(CALLER, 7, REMEMBERED_FOR, now);
     assert_eq!(cluster.refusals(Some(7)), GATEWAYS);
+}
+
+#[test]
+fn a_client_that_connects_for_each_try_gets_past_a_dead_gateways_watch() {
+    for other in 1..GATEWAYS {
+        let mut cluster = Cluster::new();
+        let _watch = cluster.watch(0, 7);
+        cluster.running.remove(&0);
+        let tries = [(); 3].map(|()| {
+            cluster.wait(7);
+            let mut line = Line::default();
+            line.0.watching_since = Some(cluster.now);
+            cluster.refuses(other, Some(7), &mut line)
+        });
+        assert_eq!(tries, [true, false, false]);
+        assert!(cluster.refuses(other, Some(7), &mut Line::default()));
+    }
 }
