@@ -29,7 +29,7 @@ Twelve clients at one address shared a slot through six gateways, and none of th
 - A `WATCH` of a slot that isn't noted yet waits for a synced file and a round trip between gateways. A connection keeps its last slots for 2 s, so a loop on one key pays once.
 - A connection's first transaction waits for one or two round trips. A silent gateway adds up to half a second to each.
 - For a day after a watch is lost, each new connection of that address and library loses its first transaction, if that is on the slot. Nothing shows which connection replaced the lost one. A retry on the same connection runs,
-  so a program that reconnects for every try can't use `MULTI` on that slot meanwhile.
+  so a program that reconnects for every try can't use `MULTI` on that slot meanwhile, [unless it watches](bugs/reset-after-exec-aborts-every-later-one.md).
 
 ## What is left
 
