@@ -78,18 +78,28 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     let mut scans = Vec::from_iter(gateways(url).into_iter().map(|at| Scan::on(log_in(at, url))));
     scans.iter_mut().for_each(|scan| (0..20).for_each(|_| scan.advance()));
 
-    // In maintenance, it doesn't get its shards back.
-    ebb.ok(&format!("maintenance {host} --for 10m --force"));
-    eventually("its hand-offs", || {
-        ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
-    });
-    ebb.ok(&format!("{restart} {name}"));
-    eventually("its return", || {
-        let pod = ebb.pod(name);
-        (pod["pid"].is_number() && pod["pid"] != member["pid"]).then_some(())
-    });
-    eventually("it to be up", || {
-        items(&ebb.status("db")["members"]).iter().all(|member| member["up"] == true).then_some(())
+    let restart_it = || {
+        // In maintenance, it doesn't get its shards back.
+        ebb.ok(&format!("maintenance {host} --for 10m --force"));
+        eventually("its hand-offs", || {
+            ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
+        });
+        ebb.ok(&format!("{restart} {name}"));
+        eventually("its return", || {
+            let pod = ebb.pod(name);
+            (pod["pid"].is_number() && pod["pid"] != member["pid"]).then_some(())
+        });
+        eventually("it to be up", || {
+            items(&ebb.status("db")["members"]).iter().all(|member| member["up"] == true).then_some(())
+        });
+    };
+    std::thread::scope(|scope| {
+        let restarting = scope.spawn(restart_it);
+        // A sealed gateway closes a connection that is unused for a second.
+        while !restarting.is_finished() {
+            scans.iter_mut().for_each(|scan| drop(scan.connection.call(&["PING"]).unwrap()));
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
     });
     scans.into_iter().for_each(|scan| assert_eq!(sorted(scan.finish()), Vec::from_iter(keys.clone())));
 
