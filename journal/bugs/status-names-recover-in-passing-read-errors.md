@@ -8,4 +8,7 @@
 
 **Cost.** New damage in a damaged table puts a recovery off for 3 s. A table whose errors keep moving is checked again and again, and gives up no key until they settle.
 
-**Test.** `a_hole_counts_only_while_every_check_finds_the_same`, and `status_names_recover_in_long_read_errors --flaky`.
+**Still open.** With every third read failing on all three replicas, one `status` of four still named the dry run. The likely cause, which was not traced, is that
+checks which steadily find no bad ranks also count as lasting damage.
+
+**Tests.** `a_hole_counts_only_while_every_check_finds_the_same`, and the script of this name, which is expected to fail.
