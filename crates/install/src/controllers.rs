@@ -52,7 +52,9 @@ impl Installation {
         }
         // One that was dropped may have missed new keys and addresses. There may be no leader until this one starts.
         let was_dropped = async || {
-            let (rows, own) = (timeout(ELECTION, client.controllers()).await, read_address(&self.home).ok());
+            let setup = Setup::read(&self.home).ok().flatten();
+            let own = setup.and_then(|setup| Some(place_of(&self.home, &setup).ok()?.address));
+            let rows = timeout(ELECTION, client.controllers()).await;
             rows.is_ok_and(|rows| rows.is_ok_and(|rows| rows.iter().all(|row| Some(row.address) != own)))
                 && own.is_some()
         };

@@ -98,10 +98,15 @@ impl Installation {
         }
         for file in dir.records().into_iter().chain([Programs::of(&self.home).note_file()]) {
             let kept = |installation: u64| file.with_added_extension(format!("{installation:016x}"));
-            if let Some(left) = left.filter(|_| file.exists()) {
-                std::fs::rename(&file, kept(left))?;
+            // Until the host has its new identity, each start comes here again. So even the lack of a file is kept.
+            if let Some(aside) = left.map(kept).filter(|it| !it.exists()) {
+                file.parent().map_or(Ok(()), files::create_private_dir)?;
+                if file.exists() { std::fs::rename(&file, aside) } else { std::fs::write(aside, "") }?;
                 ebb_files::sync_folder_of(&file)?;
-            } else if left.is_none() && !file.exists() && kept(next).exists() {
+            }
+            if kept(next).metadata().is_ok_and(|it| it.len() == 0) {
+                std::fs::remove_file(kept(next))?;
+            } else if !file.exists() && kept(next).exists() {
                 std::fs::rename(kept(next), &file)?;
             }
         }

@@ -19,10 +19,9 @@ use crate::{files, seal};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-fn is_in_maintenance(home: &Home) -> bool {
-    let mut folders = folders_of_hosts(home).peekable();
-    folders.peek().is_some()
-        && folders.all(|it| seal::saved_in(&it).is_some_and(|it| it.maintenance_until.is_some()))
+/// When the first runs out, if all of the home's hosts are sealed for one.
+fn maintenance_until(home: &Home) -> Option<jiff::Timestamp> {
+    folders_of_hosts(home).map(|it| seal::saved_in(&it)?.maintenance_until).min()?
 }
 
 fn try_lock(home: &Home) -> Result<Option<File>> {
@@ -32,7 +31,9 @@ fn try_lock(home: &Home) -> Result<Option<File>> {
 /// Whether a host's seal isn't complete, because its machine's endpoint has yet to follow it.
 pub(crate) async fn awaits_endpoint(home: Home) -> bool {
     // A lock that can't be opened, as on a machine with no endpoint, has no holder.
-    off_thread(move || Ok(is_in_maintenance(&home) && try_lock(&home)?.is_none())).await.unwrap_or(false)
+    off_thread(move || Ok(maintenance_until(&home).is_some() && try_lock(&home)?.is_none()))
+        .await
+        .unwrap_or(false)
 }
 
 /// Returns once the ports are to be closed, or opened again. Clients try a name's next address only if this one refuses them.
@@ -45,13 +46,16 @@ pub(super) async fn follow_hosts(
     let mut lock = None;
     loop {
         let (home, has_peers) = (home.clone(), client.known_controllers().len() > 1);
-        let is_to_seal = has_peers && {
+        let until = {
             let home = home.clone();
-            off_thread(move || Ok(is_in_maintenance(&home))).await.unwrap_or(true)
+            off_thread(move || Ok(has_peers.then(|| maintenance_until(&home)).flatten())).await
         };
+        let until = until.unwrap_or(Some(jiff::Timestamp::MIN));
+        let is_to_seal = until.is_some();
         meters.borrow_and_update().values().for_each(|meter| meter.set_sealing(is_to_seal));
         let is_sealed = is_to_seal && meters.borrow().values().all(Meter::is_sealed);
-        if is_sealed != is_closed {
+        // Any number of seals may outlast their maintenances, and some endpoint must stay open.
+        if (is_sealed && until > Some(client.now())) != is_closed {
             return;
         } else if !has_peers || is_sealed {
             lock = None;

@@ -142,9 +142,12 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(warned(service.note_promises(service.prompt_status(&cluster).await?).await))
         }
         Query::NextStatus { cluster, after, patience } => {
-            json(service.next_status(&cluster, after, patience).await?)
+            json(service.note_promises(service.next_status(&cluster, after, patience).await?).await)
         }
-        Query::Fleet => json(Vec::from_iter(app.fleet().await.into_iter().map(warned))),
+        Query::Fleet => {
+            let noted = app.fleet().await.into_iter().map(|status| service.note_promises(status));
+            json(Vec::from_iter(futures::future::join_all(noted).await.into_iter().map(warned)))
+        }
         Query::Compare { cluster } => json(service.compare(&cluster).await?),
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
         Query::Events { cluster, after } => {
