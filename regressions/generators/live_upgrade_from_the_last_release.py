@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """The real previous release is upgraded under default clients' load, rolled back, upgraded and finalized, and every count stays exact.
 
 docs/upgrades.md: "No connection to a gateway or an endpoint closes, and no write runs twice or changes its order."

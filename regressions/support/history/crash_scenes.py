@@ -1,5 +1,6 @@
 """Scenes in which processes, disks and the power fail during a resize."""
 
+import json
 import shutil
 import subprocess
 import time
@@ -78,7 +79,9 @@ def power_cut(stage):
 
     lab.until(lambda: advised_hosts(lab) == {dead}, 30, 0.5)
     stage.observe("power-cut", "the hosts that `status` says to bring back or forget", [*advised_hosts(lab)], [dead])
-    stage.run("forget", dead)
+    # The dead host's members now leave, perhaps in place of others.
+    reply = json.loads(stage.run("forget", dead, "-o", "json").stdout)
+    stage.leavers = [it["member"] for cluster in reply["clusters"] for it in cluster["leaving"]]
     got = [lab.until(takes_writes, 60, 0.5), lab.get("hosts").get(dead, {}).get("ready", False)]
     stage.observe("power-cut", "every shard takes writes, and the dead host is ready", got, [True, False])
     time.sleep(2)
