@@ -16,6 +16,7 @@ mod environment;
 mod faults;
 pub mod fleet;
 pub mod guards;
+mod large_replies;
 mod member;
 mod old_quorum;
 mod operator;
@@ -35,6 +36,7 @@ mod world;
 
 pub use aftermath::aftermath;
 pub use dead_machine::dead_machine;
+pub use large_replies::large_replies;
 pub use old_quorum::old_quorum;
 pub use recovery::{both_sides, wipes};
 pub use rough::rough;

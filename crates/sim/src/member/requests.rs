@@ -35,6 +35,8 @@ impl World {
                     env.remind(process.id, read, Input::Gateway(link, LinkInput::ReadsDone));
                 }
                 process.owed.insert((link, copy.request, copy.copy), Some(token));
+                // Answers leave at once here, and the member counts them as unsent until it is told so.
+                process.node.note_unsent(link, 0);
                 process.node.take(link, *forward);
             }
             LinkInput::ReadsDone => process.node.store_mut().finish_reads(),
