@@ -1,0 +1,13 @@
+# A recovery outruns a former replica
+
+**Found by** an independent test of the fixes of recovery, by a model.
+
+**How it showed.** Keys that the command had said were kept from a member's older files were deleted, in 2 of 4 runs, and in all with a slow link.
+
+**Cause.** By reading, a salvage waits only for members that the shard's record names, and the record forgets a former replica once the shard has settled.
+
+**Fix.** None yet. It should wait for every member that the plan counted on.
+
+**Cost.** It is open.
+
+**Test.** The script `recover_outruns_a_former_replica`.
