@@ -6,8 +6,8 @@
 
 **Cause.** By reading, a salvage waits only for members that the shard's record names, and the record forgets a former replica once the shard has settled.
 
-**Fix.** None yet. It should wait for every member that the plan counted on.
+**Fix.** It waits for every member that was up when it began.
 
-**Cost.** It is open.
+**Cost.** Each page of a hole is asked of all members, and a silent one fails the recovery, which can be repeated.
 
 **Test.** The script `recover_outruns_a_former_replica`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`ebb recover` says that a damaged key "in the older files on MEMBER keeps its value from there" (docs/runbook.md, Damaged keys).
 
 A member is away, and its replica is rebuilt elsewhere. The same keys then go bad on all three replicas. They were written once, and the first

@@ -119,8 +119,8 @@ impl Salvage {
             if self.hole.as_ref().is_none_or(|(place, _)| *place != from) {
                 (self.hole, self.remains) = (Some((from.clone(), local.now)), Remains::default());
             }
-            let is_holder = |member: &&MemberId| record.names(**member) || record.former.contains(member);
-            let holders = self.were_up.iter().filter(is_holder).chain(candidate.testimonies.keys());
+            // The record forgets a former replica long before that frees its files.
+            let holders = self.were_up.iter().chain(candidate.testimonies.keys());
             // Each is asked, whatever the map now says of it.
             self.asking.givers.extend(holders.filter(|member| **member != local.me));
             if self.asking.givers.iter().any(|member| !self.remains.rests.contains_key(member)) {

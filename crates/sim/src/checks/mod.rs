@@ -409,7 +409,7 @@ impl World {
             let last = stages.insert(record.member_id, record.stage);
             let member = record.member_id;
             let is_recalled = (self.story.person.recalled.contains(&member)
-                || record.reason.ends_with("that stay are down"))
+                || last == Some(Stage::Verified) && record.reason.ends_with("that stay are down"))
                 && record.stage == Stage::Cancelled;
             require!(
                 DestroyedOnlyOnProof,
