@@ -301,6 +301,7 @@ impl Objects {
             hosts: self.hosts.clone(),
             host_load: host_load.into_iter().map(|(host, count)| (host.into(), count)).collect(),
             claims_of_others: changing.map(|other| (other.id, other.requests.claims.clone())).collect(),
+            salt: others().fold(0, |salt, other| salt ^ other.id.0),
             volumes: self.volumes_of(name).map(|(id, volume)| (id, volume.clone())).collect(),
             pods: self.pods_of(name).map(|(id, pod)| (id, pod.clone())).collect(),
             tombstones: self
@@ -349,6 +350,9 @@ pub struct Snapshot {
     /// Other clusters' members on each host, once their accepted changes are done.
     pub host_load: BTreeMap<String, u32>,
     pub claims_of_others: Vec<(ClusterId, Claims)>,
+    /// Differs from that of every other cluster, so that they break ties differently. Zero if there is no other.
+    #[serde(default)]
+    pub salt: u64,
     /// The roster.
     pub volumes: BTreeMap<MemberId, Volume>,
     pub pods: BTreeMap<MemberId, Pod>,

@@ -63,9 +63,16 @@ impl Spread {
     }
 }
 
+/// A member's place among equals: its id, shuffled by the cluster's salt. Clusters number the same hosts alike, so by id
+/// alone a few hosts would run every cluster's coordinators, and one would run all the leaders.
+pub fn rank(member: MemberId, salt: u64) -> u64 {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    u64::from(member.0).wrapping_mul(salt.wrapping_mul(GOLDEN_RATIO) | 1).wrapping_add(salt.reverse_bits())
+}
+
 /// The best valid set, or `None` if the candidates hold none. Among equals, the zone with the fewest seats
-/// goes first, and then the lowest id.
-pub fn choose(candidates: &[Candidate], spread: Spread) -> Option<BTreeSet<MemberId>> {
+/// goes first, and then the lowest [`rank`].
+pub fn choose(candidates: &[Candidate], spread: Spread, salt: u64) -> Option<BTreeSet<MemberId>> {
     let mut waiting = candidates.to_vec();
     let mut seats: BTreeMap<&str, usize> = BTreeMap::new();
     let mut chosen = BTreeSet::new();
@@ -74,7 +81,7 @@ pub fn choose(candidates: &[Candidate], spread: Spread) -> Option<BTreeSet<Membe
         let may_share_a_zone = chosen.len() - seats.len() < spread.coordinators.saturating_sub(spread.zones);
         let limit = if may_share_a_zone { spread.most_in_a_zone() } else { 1 };
         waiting.retain(|candidate| !chosen.contains(&candidate.id) && seats_in(candidate.zone) < limit);
-        let best = *waiting.iter().min_by_key(|each| (each.merit, seats_in(each.zone), each.id))?;
+        let best = *waiting.iter().min_by_key(|each| (each.merit, seats_in(each.zone), rank(each.id, salt)))?;
         *seats.entry(best.zone).or_default() += 1;
         chosen.insert(best.id);
     }

@@ -29,7 +29,7 @@ pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<Member
     let staying = |member: &Member| plan.keeps(member) && member.standing == Some(Standing::Active);
     let is_expected = |member: &Member| member.down_for() < PATIENCE_WITH_A_LEARNER;
     let candidates = candidates(world, staying, is_expected);
-    let wanted = acceptable_spreads(world).find_map(|spread| choose(&candidates, spread))?;
+    let wanted = acceptable_spreads(world).find_map(|spread| choose(&candidates, spread, world.snapshot.salt))?;
     let seated = seated(world);
     let is_awaited = |id: &MemberId| {
         let keeps_its_seat =
@@ -58,7 +58,7 @@ pub fn eventual_voters(world: &World, plan: &Membership) -> BTreeSet<MemberId> {
         zone: &new.host.zone,
         merit: Merit::Ready,
     }));
-    choose(&all, spread_of(&world.cluster.spec)).unwrap_or_else(|| world.voters())
+    choose(&all, spread_of(&world.cluster.spec), world.snapshot.salt).unwrap_or_else(|| world.voters())
 }
 
 /// The zone of each voter.

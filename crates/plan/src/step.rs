@@ -16,7 +16,7 @@ use crate::membership::{Cause, Membership};
 use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
-use crate::{drain, forgets, gate, quorum, rests, rollout, waits};
+use crate::{coordinators, drain, forgets, gate, quorum, rests, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
@@ -86,7 +86,7 @@ fn create(world: &World, mut draft: Draft) -> Step {
         let present = world.members().filter(|member| member.host_is_ready()).map(|member| member.id);
         let joining =
             plan.joiners.iter().filter(|new| new.host.ready && plan.obstacle.is_none()).map(|new| new.id);
-        draft.state.seed = present.chain(joining).next();
+        draft.state.seed = present.chain(joining).min_by_key(|id| coordinators::rank(*id, world.snapshot.salt));
         draft.state.coordinators = draft.state.seed.into_iter().collect();
     }
     let writes = draft.finish(world);

@@ -61,16 +61,16 @@ proptest! {
         prop_assert_eq!(spread.fits(sizes), best.is_some());
 
         let chosen: Option<Vec<Candidate>> =
-            choose(&all, spread).map(|ids| all.iter().filter(|each| ids.contains(&each.id)).copied().collect());
+            choose(&all, spread, 0).map(|ids| all.iter().filter(|each| ids.contains(&each.id)).copied().collect());
         prop_assert!(chosen.iter().all(|set| is_valid(set, spread)));
         prop_assert_eq!(chosen.map(|set| merits(&set)), best);
     }
 
     #[test]
     fn planning_again_changes_nothing((mut all, spread) in layouts()) {
-        if let Some(chosen) = choose(&all, spread) {
+        if let Some(chosen) = choose(&all, spread, 0) {
             seat(&mut all, &chosen);
-            prop_assert_eq!(choose(&all, spread), Some(chosen));
+            prop_assert_eq!(choose(&all, spread, 0), Some(chosen));
         }
     }
 }
@@ -83,14 +83,14 @@ fn a_shrink_of_1000_members_changes_only_the_coordinators_that_leave() {
         .map(|(id, zone)| Candidate { id: MemberId(id), zone, merit: Merit::Ready })
         .collect();
     let spread = Spread { coordinators: 5, zones: 5 };
-    let before = choose(&all, spread).unwrap();
+    let before = choose(&all, spread, 0).unwrap();
     seat(&mut all, &before);
     let leaving: BTreeSet<MemberId> = before.iter().copied().take(2).collect();
     all.retain(|each| each.merit == Merit::Incumbent || each.id.0 % 5 > 1);
     all.iter_mut().filter(|each| leaving.contains(&each.id)).for_each(|each| each.merit = Merit::Leaving);
 
     let started = std::time::Instant::now();
-    let after = choose(&all, spread).unwrap();
+    let after = choose(&all, spread, 0).unwrap();
     println!("chose among {} members in {:?}", all.len(), started.elapsed());
     assert_eq!(&before - &after, leaving);
 }
