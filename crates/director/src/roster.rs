@@ -10,6 +10,7 @@ use ebb_protocol::map::Replica;
 use ebb_protocol::{MemberConfig, MemberId, ShardId, Time};
 
 use crate::command::Start;
+use crate::health::is_widespread;
 use crate::{ClusterMap, SessionId, scramble};
 
 /// A live member is heard from more often than this.
@@ -270,7 +271,9 @@ impl Roster {
         if now < until && !absent.is_empty() {
             return Vec::new();
         }
-        if absent.len() > self.up.len() && now < self.elected_at + WAIT_FOR_MOST {
+        if absent.len() > self.up.len() && now < self.elected_at + WAIT_FOR_MOST
+            || is_widespread(&absent, self) && now < self.elected_at + LONGEST_WAIT
+        {
             self.registration_deadline = Some(now + WAIT_AFTER_RECONNECT);
             return Vec::new();
         }

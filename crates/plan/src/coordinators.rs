@@ -81,7 +81,8 @@ pub fn choose(candidates: &[Candidate], spread: Spread, salt: u64) -> Option<BTr
         let may_share_a_zone = chosen.len() - seats.len() < spread.coordinators.saturating_sub(spread.zones);
         let limit = if may_share_a_zone { spread.most_in_a_zone() } else { 1 };
         waiting.retain(|candidate| !chosen.contains(&candidate.id) && seats_in(candidate.zone) < limit);
-        let best = *waiting.iter().min_by_key(|each| (each.merit, seats_in(each.zone), rank(each.id, salt)))?;
+        let best =
+            *waiting.iter().min_by_key(|each| (each.merit, seats_in(each.zone), rank(each.id, salt)))?;
         *seats.entry(best.zone).or_default() += 1;
         chosen.insert(best.id);
     }

@@ -29,7 +29,8 @@ pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<Member
     let staying = |member: &Member| plan.keeps(member) && member.standing == Some(Standing::Active);
     let is_expected = |member: &Member| member.down_for() < PATIENCE_WITH_A_LEARNER;
     let candidates = candidates(world, staying, is_expected);
-    let wanted = acceptable_spreads(world).find_map(|spread| choose(&candidates, spread, world.snapshot.salt))?;
+    let wanted =
+        acceptable_spreads(world).find_map(|spread| choose(&candidates, spread, world.snapshot.salt))?;
     let seated = seated(world);
     let is_awaited = |id: &MemberId| {
         let keeps_its_seat =

@@ -86,7 +86,8 @@ fn create(world: &World, mut draft: Draft) -> Step {
         let present = world.members().filter(|member| member.host_is_ready()).map(|member| member.id);
         let joining =
             plan.joiners.iter().filter(|new| new.host.ready && plan.obstacle.is_none()).map(|new| new.id);
-        draft.state.seed = present.chain(joining).min_by_key(|id| coordinators::rank(*id, world.snapshot.salt));
+        draft.state.seed =
+            present.chain(joining).min_by_key(|id| coordinators::rank(*id, world.snapshot.salt));
         draft.state.coordinators = draft.state.seed.into_iter().collect();
     }
     let writes = draft.finish(world);

@@ -94,3 +94,13 @@ fn a_shrink_of_1000_members_changes_only_the_coordinators_that_leave() {
     println!("chose among {} members in {:?}", all.len(), started.elapsed());
     assert_eq!(&before - &after, leaving);
 }
+
+#[test]
+fn forty_clusters_on_the_same_hosts_seat_their_coordinators_on_different_ones() {
+    let candidate =
+        |id: u32| Candidate { id: MemberId(id + 1), zone: ZONES[id as usize / 18], merit: Merit::Ready };
+    let (all, spread) = (Vec::from_iter((0..90).map(candidate)), Spread { coordinators: 5, zones: 5 });
+    let seats = Vec::from_iter((1..=40).flat_map(|salt| choose(&all, spread, salt).unwrap()));
+    let most = all.iter().map(|host| seats.iter().filter(|seat| **seat == host.id).count()).max();
+    assert!(most <= Some(10), "one host has {most:?} seats");
+}

@@ -38,6 +38,7 @@ use self::remedies::Cases;
 pub(crate) use self::remedies::{Change, Surroundings, grace};
 pub(crate) use self::stalls::Stall;
 use self::stalls::Stalls;
+pub(crate) use self::thresholds::is_widespread;
 use self::thresholds::{SHARDS_ON_TRIAL, WAIT_MARGIN, stands_out};
 use crate::roster::Roster;
 

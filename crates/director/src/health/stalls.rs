@@ -10,8 +10,9 @@ use super::Health;
 use super::evidence::Evidence;
 use super::thresholds::{
     LONGEST_PATIENCE, LONGEST_SILENCE_FACTOR, MEMORY, PATIENCE_FACTOR, PEAK_MEMORY, faded, fits_budget,
+    is_widespread,
 };
-use crate::roster::Roster;
+use crate::roster::{QUIET, Roster};
 
 /// A primary's report that a replica, which may be itself, holds up a shard.
 #[derive(Clone, Copy)]
@@ -27,6 +28,8 @@ pub(super) struct Stalls {
     /// For a primary and the member that holds it up, when that was first and last reported.
     reports: BTreeMap<[MemberId; 2], (Time, Time)>,
     unjudged: Vec<Stall>,
+    /// When each member was last found silent.
+    silences: BTreeMap<MemberId, Time>,
     /// What the members' own reports have earned.
     patience_for_load: Duration,
     /// That, or more if heartbeats arrive late, which may be the leader's own fault.
@@ -53,6 +56,12 @@ impl Stalls {
         self.patience = earned(evidence.usual_wait_at_leader(now, roster), self.patience);
         self.blamed_at.retain(|_, at| now < *at + MEMORY);
         self.reports.retain(|_, (_, last)| now < *last + PEAK_MEMORY);
+        // Starved members can't say so until they run again, and by then a verdict would have added to the load.
+        self.silences.extend(roster.silent(now, QUIET).into_iter().map(|member| (member, now)));
+        self.silences.retain(|_, at| now < *at + PEAK_MEMORY);
+        if is_widespread(self.silences.keys(), roster) {
+            self.patience = LONGEST_PATIENCE;
+        }
 
         let stuck =
             roster.members.keys().copied().filter(|member| evidence.syncing_for(*member) >= HUNG_DISK);

@@ -1,6 +1,6 @@
 //! The figures by which health is judged, and the arithmetic that applies them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
@@ -86,6 +86,20 @@ pub(super) fn fits_budget(troubles: &[[MemberId; 2]], roster: &Roster, always_fi
         let spare_zones = roster.live_zones().saturating_sub(COPIES).clamp(1, BUDGET_ZONES);
         zones_account_for(&Vec::from_iter(BTreeSet::from_iter(zones)), spare_zones)
     }
+}
+
+/// Whether these silent members are beyond the budget, by more than the few that may be late beside lost zones. Unlike
+/// [`fits_budget`], it doesn't change as they are judged down.
+pub(crate) fn is_widespread<'a>(silent: impl IntoIterator<Item = &'a MemberId>, roster: &Roster) -> bool {
+    let mut by_zone = BTreeMap::<usize, usize>::new();
+    silent
+        .into_iter()
+        .filter_map(|it| roster.get(*it))
+        .for_each(|it| *by_zone.entry(it.zone).or_default() += 1);
+    let mut counts = Vec::from_iter(by_zone.into_values());
+    counts.sort_unstable();
+    counts.iter().sum::<usize>() > roster.members.len() / BUDGET_ONE_IN
+        && counts.iter().rev().skip(BUDGET_ZONES).sum::<usize>() > COPIES
 }
 
 /// Whether so many zones can be chosen that each trouble has an end in one of them.

@@ -18,4 +18,5 @@ mod scale;
 mod settling;
 mod slow;
 mod soundness;
+mod starvation;
 mod support;
