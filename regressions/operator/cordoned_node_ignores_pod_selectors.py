@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """On a cordoned node, kubectl lists and deletes only the pods that its labels select. --control doesn't cordon. Needs kubectl."""
 
 from harness import *

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Five hash tags each hold 30% of a volume. Nine members in three zones are asked to shrink to six, so some member would need three.
 
 The request must be refused whole, or the cluster must converge or roll back. With --control there are four tags.

@@ -225,7 +225,11 @@ fn a_cordoned_node_gets_no_new_member_and_a_drained_one_is_safe_to_stop() {
     kubectl.fails("label node a-1 tier=gold", "belong to their agents");
     kubectl.ok("uncordon a-1 b-1");
 
-    kubectl.ok("drain a-2 --timeout 2m");
+    kubectl.ok("cordon a-2");
+    let selected = kubectl.ok("get pods --field-selector spec.nodeName=a-2 -l ebb/cluster=db -o name");
+    assert_eq!(selected.lines().count(), 1, "{selected}");
+
+    kubectl.ok("drain a-2 --pod-selector ebb/cluster=none --timeout 2m");
     assert!(host(1)["safeToStop"] == true && host(0)["members"] == 1);
     kubectl.ok("wait node a-2 --for condition=SafeToStop");
     assert!(kubectl.ok("get node a-2").contains("True"));

@@ -183,7 +183,14 @@ impl Service {
     pub async fn observe_all(&self, clusters: BTreeSet<String>, deadline: Instant) -> Observations {
         let observe = async |name: String| {
             let observation = timeout_at(deadline, self.observer.observe(&name)).await.ok()??;
-            Some((name, Arc::unwrap_or_clone(observation)))
+            let mut observation = Arc::unwrap_or_clone(observation);
+            if ebb_plan::has_outsized_shards(&observation)
+                && let Ok(Ok(AdminReply::Shards(shards))) =
+                    timeout_at(deadline, self.observer.ask(&name, &AdminRequest::Shards)).await
+            {
+                observation.shard_bytes = shards.iter().map(|shard| shard.bytes).collect();
+            }
+            Some((name, observation))
         };
         join_all(clusters.into_iter().map(observe)).await.into_iter().flatten().collect()
     }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use ebb_api::words::{bytes, list};
 use ebb_api::{Host, HostPreview, Size};
+use ebb_protocol::admin::Observation;
 use ebb_protocol::capacity::{
     Claim, Claims, DiskSpace, Grain, Holder, LEAST_LOG_BYTES, Limit, spread, weight,
 };
@@ -113,11 +114,22 @@ fn grain(world: &World, data: u64) -> Grain {
     Grain { mean: data / count, largest: largest / (count / present) }
 }
 
-/// The bytes of outsized shards that can have no place, however the others make way. Each member tells of its largest.
+/// Whether a forecast needs the size of every shard.
+pub fn has_outsized_shards(seen: &Observation) -> bool {
+    let mean = crate::world::data_bytes(seen) / seen.shards.total.max(1) as u64;
+    seen.members.iter().any(|member| member.largest_shard > 2 * mean)
+}
+
+/// The bytes of outsized shards that can have no place, however the others make way. Without the size of every shard,
+/// it goes by each member's largest.
 fn outsized_shortfall(world: &World, shares: &[Share], mean: u64) -> u64 {
     let splits = (crate::shards::required(world) as u64 / crate::shards::present(world).max(1) as u64).max(1);
-    let sizes = world.members().filter_map(|it| it.view).map(|it| it.largest_shard / splits);
-    let mut sizes = Vec::from_iter(sizes.filter(|size| *size > 2 * mean));
+    let replicas = match world.observation.map(|seen| &seen.shard_bytes).filter(|it| !it.is_empty()) {
+        Some(shards) => shards.repeat(COPIES),
+        None => world.members().filter_map(|it| it.view).map(|it| it.largest_shard).collect(),
+    };
+    let mut sizes =
+        Vec::from_iter(replicas.into_iter().map(|size| size / splits).filter(|size| *size > 2 * mean));
     sizes.sort_by_key(|size| std::cmp::Reverse(*size));
     let zones = crate::zones::tally(shares.iter().map(|share| share.zone));
     let room = Limit::Move.of(world.cluster.spec.volume_size.0);

@@ -221,6 +221,9 @@ pub struct Observation {
     /// The shards with fewer than 3 full live replicas, each with the members that have those.
     pub last_copies: BTreeMap<ShardId, Vec<MemberId>>,
     pub blocked: Vec<Blockage>,
+    /// The size of every shard. Empty unless the receiver has added it, from [`AdminRequest::Shards`].
+    #[serde(skip)]
+    pub shard_bytes: Vec<u64>,
 }
 
 impl Observation {

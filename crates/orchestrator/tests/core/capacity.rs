@@ -261,3 +261,17 @@ fn a_shrink_is_refused_if_no_member_has_room_for_two_outsized_shards() {
         assert_eq!(fleet.scale("x", 6).is_ok(), fits);
     }
 }
+
+#[test]
+fn a_shrink_is_refused_if_some_member_would_need_a_third_outsized_shard() {
+    for (outsized, fits) in [(5, false), (4, true)] {
+        let mut fleet = Fleet::new(&[1 << 20; 3]);
+        let size = ClusterSpec::new(9).volume_size.0 / GIB * 30 / 100;
+        fleet.add_cluster("x", 3, size * outsized / 3);
+        let seen = fleet.story.observed.get_mut("x").unwrap();
+        seen.members.iter_mut().for_each(|it| it.largest_shard = size * GIB);
+        assert!(ebb_plan::has_outsized_shards(seen));
+        seen.shard_bytes = (0..64).map(|shard| if shard < outsized { size * GIB } else { 0 }).collect();
+        assert_eq!(fleet.scale("x", 6).is_ok(), fits);
+    }
+}

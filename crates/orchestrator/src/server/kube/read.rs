@@ -91,6 +91,12 @@ fn every(kind: Kind, app: &App, event: &'static str) -> (Vec<Event>, u64) {
     (kind.list(objects).into_iter().map(|item| (event, item)).collect(), objects.version)
 }
 
+/// `kubectl` names its command, unless it is told not to.
+fn may_be_a_drain(headers: &HeaderMap) -> bool {
+    let command = headers.get("kubectl-command").and_then(|command| command.to_str().ok());
+    command.is_none_or(|command| command.ends_with(" drain"))
+}
+
 fn wants_table(headers: &HeaderMap) -> bool {
     headers
         .get(header::ACCEPT)
@@ -136,7 +142,10 @@ pub async fn list(
         let is_member =
             |(_, pod): &Event| pod.name() != OPERATOR_POD && selector.matches(pod, |it| it == NODE);
         // A drain cordons its node first, and must find the gateway whichever pods it selects.
-        if app.service.feed.read().objects.hosts.get(node).is_some_and(|it| it.cordoned || it.retiring) {
+        let is_cordoned = |host: &ebb_api::Host| host.cordoned || host.retiring;
+        if may_be_a_drain(&headers)
+            && app.service.feed.read().objects.hosts.get(node).is_some_and(is_cordoned)
+        {
             draining = nodes::gateway_pod(&app, node).await;
         } else if !items.iter().any(is_member) {
             items.extend(nodes::gateway_pod(&app, node).await.map(|pod| ("ADDED", pod)));
