@@ -5,7 +5,7 @@
     KIND=cold regressions/run measures/goodput.py
 
 KIND is cold, small, large or scan. TIMES is the overload, and SHARED a number of connections to use in place of a pool.
-The cluster gets the processors in CORES, and the load any. With APART set, so do the gateways.
+The cluster gets the processors in CORES, and the load any. With APART set, so do the gateways. With NONE_LATE, it fails if a request times out.
 """
 
 import contextlib
@@ -101,6 +101,8 @@ with Lab() as lab:
         f"{mean(during, 'late') / peak / TIMES:.0%} late, refused in {statistics.median(it['refusalP50'] for it in during):.0f} ms; "
         f"normal within {max(troubled, default=0)} s"
     )
+    if "NONE_LATE" in os.environ:
+        lab.expect(not mean(during, "late"), "no request times out")
     if KIND == "cold":
         disks.cap_reads("iops", 0)
     lab.filled = dict(list(lab.filled.items())[::20])

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A request may read 1 GiB of values (docs/clients.md, Limits), and a member needs `cacheSize` plus 256 MiB (docs/deploy.md).
 
 One transaction asks with `GETRANGE` for the first byte of each of 700 values of 1 MiB that are in tables. With --control it names 20.

@@ -10,7 +10,7 @@ use crate::Time;
 use crate::expiry::Now;
 use crate::store::{KeyPage, ReadError};
 use crate::token::Token;
-use crate::value::{Metadata, Value};
+use crate::value::{Metadata, Part, Span, Value};
 
 /// How long a member keeps a gateway's request while its shard has no primary. The gateway then sends it again.
 pub const HOLD: Duration = Duration::from_millis(500);
@@ -30,6 +30,9 @@ pub trait Keys {
     fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError>;
     fn metadata(&mut self, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
         Ok(self.value(key)?.as_ref().map(Value::metadata))
+    }
+    fn part(&mut self, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
+        Ok(self.value(key)?.map(|value| value.part(span)))
     }
     /// `None` deletes.
     fn put(&mut self, key: Bytes, value: Option<Value>);

@@ -14,7 +14,7 @@ use crate::fragments::Fragments;
 use crate::log::{Checksum, Entry, LogShape, Position};
 use crate::read_back::Exclusion;
 use crate::sharding::Sharding;
-use crate::value::{Metadata, Value};
+use crate::value::{Metadata, Part, Span, Value};
 use crate::{BootId, DiskId, ShardId, Time};
 
 pub const HELD_LOG_BYTES: u64 = 64 << 20;
@@ -232,6 +232,10 @@ pub trait Store {
     /// The same without the bytes, which a pending read so needn't hold.
     fn metadata(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
         Ok(self.value(shard, key)?.as_ref().map(Value::metadata))
+    }
+    /// The same with only some of the bytes.
+    fn part(&mut self, shard: ShardId, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
+        Ok(self.value(shard, key)?.map(|value| value.part(span)))
     }
     /// The same for a row of receipts, which no key can name, and which scans and counts of keys leave out.
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;

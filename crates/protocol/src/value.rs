@@ -32,6 +32,20 @@ pub struct Metadata {
     pub size: usize,
 }
 
+/// A part of a value, as `GETRANGE` names it. Both ends are included, and a negative one counts from the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Span {
+    pub first: i64,
+    pub last: i64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Part {
+    /// Of the whole value.
+    pub metadata: Metadata,
+    pub bytes: Bytes,
+}
+
 impl Value {
     pub fn new(bytes: Bytes, deadline: Option<Deadline>) -> Self {
         Self { header: Header { deadline, ..Header::default() }, bytes }
@@ -48,6 +62,16 @@ impl Value {
 
     pub fn metadata(&self) -> Metadata {
         Metadata { header: self.header, size: self.size() }
+    }
+
+    pub fn part(&self, Span { first, last }: Span) -> Part {
+        let place = |index: i64| if index < 0 { (index + self.size() as i64).max(0) } else { index } as usize;
+        let range = place(first)..(place(last) + 1).min(self.size());
+        let is_empty = range.is_empty() || (last < first && first < 0);
+        Part {
+            metadata: self.metadata(),
+            bytes: if is_empty { Bytes::new() } else { self.bytes.slice(range) },
+        }
     }
 
     pub fn has_default_header(&self) -> bool {

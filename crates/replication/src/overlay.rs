@@ -15,7 +15,7 @@ use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stam
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{KeyPage, ReadError, Store};
 use ebb_protocol::token::Token;
-use ebb_protocol::value::{Header, Metadata, Value};
+use ebb_protocol::value::{Header, Metadata, Part, Span, Value};
 use ebb_protocol::{ShardId, Time};
 
 use self::fences::Fences;
@@ -266,6 +266,13 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         let metadata = self.look_up_part(key, S::metadata, Value::metadata, |metadata| metadata.header)?;
         self.bytes_read += metadata.map_or(0, |metadata| metadata.size);
         Ok(metadata)
+    }
+
+    fn part(&mut self, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
+        let stored = |store: &mut S, shard, key: &[u8]| store.part(shard, key, span);
+        let part = self.look_up_part(key, stored, |value| value.part(span), |part| part.metadata.header)?;
+        self.bytes_read += part.as_ref().map_or(0, |part| part.metadata.size);
+        Ok(part)
     }
 
     fn put(&mut self, key: Bytes, value: Option<Value>) {

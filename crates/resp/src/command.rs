@@ -8,7 +8,7 @@ mod parse;
 
 use bytes::Bytes;
 use ebb_protocol::slots::MAX_VALUE_BYTES;
-use ebb_protocol::value::Value;
+use ebb_protocol::value::{Span, Value};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::draft::{Draft, MAX_REPLY_BYTES, MAX_REWRITTEN_BYTES, REPLY_TOO_LARGE, Stop};
@@ -116,9 +116,13 @@ impl Command {
         Ok(match self {
             Self::Get(key) => get(keys, key)?,
             Self::Set { key, value, condition, returns_old, expiry } => {
-                // A plain SET never reads, so it never waits for the disk.
-                let reads = *returns_old || *condition != Condition::Always || *expiry == Expiry::Kept;
-                let old = if reads { keys.get(key)? } else { None };
+                let old = match condition {
+                    _ if *returns_old => keys.get(key)?,
+                    Condition::Equals(expected) => keys.head(key, expected.len())?,
+                    // A plain SET never reads, so it never waits for the disk.
+                    Condition::Always if *expiry != Expiry::Kept => None,
+                    _ => keys.head(key, 0)?,
+                };
                 let new = match expiry {
                     Expiry::Never => Some(value.clone().into()),
                     Expiry::Kept => {
@@ -156,13 +160,13 @@ impl Command {
                 reply
             }
             Self::GetRange(key, first, last) => {
-                let value = keys.get(key)?.unwrap_or_default();
-                keys.reply_with(Some(edit::range_of(&value.bytes, *first, *last)))?
+                let part = keys.part(key, Span { first: *first, last: *last })?;
+                keys.reply_with(Some(part.map(|part| part.bytes).unwrap_or_default()))?
             }
             Self::SetRange(key, offset, part) => edit::set_range(keys, key, *offset, part)?,
             Self::Del(names) => Reply::Integer(delete(keys, names)?),
             Self::DelIfEq(key, expected) => {
-                let is_equal = keys.get(key)?.is_some_and(|value| value.bytes == expected);
+                let is_equal = keys.head(key, expected.len())?.is_some_and(|value| value.bytes == expected);
                 if is_equal {
                     keys.set(key.clone(), None);
                 }

@@ -124,6 +124,27 @@ fn a_transaction_that_meets_a_limit_changes_nothing() {
 }
 
 #[test]
+fn a_command_holds_no_more_of_a_large_value_than_it_needs() {
+    let mut connection = Connection::logged_in();
+    let value = bytes::Bytes::from(vec![b'1'; MAX_VALUE_BYTES]);
+    for (command, reply) in [
+        ("GETRANGE k -2 -1", "$2 11"),
+        ("DELIFEQ k 11", ":0"),
+        ("SET k new IFEQ 11", "$-1"),
+        ("SET k new XX KEEPTTL", "+OK"),
+        ("INCR k", "-ERR value is not an integer"),
+        ("INCRBYFLOAT k 1", "-ERR value is not a valid float"),
+        ("EXPIRE k 10 XX", ":0"),
+        ("EXPIRE k -1", ":1"),
+        ("PERSIST k", ":0"),
+    ] {
+        connection.keys.insert("k".into(), value.clone().into());
+        assert!(connection.say(command).starts_with(reply) && connection.bytes_given < 8 << 10, "{command}");
+    }
+    assert!(connection.say(&format!("MULTI; {} EXEC", "GETRANGE k 0 0;".repeat(1000))).ends_with("$1 1"));
+}
+
+#[test]
 fn a_value_that_is_named_many_times_is_read_once() {
     let mut connection = Connection::logged_in();
     connection.call(&[b"SET", b"k", &vec![b'x'; MAX_VALUE_BYTES]]);

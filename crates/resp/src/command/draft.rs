@@ -8,7 +8,7 @@ use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::store::ReadError;
 use ebb_protocol::token::Token;
-use ebb_protocol::value::{Metadata, Value};
+use ebb_protocol::value::{Metadata, Part, Span, Value};
 
 use crate::reply::Reply;
 
@@ -19,7 +19,9 @@ pub(crate) const REPLY_TOO_LARGE: &str = "ERR reply is too large: ask for at mos
 const MAX_READ_BYTES: usize = 1 << 30;
 /// Values are read once, however often they are named, until the request has read this much. Short ones always are.
 const REMEMBERED_BYTES: usize = 32 << 20;
-const SHORT_VALUE_BYTES: usize = 64;
+pub(super) const SHORT_VALUE_BYTES: usize = 64;
+/// A value is read whole after this many parts of it. By the limit on reads, under 64 MiB of such values wait in memory.
+const MOST_PARTS: u8 = 16;
 /// The replies that one request keeps with tokens. Any one value fits.
 const MAX_KEPT_BYTES: usize = 9 << 20;
 /// A value is logged whole, however little of it changes. This keeps an entry about as small as a request.
@@ -44,10 +46,13 @@ pub(crate) struct Draft<'a> {
     written: KeyMap<Option<Value>>,
     read: KeyMap<Option<Value>>,
     metadata: KeyMap<Option<Metadata>>,
+    parts_read: KeyMap<u8>,
     tokens: HashMap<Token, Bytes>,
     kept_bytes: usize,
     rewritten_bytes: usize,
     read_bytes: usize,
+    /// The part of those that is whole values.
+    whole_bytes: usize,
     reply_bytes: usize,
 }
 
@@ -62,10 +67,12 @@ impl<'a> Draft<'a> {
             written: KeyMap::default(),
             read: KeyMap::default(),
             metadata: KeyMap::default(),
+            parts_read: KeyMap::default(),
             tokens: HashMap::new(),
             kept_bytes: 0,
             rewritten_bytes: 0,
             read_bytes: 0,
+            whole_bytes: 0,
             reply_bytes: 0,
         };
         match request(&mut draft) {
@@ -87,7 +94,8 @@ impl<'a> Draft<'a> {
         let value = self.keys.value(key).map_err(Stop::Unread)?;
         let bytes = value.as_ref().map_or(0, Value::size);
         self.count_read(bytes)?;
-        if bytes <= SHORT_VALUE_BYTES || self.read_bytes <= REMEMBERED_BYTES {
+        self.whole_bytes += bytes;
+        if bytes <= SHORT_VALUE_BYTES || self.whole_bytes <= REMEMBERED_BYTES {
             self.read.insert(key.clone(), value.clone());
         }
         Ok(value)
@@ -103,6 +111,29 @@ impl<'a> Draft<'a> {
         self.count_read(metadata.map_or(0, |metadata| metadata.size))?;
         self.metadata.insert(key.clone(), metadata);
         Ok(metadata)
+    }
+
+    /// All that a request reads from disk waits in memory until it runs, so it asks for no more than it needs.
+    pub fn part(&mut self, key: &Bytes, span: Span) -> Result<Option<Part>, Stop> {
+        let parts_read = self.parts_read.get(key).copied().unwrap_or(0);
+        if parts_read == MOST_PARTS || self.written.get(key).or_else(|| self.read.get(key)).is_some() {
+            return Ok(self.get(key)?.map(|value| value.part(span)));
+        }
+        let part = self.keys.part(key, span).map_err(Stop::Unread)?;
+        self.count_read(part.as_ref().map_or(0, |part| part.metadata.size))?;
+        if part.as_ref().is_none_or(|part| part.bytes.len() == part.metadata.size) {
+            let whole = part.clone().map(|part| Value { header: part.metadata.header, bytes: part.bytes });
+            self.read.insert(key.clone(), whole);
+        } else {
+            self.parts_read.insert(key.clone(), parts_read + 1);
+        }
+        Ok(part)
+    }
+
+    /// A value of up to `length` bytes whole, and one more byte than that of a longer one.
+    pub fn head(&mut self, key: &Bytes, length: usize) -> Result<Option<Value>, Stop> {
+        let head = self.part(key, Span { first: 0, last: length as i64 })?;
+        Ok(head.map(|part| Value { header: part.metadata.header, bytes: part.bytes }))
     }
 
     /// `None` deletes.

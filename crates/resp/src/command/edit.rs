@@ -4,6 +4,7 @@ use bytes::Bytes;
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 use ebb_protocol::value::Value;
 
+use super::draft::SHORT_VALUE_BYTES;
 use super::{Draft, Stop, float};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply};
@@ -12,7 +13,7 @@ use crate::reply::{NOT_AN_INTEGER, Reply};
 const FLOAT_COST_BYTES: usize = 1 << 20;
 
 pub(super) fn add(keys: &mut Draft, key: &Bytes, amount: i64) -> Result<Reply, Stop> {
-    let Value { header, bytes } = keys.get(key)?.unwrap_or("0".into());
+    let Value { header, bytes } = keys.head(key, SHORT_VALUE_BYTES)?.unwrap_or("0".into());
     let sum = parse_integer(&bytes).ok_or(NOT_AN_INTEGER)?.checked_add(amount);
     let sum = sum.ok_or(Reply::error("ERR increment or decrement would overflow"))?;
     let bytes = Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes());
@@ -22,7 +23,7 @@ pub(super) fn add(keys: &mut Draft, key: &Bytes, amount: i64) -> Result<Reply, S
 
 pub(super) fn add_float(keys: &mut Draft, key: &Bytes, amount: &[u8]) -> Result<Reply, Stop> {
     keys.count_read(FLOAT_COST_BYTES)?;
-    let Value { header, bytes } = keys.get(key)?.unwrap_or("0".into());
+    let Value { header, bytes } = keys.head(key, float::LONGEST_TEXT)?.unwrap_or("0".into());
     let bytes = Bytes::from(float::sum(&bytes, amount)?);
     keys.set(key.clone(), Some(Value { header, bytes: bytes.clone() }));
     keys.reply_with(Some(bytes))
@@ -35,10 +36,10 @@ pub(super) fn set_range(
     offset: Option<usize>,
     part: &[u8],
 ) -> Result<Reply, Stop> {
-    let Value { header, bytes: old } = keys.get(key)?.unwrap_or_default();
     if offset.is_some() && part.is_empty() {
-        return Ok(Reply::Integer(old.len() as i64));
+        return Ok(Reply::Integer(keys.metadata(key)?.map_or(0, |old| old.size as i64)));
     }
+    let Value { header, bytes: old } = keys.get(key)?.unwrap_or_default();
     let start = offset.unwrap_or(old.len());
     let end = Some(start + part.len()).filter(|end| *end <= MAX_VALUE_BYTES);
     let end = end.ok_or(Reply::error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"))?;
@@ -49,11 +50,4 @@ pub(super) fn set_range(
     bytes[start..end].copy_from_slice(part);
     keys.rewrite(key, Some(Value { header, bytes: bytes.into() }))?;
     Ok(Reply::Integer(length as i64))
-}
-
-/// Both ends are included, and a negative one counts from the end.
-pub(super) fn range_of(value: &Bytes, first: i64, last: i64) -> Bytes {
-    let place = |index: i64| if index < 0 { (index + value.len() as i64).max(0) } else { index } as usize;
-    let range = place(first)..(place(last) + 1).min(value.len());
-    if range.is_empty() || (last < first && first < 0) { Bytes::new() } else { value.slice(range) }
 }

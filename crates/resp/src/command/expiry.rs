@@ -5,6 +5,7 @@ use ebb_protocol::expiry::{Deadline, Now};
 use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
+use super::draft::SHORT_VALUE_BYTES;
 use super::{Draft, Stop};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, excerpt};
@@ -37,7 +38,7 @@ pub(crate) struct When {
 }
 
 /// `NX`, `XX`, `GT` and `LT`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OnlyIf {
     has_none: bool,
     has_one: bool,
@@ -123,17 +124,23 @@ fn invalid(command: Data) -> Reply {
 
 pub(super) fn expire(keys: &mut Draft, key: &Bytes, when: When, only_if: OnlyIf) -> Result<Reply, Stop> {
     let deadline = when.deadline(keys.now()?)?;
-    let Some(old) = keys.get(key)?.filter(|old| only_if.holds(old.header.deadline, deadline)) else {
+    let is_sure_to_rewrite = deadline.is_some() && only_if == OnlyIf::default();
+    let old = if is_sure_to_rewrite { keys.get(key)? } else { keys.head(key, SHORT_VALUE_BYTES)? };
+    if old.is_none_or(|old| !only_if.holds(old.header.deadline, deadline)) {
         return Ok(Reply::Integer(0));
-    };
-    keys.rewrite(key, deadline.map(|_| Value::new(old.bytes, deadline)))?;
+    }
+    let kept = if deadline.is_some() { keys.get(key)? } else { None };
+    keys.rewrite(key, kept.map(|old| Value::new(old.bytes, deadline)))?;
     Ok(Reply::Integer(1))
 }
 
 /// Returns whether the key had a deadline.
 pub(super) fn persist(keys: &mut Draft, key: &Bytes) -> Result<bool, Stop> {
-    let Some(old) = keys.get(key)?.filter(|old| old.header.deadline.is_some()) else { return Ok(false) };
-    keys.rewrite(key, Some(old.bytes.into())).map(|()| true)
+    if keys.head(key, SHORT_VALUE_BYTES)?.is_none_or(|old| old.header.deadline.is_none()) {
+        return Ok(false);
+    }
+    let old = keys.get(key)?;
+    keys.rewrite(key, old.map(|old| old.bytes.into())).map(|()| true)
 }
 
 pub(super) fn time_to_live(keys: &mut Draft, key: &Bytes, unit: Unit) -> Result<Reply, Stop> {

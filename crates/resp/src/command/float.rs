@@ -6,7 +6,7 @@ use rustc_apfloat::{Float, Round, Status};
 
 use crate::reply::Reply;
 
-const LONGEST_TEXT: usize = (5 << 10) - 1;
+pub(super) const LONGEST_TEXT: usize = (5 << 10) - 1;
 const DECIMALS: usize = 17;
 
 pub(super) fn sum(first: &[u8], second: &[u8]) -> Result<String, Reply> {

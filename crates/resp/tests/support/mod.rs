@@ -13,7 +13,7 @@ use ebb_protocol::slots::{rank_of, shard_of, slot_of};
 use ebb_protocol::store::{KeyPage, ReadError};
 use ebb_protocol::token::Token;
 use ebb_protocol::users::Users;
-use ebb_protocol::value::Value;
+use ebb_protocol::value::{Metadata, Part, Span, Value};
 use ebb_resp::{Request, Server, Session, Step, Topology};
 
 const SHARDS: usize = 4;
@@ -27,6 +27,8 @@ pub struct Connection {
     pub now: Now,
     pub tokens: BTreeMap<Token, Bytes>,
     pub closed: bool,
+    /// Of values, as a member would hold them for the last request.
+    pub bytes_given: usize,
 }
 
 struct Member;
@@ -34,6 +36,7 @@ struct Member;
 struct Shard<'a> {
     slot: u16,
     writable: bool,
+    bytes_given: usize,
     keys: &'a mut BTreeMap<Bytes, Value>,
     written: &'a mut Vec<Bytes>,
     now: Now,
@@ -82,10 +85,18 @@ impl Connection {
 
     fn run(&mut self, request: &Request) -> Bytes {
         let Self { keys, tokens, written, now, .. } = self;
-        let mut shard =
-            Shard { slot: request.slot(), writable: request.may_write(), keys, tokens, written, now: *now };
+        let mut shard = Shard {
+            slot: request.slot(),
+            writable: request.may_write(),
+            keys,
+            tokens,
+            written,
+            now: *now,
+            bytes_given: 0,
+        };
         let mut reply = BytesMut::new();
         ebb_resp::encode(&Outcome::Done(request.run(&mut shard).unwrap()), request.protocol(), &mut reply);
+        self.bytes_given = shard.bytes_given;
         reply.freeze()
     }
 }
@@ -127,11 +138,25 @@ impl Server for Member {
     }
 }
 
+impl Shard<'_> {
+    fn live(&self, key: &[u8]) -> Option<&Value> {
+        assert!(slot_of(key) == self.slot);
+        self.keys.get(key).filter(|value| !value.has_expired(self.now.millis))
+    }
+}
+
 /// Also holds each request to what it declared: its slot, and whether it writes.
 impl Keys for Shard<'_> {
     fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
-        assert!(slot_of(key) == self.slot);
-        Ok(self.keys.get(key).filter(|value| !value.has_expired(self.now.millis)).cloned())
+        Ok(self.live(key).cloned().inspect(|value| self.bytes_given += value.size()))
+    }
+
+    fn metadata(&mut self, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
+        Ok(self.live(key).map(Value::metadata))
+    }
+
+    fn part(&mut self, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
+        Ok(self.live(key).map(|value| value.part(span)).inspect(|part| self.bytes_given += part.bytes.len()))
     }
 
     fn put(&mut self, key: Bytes, value: Option<Value>) {

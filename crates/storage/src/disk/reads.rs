@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{KeyPage, Layer, PendingRead, Place, ReadError, RowPage};
-use ebb_protocol::value::{Metadata, Value};
+use ebb_protocol::value::{Metadata, Part, Span, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::entry::StoredEntry;
@@ -33,6 +33,7 @@ const TABLES_FOR_AN_OPENER: usize = 128;
 enum Question {
     Value(Place),
     Metadata(Place),
+    Part(Place, Span),
     Keys { from: u64, end: u64, limit: usize },
     Rows { from: Place, end: u64, max_bytes: usize },
     Entries(u64, usize),
@@ -164,10 +165,29 @@ impl DiskStore {
         self.look_up_part((shard, rank, key), Question::Metadata, |value| value.metadata(), |_| 0)
     }
 
+    pub(super) fn look_up_span(
+        &mut self,
+        shard: ShardId,
+        key: &[u8],
+        span: Span,
+    ) -> Result<Option<Part>, ReadError> {
+        // A slice would keep the whole value in memory.
+        let copy = move |value: Value| {
+            let part = value.part(span);
+            Part { bytes: Bytes::copy_from_slice(&part.bytes), ..part }
+        };
+        self.look_up_part(
+            (shard, rank_of(key), key),
+            |at| Question::Part(at, span),
+            copy,
+            |part| part.bytes.len(),
+        )
+    }
+
     fn look_up_part<T: Any + Clone + Send>(
         &mut self,
         (shard, rank, key): (ShardId, u64, &[u8]),
-        question: fn(Place) -> Question,
+        question: impl FnOnce(Place) -> Question,
         part: impl Fn(Value) -> T + Send + 'static,
         size: fn(&T) -> usize,
     ) -> Result<Option<T>, ReadError> {

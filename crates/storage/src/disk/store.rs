@@ -16,7 +16,7 @@ use ebb_protocol::store::{
     KeyPage, Layer, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, SalvageProgress,
     Store, SyncId,
 };
-use ebb_protocol::value::{Metadata, Value};
+use ebb_protocol::value::{Metadata, Part, Span, Value};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use super::entry::StoredEntry;
@@ -189,6 +189,10 @@ impl Store for DiskStore {
 
     fn metadata(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
         self.look_up_metadata(shard, rank_of(key), key)
+    }
+
+    fn part(&mut self, shard: ShardId, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
+        self.look_up_span(shard, key, span)
     }
 
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {

@@ -1,0 +1,67 @@
+//! Which transactions a lost watch stops.
+//!
+//! Any new connection may be that of the client that lost it. So a program that connects for each try would never get
+//! through, unless a retry were known by what it repeats.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use super::letter::Caller;
+
+/// A library that reconnects at once has done so by this long after a neighbour got through.
+const RECONNECTED_WITHIN: Duration = Duration::from_secs(5);
+/// After so long, one client's fault no longer costs the clients at other addresses anything.
+const OTHERS_REFUSED_FOR: Duration = Duration::from_secs(60);
+/// Forgetting costs only more refusals.
+const MOST_REMEMBERED: usize = 1 << 18;
+
+/// A transaction that is about to start.
+#[derive(Clone, Copy)]
+pub struct Attempt {
+    /// By its address, and [by its user](Caller::anywhere).
+    pub callers: [Caller; 2],
+    /// One with no key may follow a watch of any slot.
+    pub slot: Option<u16>,
+    pub connected_at: Time,
+    pub is_watched: bool,
+    pub may_write: bool,
+    /// Of what a retry repeats: its watched keys, or else its commands.
+    pub digest: u64,
+}
+
+/// Lost watches, of which an attempt's client may have had one.
+pub(super) struct Suspect {
+    /// It changes whenever they turn out to be open still.
+    pub id: (u64, Time),
+    pub watches: u32,
+    pub is_of_its_address: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Retries {
+    first_refusals: BTreeMap<((u64, Time), Option<u16>), Time>,
+    /// How often each transaction has been refused, and since when.
+    refusals: BTreeMap<(Caller, u64), (u32, Time)>,
+}
+
+impl Retries {
+    pub fn refuses(&mut self, attempt: &Attempt, suspects: Vec<Suspect>, now: Time) -> bool {
+        if self.first_refusals.len().max(self.refusals.len()) > MOST_REMEMBERED {
+            *self = Self::default();
+        }
+        let (mut watches, mut latest) = (0, None);
+        for suspect in suspects {
+            let first = *self.first_refusals.entry((suspect.id, attempt.slot)).or_insert(now);
+            if suspect.is_of_its_address || attempt.connected_at < first + OTHERS_REFUSED_FOR {
+                (watches, latest) = (watches + suspect.watches, latest.max(Some(first)));
+            }
+        }
+        let Some(latest) = latest else { return false };
+        let (count, since) = self.refusals.entry((attempt.callers[0], attempt.digest)).or_default();
+        (*count, *since) = if *since < latest { (1, latest) } else { (count.saturating_add(1), *since) };
+        // Workers that have each lost a watch may all send the same commands.
+        *count <= if attempt.is_watched { 1 } else { watches } || attempt.connected_at < latest + RECONNECTED_WITHIN
+    }
+}
