@@ -136,6 +136,26 @@ impl Request {
         matches!(&self.work, Work::Transaction(.., watched) if !watched.is_empty())
     }
 
+    /// Those that a transaction depends on.
+    pub fn watched_keys(&self) -> Vec<&Bytes> {
+        let watched = if let Work::Transaction(.., watched) = &self.work { &watched[..] } else { &[] };
+        watched.iter().flat_map(|it| &it.keys).collect()
+    }
+
+    /// What it runs, whatever it watches.
+    pub fn commands(&self) -> impl Serialize {
+        (self.calls(), if let Work::AcrossSlots(command) = &self.work { Some(command) } else { None })
+    }
+
+    /// Whether it has a write that no token covers.
+    pub fn may_write_twice(&self) -> bool {
+        match &self.work {
+            Work::AcrossSlots(command) => command.may_write(),
+            Work::Transaction(Some(_), ..) => false,
+            work => work.calls().iter().any(|call| call.once.is_none() && call.command.may_write()),
+        }
+    }
+
     /// Whether it may write anything other than deletions.
     pub fn may_add_data(&self) -> bool {
         self.has_token() || self.calls().iter().any(|call| call.command.may_add_data())

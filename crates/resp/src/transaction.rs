@@ -66,10 +66,11 @@ impl Transaction {
     }
 
     /// The work and its slot, or its refusal. Work with no key may run anywhere.
-    pub fn finish(mut self, watches: Watches) -> Result<(u16, Work), Reply> {
+    pub fn finish(mut self, mut watches: Watches) -> Result<(u16, Work), Reply> {
         if let Some(error) = self.aborted {
             return Err(Reply::error(error));
         }
+        self.slot.inspect(|slot| watches.drop_failed_outside(*slot));
         watches.slots().for_each(|slot| self.touch(slot));
         if self.crosses_slots {
             return Err(CROSS_SLOT);

@@ -41,7 +41,7 @@ pub(crate) struct Watches {
 /// The keys of one `WATCH`, and how it found them.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Watched {
-    keys: Vec<Bytes>,
+    pub keys: Vec<Bytes>,
     states: Bytes,
 }
 
@@ -65,7 +65,9 @@ impl Watches {
 
     /// Frees the keys. If there were any, the next transaction aborts.
     pub fn spoil(&mut self) {
-        let failed = self.each.first().map(|(slot, ..)| (*slot, Vec::new(), States::default()));
+        let slots = self.each.iter().map(|(slot, ..)| *slot);
+        let slot = slots.reduce(|one, other| if one == other { one } else { NO_SLOT });
+        let failed = slot.map(|slot| (slot, Vec::new(), States::default()));
         *self = Self { each: Vec::from_iter(failed), size: Size::default() };
     }
 
@@ -73,6 +75,11 @@ impl Watches {
     pub fn fail(&mut self) {
         self.each.push((NO_SLOT, Vec::new(), States::default()));
         self.spoil();
+    }
+
+    /// No transaction can depend on a watch of another slot. A failed one was left by a pool's earlier caller.
+    pub fn drop_failed_outside(&mut self, slot: u16) {
+        self.each.retain(|(own, _, states)| [slot, NO_SLOT].contains(own) || states.0.get().is_some());
     }
 
     pub fn has_failed(&self) -> bool {

@@ -145,6 +145,20 @@ fn a_command_holds_no_more_of_a_large_value_than_it_needs() {
 }
 
 #[test]
+fn a_failed_watch_stops_a_transaction_unless_it_was_of_another_slot() {
+    for (watches, reply) in [("", "*1 +OK"), ("WATCH b", "*-1")] {
+        let mut connection = Connection::logged_in();
+        connection.is_stalled = true;
+        connection.say(&format!("WATCH a; {watches}"));
+        connection.is_stalled = false;
+        assert!(connection.say("MULTI; SET b 1; EXEC").ends_with(reply));
+        connection.say("WATCH a");
+        connection.session.fail_watch();
+        assert!(connection.say("MULTI; SET b 1; EXEC").ends_with("*-1"));
+    }
+}
+
+#[test]
 fn a_value_that_is_named_many_times_is_read_once() {
     let mut connection = Connection::logged_in();
     connection.call(&[b"SET", b"k", &vec![b'x'; MAX_VALUE_BYTES]]);

@@ -27,6 +27,8 @@ pub struct Connection {
     pub now: Now,
     pub tokens: BTreeMap<Token, Bytes>,
     pub closed: bool,
+    /// No request is run or answered.
+    pub is_stalled: bool,
     /// Of values, as a member would hold them for the last request.
     pub bytes_given: usize,
 }
@@ -71,6 +73,7 @@ impl Connection {
                     self.closed = true;
                 }
                 Step::CountKeys => output.extend_from_slice(b":42\r\n"),
+                Step::Run(_) if self.is_stalled => {}
                 Step::Run(request) if request.needs_a_join() => {
                     let (parts, mut join) = request.split();
                     let parts = parts.iter().enumerate().rev();
