@@ -12,4 +12,4 @@
 
 **Cost.** Unused results may take 72 MiB more.
 
-**Still open.** A transaction that needs the bytes of over 80 MiB of values for a short reply, as with `GETRANGE` or `DELIFEQ`, may never run (`transaction_of_many_ranges_never_runs`). Keeping all its reads didn't end it either, and took the member to 2,140 MiB. So it begins again at 80 MiB, and the member stays at 214.
+**Later.** [Ranges and conditions](transaction-of-many-ranges-never-runs.md) keep only the bytes that they need.

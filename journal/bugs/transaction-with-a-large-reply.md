@@ -13,6 +13,8 @@ reply. A request's bytes and its number of arguments have separate limits.
 **Failed first.** With a million arguments allowed, the largest `MSET` kept its primary busy until it was replaced, and stalled others for 3.6 s.
 The limit is 650,000. On an overloaded machine an `MSET` of 300,000 pairs still stalls its members for 1.5 s.
 
+**Later.** `largest_mset_stalls_its_members` sends three of 324,000 pairs. In one run of a debug build, at a load of over 100 on 32 cores, another client waited up to 1.0 s, and no shard failed over.
+
 **Cost.** Each write passes through one more small map. The largest request takes 72 MiB of a gateway's memory, where it took 32.
 
 **Tests.** `a_transaction_that_meets_a_limit_changes_nothing` and `short_arguments_are_capped_by_their_number` in the `resp` crate, and
