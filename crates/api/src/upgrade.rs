@@ -174,6 +174,10 @@ impl Upgrade {
         self.release(self.clusters.contains(&cluster))
     }
 
+    pub fn has_moved_every_zone(&self) -> bool {
+        self.zones == Scope::All && self.from != self.to && !self.stage.is_undone()
+    }
+
     /// `zone` is that of its host, if it has one.
     pub fn has_moved(&self, daemon: &Daemon, zone: &String) -> bool {
         match daemon {

@@ -4,6 +4,8 @@ use std::{fs::File, io, path::Path, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Home, Period, RootKey};
+use ebb_release::Programs;
+use ebb_tls::Identity;
 
 use crate::{
     Entry, Settings,
@@ -54,8 +56,12 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
     ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
     let alone = (!is_replicated(home)).then(|| open_store(home)).transpose()?;
     let port = Port::bind(home)?;
+    let is_rebuilt = home.recovery_file().exists() && !Identity::file_in(home.root()).exists();
     let issuer = Issuer::start(home, port.place(home)).await?;
-    let settings = Settings { root_key: RootKey(issuer.shared().authority.root_key), ..settings };
+    let expects_signatures =
+        is_rebuilt || Programs::of(home).upgrade().is_some_and(|it| it.has_moved_every_zone());
+    let root_key = RootKey(issuer.shared().authority.root_key);
+    let settings = Settings { root_key, expects_signatures, ..settings };
     let (controller, running) = Controller::start(home, port.place(home), issuer.into(), settings, alone);
     Ok(async move {
         let _lock = lock;

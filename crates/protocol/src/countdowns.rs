@@ -41,3 +41,33 @@ impl Countdowns<Verifier> {
         self.due(ends, wall, now)
     }
 }
+
+/// The old passwords that a gateway refuses before it is told to. An orchestrator that answers may still be unable to end them.
+#[derive(Default)]
+pub struct Overlaps {
+    countdowns: Countdowns<Verifier>,
+    ended_alone: BTreeSet<Verifier>,
+}
+
+impl Overlaps {
+    /// Unless the gateway `is_alone`, the orchestrator's clock must agree, since it may have been ahead when the count began.
+    pub fn ended(&mut self, users: &Users, wall: Duration, now: Time, is_alone: bool) -> BTreeSet<Verifier> {
+        let due = self.countdowns.passwords_due([users], wall, now);
+        self.ended_alone = if is_alone { due.clone() } else { &self.ended_alone & &due };
+        let past = Countdowns::default().passwords_due([users], wall, now);
+        &(&due & &past) | &self.ended_alone
+    }
+}
+
+#[test]
+fn a_password_that_a_gateway_has_ended_stays_so_and_no_jump_ends_one() {
+    let user = crate::users::User { overlapping: [(Verifier::of("old"), 1010)].into(), ..Default::default() };
+    let users = Users { by_name: BTreeMap::from([("app".into(), user)]).into(), ..Default::default() };
+    let follow = |looks: [(u64, u64, bool); 3]| {
+        let (mut overlaps, seconds) = (Overlaps::default(), Duration::from_secs);
+        looks.map(|(wall, now, is_alone)| overlaps.ended(&users, seconds(wall), seconds(now), is_alone).len())
+    };
+    assert_eq!(follow([(1000, 0, false), (1010, 10, true), (900, 20, false)]), [0, 1, 1]);
+    assert_eq!(follow([(1000, 0, false), (9000, 5, false), (1010, 10, false)]), [0, 0, 1]);
+    assert_eq!(follow([(9000, 0, false), (1001, 1, false), (1010, 10, false)]), [1, 0, 1]);
+}

@@ -48,7 +48,7 @@ pub struct Authority {
     pub installation: u64,
     pub root_key: [u8; 32],
     pub created: Seconds,
-    /// The format of messages and files with which the installation began, or 0 for the oldest.
+    /// The format of messages and files with which a new or rebuilt machine begins, or 0 for the oldest. Finalizing raises it.
     #[serde(default)]
     pub first_format: u8,
     /// Counts the steps of rotations.

@@ -286,6 +286,19 @@ fn a_token_reads_a_current_store_while_the_keepers_are_away() {
 }
 
 #[test]
+fn a_revoked_token_reads_nothing_of_a_control_machine_that_boots_from_a_snapshot() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    let leaver = laptop(&ebb, "lee --role viewer");
+    // Whatever happened after the snapshot has left no trace on this machine.
+    ebb.ok("down");
+    fs::remove_dir_all(Home::new(ebb.home()).unwrap().marks_link().canonicalize().unwrap()).unwrap();
+    let _alone =
+        Tool(ebb.command(&format!("internal orchestrator {}", ebb.home().display())).spawn().unwrap());
+    eventually("the orchestrator", || (ebb.run("get hosts").code == Some(0)).then_some(()));
+    assert!(leaver.fails(3, "get hosts").contains("yet to rejoin"));
+}
+
+#[test]
 fn a_new_installation_makes_tokens_before_it_has_a_host_and_its_first_hosts_save_them() {
     let ebb = Ebb::up_with("none");
     let first = laptop(&ebb, "ana --role admin");

@@ -1,13 +1,12 @@
 //! What a gateway has saved of its clusters' users, and what it does about logins without the orchestrator.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_api::{Client, Held, Home};
 use ebb_gateway::server::Meter;
-use ebb_protocol::countdowns::Countdowns;
-use ebb_protocol::users::Verifier;
+use ebb_protocol::countdowns::Overlaps;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,23 +41,17 @@ impl Logins {
         self.held.borrow().clone()
     }
 
-    /// Only while out of touch, and in memory, since the orchestrator knows better whether a clock has jumped.
+    /// Only in memory, since the orchestrator knows better whether a clock has jumped.
     pub(super) async fn end_overlaps(&self, client: &Client, mut meters: Meters) -> ! {
-        let (mut countdowns, began) = (BTreeMap::<_, Countdowns<Verifier>>::new(), Instant::now());
+        let (mut overlaps, began) = (BTreeMap::<_, Overlaps>::new(), Instant::now());
         loop {
             let reported_at = self.reported_at.get();
             let is_alone = reported_at.is_none_or(|at| at.elapsed() > OUT_OF_TOUCH_AFTER);
             for (name, meter) in meters.borrow_and_update().iter() {
                 // Until its first report it has only its own clock.
-                let countdowns = countdowns.entry((name.clone(), reported_at.is_some())).or_default();
-                meter.end_passwords(|users| {
-                    let due = countdowns.passwords_due(
-                        [users],
-                        client.now().as_duration().unsigned_abs(),
-                        began.elapsed(),
-                    );
-                    if is_alone { due } else { BTreeSet::new() }
-                });
+                let overlaps = overlaps.entry((name.clone(), reported_at.is_some())).or_default();
+                let wall = client.now().as_duration().unsigned_abs();
+                meter.end_passwords(|users| overlaps.ended(users, wall, began.elapsed(), is_alone));
             }
             let _ = timeout(LOOK_EVERY, meters.changed()).await;
         }

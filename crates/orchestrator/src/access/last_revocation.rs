@@ -1,30 +1,25 @@
-//! A lone controller's note, outside its store, of the last end of a token. It shows whether a store lacks one, while the
-//! keepers are away and can't.
+//! A lone controller's note of the last end of a token. It shows whether a store lacks one, while the keepers are away and
+//! can't. It is in the machine's memory, since a snapshot would take a file back together with the store.
 
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use ebb_api::{Home, Objects, RequestRecord, Serial, Subject, highest_serial};
-use ebb_files::stamp::{Origin, Progress, Stamp};
 
 pub struct LastRevocation {
-    folder: PathBuf,
-    /// `None` if it is missing, or came with a copy of the home.
+    file: PathBuf,
+    /// `None` after a reboot, and in a copy of the home.
     noted: Mutex<Option<Serial>>,
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl LastRevocation {
     pub fn read(home: &Home) -> Self {
-        let folder = home.root().join("last-revocation");
-        let noted = match Stamp::read(&folder).map(|stamp| stamp.origin()) {
-            // Another controller may have led since.
-            Ok(Origin::Original(it)) if !home.raft_log().exists() => Some(Serial::new(it.history, it.count)),
-            _ => None,
-        };
-        Self { folder, noted: Mutex::new(noted), turn: Default::default() }
+        let file = home.marks_link().join("last-revocation");
+        // Another controller may have led since.
+        let bytes = std::fs::read(&file).ok().filter(|_| !home.raft_log().exists());
+        let noted = bytes.and_then(|it| serde_json::from_slice(&it).ok());
+        Self { file, noted: Mutex::new(noted), turn: Default::default() }
     }
 
     fn noted(&self) -> std::sync::MutexGuard<'_, Option<Serial>> {
@@ -42,17 +37,12 @@ impl LastRevocation {
             return;
         }
         *self.noted() = Some(last);
-        let folder = self.folder.clone();
+        let file = self.file.clone();
         let save = move || {
-            let (_turn, progress) = (turn, Progress { history: last.term, count: last.sequence });
-            let stamp = || -> io::Result<()> {
-                std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-                let mut stamp = Stamp::read(&folder)?;
-                stamp.advance(progress).and_then(|()| stamp.sync())
-            };
-            if let Err(error) = stamp() {
-                tracing::warn!("cannot stamp {}: {error}", folder.display());
-                let _ = std::fs::remove_dir_all(&folder);
+            let (_turn, json) = (turn, serde_json::json!(last).to_string());
+            if let Err(error) = ebb_files::replace_unsynced(&file, json.as_bytes()) {
+                tracing::warn!("cannot write {}: {error}", file.display());
+                let _ = std::fs::remove_file(&file);
             }
         };
         let _ = tokio::task::spawn_blocking(save).await;

@@ -91,6 +91,8 @@ pub struct Settings {
     pub root_key: RootKey,
     /// Whether format 2 is committed.
     pub is_finalized: fn() -> bool,
+    /// The home has seen every zone move to this release, or was just rebuilt and so can't know.
+    pub expects_signatures: bool,
 }
 
 impl Default for Settings {
@@ -102,6 +104,7 @@ impl Default for Settings {
             release: Release::of_this_build(String::new()),
             root_key: RootKey([0; 32]),
             is_finalized: ebb_protocol::format::is_finalized,
+            expects_signatures: false,
         }
     }
 }
@@ -139,6 +142,8 @@ pub struct Core {
     heard: BTreeMap<String, Time>,
     /// Of the certificates with which they joined.
     generations: BTreeMap<String, u64>,
+    /// Those whose records are unsigned, each with whether they were believed.
+    unsigned: BTreeMap<String, bool>,
     /// When the operator last failed on each host.
     operator_failures: BTreeMap<String, Time>,
     /// Where its last pod was.
@@ -177,6 +182,7 @@ impl Core {
             random: StdRng::seed_from_u64(seed),
             heard: BTreeMap::new(),
             generations: BTreeMap::new(),
+            unsigned: BTreeMap::new(),
             operator_failures: BTreeMap::new(),
             last_operator_host: None,
             listening_since: now.monotonic,

@@ -59,9 +59,11 @@ impl Issuer {
                 *has_had_hosts |= other.has_had_hosts;
                 *is_old_token_revoked |= other.is_old_token_revoked;
                 trust.merge(&other.trust);
+                let first_format = authority.first_format.max(other.authority.first_format);
                 if (other.authority.steps, other.authority.id) > (authority.steps, authority.id) {
                     *authority = other.authority.clone();
                 }
+                authority.first_format = first_format;
             }
             Ok(())
         })
@@ -82,6 +84,9 @@ impl Issuer {
         self.update(|SharedIdentity { authority, trust, has_had_hosts, is_old_token_revoked, .. }| {
             *has_had_hosts |= service.feed.read().objects.keepers().is_some();
             *is_old_token_revoked |= service.feed.read().objects.token(SHARED_TOKEN).is_some();
+            // Controllers of format 1 drop the field, and would never seem to have copied the authority.
+            let finalized = service.feed.read().objects.upgrade().map(|it| it.format).filter(|it| *it >= 2);
+            authority.first_format = authority.first_format.max(finalized.unwrap_or(0));
             trust.merge(&published);
             if steps_time {
                 trust.time = trust.time.max(authority.created);

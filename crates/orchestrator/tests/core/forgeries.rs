@@ -107,6 +107,59 @@ fn unsigned_records_rebuild_a_store_until_any_host_shows_that_the_upgrade_is_fin
     }
 }
 
+fn doubting_store() -> Story {
+    let mut story = lost_store(Settings { expects_signatures: true, ..unfinalized() });
+    story.core = Core::restore([], story.settings.clone(), 2, story.now).having_had_hosts(true);
+    story
+}
+
+#[test]
+fn one_hosts_unsigned_records_do_not_count_where_all_should_be_signed() {
+    let disks = Story::with_cluster().objects().clone();
+    for forger in ["a", "e"] {
+        let mut story = doubting_store();
+        for zone in ZONES.into_iter().flat_map(|zone| [zone; 2]) {
+            let mut join = join_with(zone, &disks);
+            if zone == forger {
+                join = stripped(join);
+                (join.volumes[0].serial.sequence, join.volumes[0].cluster.requests.paused) = (5000, true);
+            }
+            story.send(Request::Join(join)).unwrap();
+        }
+        assert_eq!(
+            (story.cluster().requests.paused, story.objects().volumes.len()),
+            (false, 8 + 2 * usize::from(forger == "e"))
+        );
+    }
+}
+
+#[test]
+fn two_hosts_show_that_an_earlier_release_wrote_last() {
+    let (disks, mut story) = (Story::with_cluster().objects().clone(), doubting_store());
+    let join = |story: &mut Story, zone| {
+        story.send(Request::Join(stripped(join_with(zone, &disks)))).unwrap();
+        story.objects().volumes.len()
+    };
+    assert_eq!(["a", "b"].map(|zone| join(&mut story, zone)), [0, 2]);
+    assert!(!story.core.has_joined("a-1"));
+    assert_eq!(["a", "c", "d", "e"].map(|zone| join(&mut story, zone)), [4, 6, 8, 10]);
+    story.send(Request::CheckRecords).unwrap();
+}
+
+#[test]
+fn an_agent_keeps_its_signed_records_and_labels_from_a_store_that_signs_nothing() {
+    for (signs, kept) in [(true, 3), (false, 0)] {
+        let mut objects = Story::with_cluster().objects().clone();
+        objects.records.values_mut().filter(|_| !signs).for_each(|record| record.signed = None);
+        let (mut agent, _) =
+            ebb_agent::Core::resume("a-1".into(), join_of("a").place(), Vec::new(), [].into());
+        let actions = agent.sync(&objects, &Touched { everything: true, ..Touched::default() });
+        let is_write =
+            |it: &&ebb_agent::Action| matches!(it, ebb_agent::Action::Save(_) | ebb_agent::Action::Label(_));
+        assert_eq!(actions.iter().filter(is_write).count(), kept);
+    }
+}
+
 #[test]
 fn a_host_that_missed_the_upgrade_and_is_first_at_a_lost_store_keeps_its_volumes() {
     let (disks, mut story) = (Story::with_cluster().objects().clone(), Story::empty());
