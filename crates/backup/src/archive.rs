@@ -1,7 +1,8 @@
 //! The folder or bucket that holds one cluster's backups. Whatever is read from it is checked.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::ClusterId;
@@ -11,21 +12,24 @@ use object_store::PutMode;
 use object_store::path::Path;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, unless_bad};
 use crate::format::{self, Chunk, HEAD, Head, STEPS, Step, Table, VERSION};
-use crate::store::{Call, Reply, Store, failure};
+use crate::store::{Call, PATIENCE, Reply, Store, failure};
 use crate::worker::Worker;
 use crate::{Digest, rows};
 
 pub(crate) const CALLS_AT_ONCE: usize = 16;
+const SLOW_UPLOAD_COUNTS_FOR: Duration = Duration::from_mins(10);
 
 #[derive(Clone)]
 pub struct Archive {
     url: Arc<str>,
     access: Access,
+    /// The longest recent upload, and when it ended.
+    slowest: Arc<Mutex<Option<(Duration, Instant)>>>,
 }
 
 #[derive(Clone)]
@@ -52,7 +56,8 @@ impl Archive {
 
     #[cfg(test)]
     pub(crate) fn over(client: Arc<dyn object_store::ObjectStore>) -> Self {
-        Self { url: "memory:".into(), access: Access::Direct(Store::new("memory:", Some(client)).into()) }
+        let access = Access::Direct(Store::new("memory:", Some(client)).into());
+        Self { url: "memory:".into(), access, slowest: Arc::default() }
     }
 
     async fn connect(url: &str, creates: bool) -> Result<Self> {
@@ -60,7 +65,7 @@ impl Archive {
         let worker =
             matches!(Location::parse(url), Ok(Location::Folder(_))).then(|| Worker::of(url)).flatten();
         let access = worker.map_or_else(|| Access::Direct(Store::new(url, None).into()), Access::Through);
-        let archive = Self { url: url.into(), access };
+        let archive = Self { url: url.into(), access, slowest: Arc::default() };
         archive.call(Call::Open { creates }).await?;
         Ok(archive)
     }
@@ -90,6 +95,25 @@ impl Archive {
     pub(crate) async fn put(&self, object: &str, bytes: Vec<u8>, mode: PutMode) -> Result<()> {
         let overwrites = mode == PutMode::Overwrite;
         self.call(Call::Put { object: object.into(), bytes: bytes.into(), overwrites }).await.map(drop)
+    }
+
+    /// For a large object with a name of its own. An upload shows no progress, so one that is lost looks like a slow one. It
+    /// is sent again once it has taken far longer than recent ones, and each try gets more time.
+    pub(crate) async fn upload(&self, object: &str, bytes: Bytes) -> Result<()> {
+        let slowest = || self.slowest.lock().expect("a panic ends the process");
+        slowest().take_if(|(_, ended)| ended.elapsed() > SLOW_UPLOAD_COUNTS_FOR);
+        let mut limit = slowest().map_or(PATIENCE, |(took, _)| PATIENCE.max(3 * took));
+        loop {
+            let put = Call::Put { object: object.into(), bytes: bytes.clone(), overwrites: true };
+            let began = Instant::now();
+            if let Ok(reply) = timeout(limit, self.call(put)).await {
+                let mut slowest = slowest();
+                return reply.map(|_| *slowest = slowest.max(Some((began.elapsed(), Instant::now()))));
+            }
+            // If the store answers nothing at all, another member must stand in.
+            _ = unless_bad(self.call(Call::Size(object.into())).await)?;
+            limit *= 3;
+        }
     }
 
     /// Keeps other users of the machine out of a subfolder, since whoever made the archive's folder may have left that open.

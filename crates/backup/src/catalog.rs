@@ -94,9 +94,60 @@ impl Catalog {
             without_cuts: within(series[0].first.step, series[series.len() - 1].last.step).collect(),
             bytes: series[0].shared_bytes + series.iter().map(|it| it.own_bytes).sum::<u64>(),
         };
-        let is_sound = |series: &Series| !self.bad_snapshots.contains_key(&series.first.step);
-        let unbroken = self.series.chunk_by(|one, next| next.follows_on && is_sound(one) && is_sound(next));
+        let (mut series, mut spoilt) = (self.series.clone(), self.bad_snapshots.keys().copied().collect());
+        for hole in self.archive.holes().await? {
+            self.leave_out_lost_log(hole, &mut series, &mut spoilt).await?;
+            self.leave_out_lost_tables(hole, &mut spoilt).await?;
+        }
+        let is_sound = |series: &Series| !spoilt.contains(&series.first.step);
+        let unbroken = series.chunk_by(|one, next| next.follows_on && is_sound(one) && is_sound(next));
         Ok(unbroken.filter(|it| is_sound(&it[0])).map(span).collect())
+    }
+
+    /// Ends each series before a step that is bad. Those that have no cut before it are `spoilt`.
+    async fn leave_out_lost_log(
+        &self,
+        hole: u64,
+        series: &mut [Series],
+        spoilt: &mut BTreeSet<u64>,
+    ) -> Result<()> {
+        let archive = &self.archive;
+        let check = async { archive.check_presence(&archive.step(self.head.cluster, hole).await?.log).await };
+        if hole < self.last.first_step || unless_bad(check.await)?.is_ok() {
+            return Ok(());
+        }
+        for place in series.partition_point(|it| it.last.step < hole)..series.len() {
+            let Ok(snapshot) = unless_bad(archive.value::<Snapshot>(&series[place].snapshot).await)? else {
+                continue;
+            };
+            if snapshot.first_step().min(series[place].first.step) > hole {
+                break;
+            }
+            let before = sound_step_before(archive, &self.last, hole).await?.and_then(|it| it.newest);
+            match before.filter(|it| it.first.step == series[place].first.step) {
+                Some(before) => series[place].last = before.last,
+                None => _ = spoilt.insert(series[place].first.step),
+            }
+            series.iter_mut().skip(place + 1).take(1).for_each(|next| next.follows_on = false);
+        }
+        Ok(())
+    }
+
+    /// The series before the one that begins at this step may share its lost table.
+    async fn leave_out_lost_tables(&self, hole: u64, spoilt: &mut BTreeSet<u64>) -> Result<()> {
+        for series in self.series.iter().rev().skip_while(|it| it.first.step != hole) {
+            let check = async {
+                for piece in self.archive.value::<Snapshot>(&series.snapshot).await?.pieces {
+                    self.archive.check_presence(&chunks_of(&self.archive, &piece).await?).await?;
+                }
+                Ok(())
+            };
+            if unless_bad(check.await)?.is_ok() {
+                break;
+            }
+            spoilt.insert(series.first.step);
+        }
+        Ok(())
     }
 
     /// By the steps that ended them.

@@ -7,8 +7,9 @@
 //! | `log/N/STEP-RANDOM` | [`Chunk`]s of one member's logs |
 //! | `tables/N/STEP-RANDOM` | Chunks of tables, a piece's list of [`Table`]s and then its digest, or a [`Snapshot`] |
 //! | `holds/STEP-RANDOM` | Nothing. That step's cut is being restored |
+//! | `holes/STEP` | Nothing. That step, its log or the snapshot that it finished was once found bad |
 //!
-//! Release 0.4.0 wrote no notes or digests, and ignores them.
+//! Release 0.4.0 wrote no notes, digests or holes, and ignores them.
 
 use std::fmt;
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub(crate) const VERSION: u8 = 1;
 pub(crate) const HEAD: &str = "head";
 pub(crate) const STEPS: &str = "steps";
 pub(crate) const HOLDS: &str = "holds";
+pub(crate) const HOLES: &str = "holes";
 /// So that old objects can be found without listing the others.
 pub(crate) const STEPS_IN_A_FOLDER: u64 = 1000;
 
@@ -118,6 +120,13 @@ pub struct Series {
 pub struct Snapshot {
     pub pieces: Vec<Piece>,
     pub previous: Option<Series>,
+}
+
+impl Snapshot {
+    /// The first whose log it needs.
+    pub(crate) fn first_step(&self) -> u64 {
+        self.pieces.iter().map(|it| it.step + 1).min().unwrap_or(u64::MAX)
+    }
 }
 
 /// A snapshot that is being uploaded.

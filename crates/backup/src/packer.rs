@@ -1,7 +1,6 @@
 //! Gathers chunks into objects, each small enough for one request.
 
 use ebb_protocol::backup::Slots;
-use object_store::PutMode;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -56,6 +55,6 @@ impl Packer {
             return Ok(());
         }
         self.archive.make_private(self.object.kind.folder()).await?;
-        self.archive.put(&self.object.to_string(), self.unsent, PutMode::Overwrite).await
+        self.archive.upload(&self.object.to_string(), self.unsent.into()).await
     }
 }

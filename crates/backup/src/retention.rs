@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use crate::Archive;
 use crate::archive::CALLS_AT_ONCE;
 use crate::error::Result;
-use crate::format::{Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Snapshot, Table, step_in};
+use crate::format::{HOLES, Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Snapshot, Table, step_in};
 
 /// How many of these, oldest first, may go. One is needed until the next has reached the age, by both clocks.
 pub fn outlived(series: &[Series], now: Moment, keep: Duration) -> usize {
@@ -42,6 +42,14 @@ pub async fn sweep(archive: Archive, oldest: Series, first_step: u64) -> Result<
                 stream::iter(objects).map(|it| archive.delete(it)).buffer_unordered(CALLS_AT_ONCE);
             outcome = deletions.collect::<Vec<_>>().await.into_iter().fold(outcome, Result::and);
         }
+    }
+    for hole in archive
+        .list(HOLES)
+        .await?
+        .into_iter()
+        .filter(|it| step_in(it) < Some(first_step.min(oldest.first.step)))
+    {
+        outcome = outcome.and(archive.delete(hole).await);
     }
     outcome
 }

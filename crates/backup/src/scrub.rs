@@ -3,46 +3,63 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use object_store::PutMode;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::Archive;
 use crate::catalog::chunks_of;
-use crate::error::{Error, Result, unless_bad};
-use crate::format::{Chunk, Series, Snapshot, Step};
+use crate::error::{Error, Result};
+use crate::format::{Chunk, HOLES, Series, Snapshot, Step, step_in};
 
 const REST: Duration = Duration::from_secs(10);
 const PAUSE_FOR_AN_OBJECT: Duration = Duration::from_millis(100);
 
-/// Returns the first object that it finds missing or damaged. New steps are checked soon, and all else in turn.
-pub async fn first_hole(archive: Archive, series: Series, last: watch::Receiver<Step>) -> Error {
+impl Archive {
+    /// Tells readers where to look, since they can't afford to look at every object.
+    pub(crate) async fn note_hole(&self, step: u64) -> Result<()> {
+        self.put(&format!("{HOLES}/{step:010}"), Vec::new(), PutMode::Overwrite).await
+    }
+
+    pub(crate) async fn holes(&self) -> Result<Vec<u64>> {
+        Ok(self.list(HOLES).await?.iter().filter_map(step_in).collect())
+    }
+}
+
+/// Returns the first object that it finds missing or damaged, with its step. New steps are checked soon, and all else in turn.
+pub async fn first_hole(archive: Archive, series: Series, last: watch::Receiver<Step>) -> (u64, Error) {
     let (cluster, newest) = (last.borrow().cluster, || last.borrow().moment.step);
-    let new_steps = async || -> Result<()> {
+    let new_steps = async || -> Result<(), (u64, Error)> {
         let mut next = newest();
         loop {
             let end = newest() + 1;
             sleep(REST).await;
             for number in std::mem::replace(&mut next, end)..end {
-                archive.check_presence(&archive.step(cluster, number).await?.log).await?;
+                let check = async { archive.check_presence(&archive.step(cluster, number).await?.log).await };
+                check.await.map_err(|error| (number, error))?;
             }
         }
     };
-    let everything = async || -> Result<()> {
+    let everything = async || -> Result<(), (u64, Error)> {
         loop {
             sleep(REST).await;
-            let pieces = archive.value::<Snapshot>(&series.snapshot).await?.pieces;
-            for piece in &pieces {
-                check_slowly(&archive, chunks_of(&archive, piece).await?).await?;
-            }
-            let first = pieces.iter().map(|it| it.step + 1).min().unwrap_or(u64::MAX);
-            for number in first..=newest() {
-                check_slowly(&archive, archive.step(cluster, number).await?.log).await?;
+            let tables = async {
+                let snapshot = archive.value::<Snapshot>(&series.snapshot).await?;
+                for piece in &snapshot.pieces {
+                    check_slowly(&archive, chunks_of(&archive, piece).await?).await?;
+                }
+                Ok(snapshot.first_step())
+            };
+            for number in tables.await.map_err(|error| (series.first.step, error))?..=newest() {
+                let check = async { check_slowly(&archive, archive.step(cluster, number).await?.log).await };
+                check.await.map_err(|error| (number, error))?;
             }
         }
     };
     loop {
-        let ended = tokio::try_join!(new_steps(), everything());
-        if let Ok(Err(hole)) = unless_bad(ended) {
+        if let Err(hole @ (_, Error::Missing(_) | Error::Damaged(_))) =
+            tokio::try_join!(new_steps(), everything())
+        {
             return hole;
         }
     }

@@ -25,8 +25,8 @@ use crate::error::{Error, Result};
 use crate::variables::{self, Variables};
 
 /// For a sign of life.
-const PATIENCE: Duration = Duration::from_secs(30);
-/// An upload shows no progress, so it counts as hung only once it would have ended at this rate.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+/// An upload fails once it would have ended at this rate.
 const SLOWEST_BYTES_PER_SECOND: u64 = 8 << 10;
 /// A folder on another machine must list so many files within [`PATIENCE`].
 const MOST_SYNCED_SINGLY: usize = 1000;

@@ -84,7 +84,8 @@ pub struct Writer<M = Members> {
     /// Why old backups were last left, until they are gone.
     unpruned: Option<(Error, Instant)>,
     /// Of the newest series.
-    scrub: JoinSet<Error>,
+    scrub: JoinSet<(u64, Error)>,
+    unnoted_hole: Option<u64>,
     logs: Logs,
     stranded: BTreeMap<ShardId, (EntryId, Instant)>,
 }
@@ -118,6 +119,7 @@ impl<M: Replicas> Writer<M> {
             is_swept: false,
             unpruned: None,
             scrub: JoinSet::new(),
+            unnoted_hole: None,
             logs: Logs::default(),
             stranded: BTreeMap::new(),
         })
@@ -176,9 +178,14 @@ impl<M: Replicas> Writer<M> {
     pub async fn step(&mut self, wish: &Wish, may_prune: impl Future<Output = bool>) -> Result<Stepped> {
         self.check_head().await?;
         let hole = self.scrub.try_join_next().and_then(Result::ok);
-        if hole.is_some() {
+        if let Some((step, _)) = hole {
             self.last.send_modify(|last| last.is_unbroken = false);
-            self.uploads = None;
+            (self.uploads, self.unnoted_hole) = (None, Some(step));
+        }
+        if let Some(step) = self.unnoted_hole
+            && self.archive.note_hole(step).await.is_ok()
+        {
+            self.unnoted_hole = None;
         }
         let last = self.last.borrow().clone();
         let (logs, cut) = self.members.cut_for_backup(|member| self.keep(&last, member)).await;
@@ -240,7 +247,7 @@ impl<M: Replicas> Writer<M> {
             self.keep_scrubbing();
         }
         expired.into_iter().for_each(|expired| self.sweep(expired));
-        let mut failure = hole.or(shortfall.failure);
+        let mut failure = hole.map(|(_, error)| error).or(shortfall.failure);
         if let Some(uploads) = &mut self.uploads {
             failure = failure.or(uploads.failure.take());
             let sources = Sources {

@@ -50,6 +50,11 @@ impl Space {
         self.meter.publish(self.owner, account.usage())
     }
 
+    /// Whether a member of another cluster runs on the disk.
+    pub fn is_shared(&self) -> bool {
+        !self.meter.measure().is_ok_and(|(_, members)| members.iter().all(|(it, _)| it.0 == self.owner.0))
+    }
+
     /// Shown to the others on the disk with the next measurement.
     pub fn set_log_share(&self, share: f64) {
         self.meter.set_log_share(share);

@@ -37,6 +37,8 @@ struct Disk {
     own: u64,
     /// What the logs of a forecast's new members will take.
     new_logs: u64,
+    /// Another cluster has a member there, or is to have one.
+    is_shared: bool,
 }
 
 fn reported(host: &Host, cluster: ClusterId, member: MemberId) -> u64 {
@@ -58,6 +60,8 @@ impl<'a> Disks<'a> {
             let index = space.map_or(next, |space| *by_id.entry(space.id).or_insert(next));
             all.disks.extend((index == next).then(|| Disk { space, ..Disk::default() }));
             all.of_host.insert(name, index);
+            all.disks[index].is_shared |=
+                host.disk.iter().flat_map(|it| &it.held).any(|it| it.0 != world.cluster.id);
         }
         // For a member whose host has been dropped.
         all.disks.push(Disk::default());
@@ -65,7 +69,9 @@ impl<'a> Disks<'a> {
             let mut gains: BTreeMap<usize, i64> = BTreeMap::new();
             for (&member, claim) in claims {
                 let held = hosts.get(&claim.host).map_or(0, |host| reported(host, *cluster, member));
-                *gains.entry(all.index(&claim.host)).or_default() += claim.bytes as i64 - held as i64;
+                let disk = all.index(&claim.host);
+                *gains.entry(disk).or_default() += claim.bytes as i64 - held as i64;
+                all.disks[disk].is_shared = true;
             }
             gains.into_iter().for_each(|(disk, gain)| all.disks[disk].promised += gain.max(0) as u64);
         }
@@ -230,8 +236,13 @@ impl<'a> Forecast<'a> {
         // Data can't stay where new members' logs would get writes refused.
         let beside_logs =
             |disk: usize| if disks.disks[disk].new_logs > 0 { left_at(Limit::Write, disk) } else { u64::MAX };
+        let limit_of = |disk: usize| match restored.is_some() && !disks.disks[disk].is_shared {
+            // Its data may have filled such a disk before, and no other cluster's writes are at stake.
+            true => Limit::Write,
+            false => limit,
+        };
         let disk_limits = (0..disks.disks.len())
-            .map(|disk| left_at(limit, disk).max(may_stay(held_on[disk]).min(beside_logs(disk))));
+            .map(|disk| left_at(limit_of(disk), disk).max(may_stay(held_on[disk]).min(beside_logs(disk))));
         let disk_limits = Vec::from_iter(disk_limits);
 
         let (total, mut zones) = (data.saturating_mul(COPIES as u64), BTreeMap::new());
@@ -267,8 +278,9 @@ impl<'a> Forecast<'a> {
         let unplaced = Some(total.saturating_sub(spread.iter().sum())).filter(|bytes| *bytes > noise);
         let too_large = largest_to_move.saturating_sub(Limit::Move.of(volume_size));
         let too_large = too_large.max(outsized_shortfall(world, &shares, grain.mean));
-        let full_disks =
+        let full_disks: Vec<_> =
             (0..left.len()).filter(|&disk| members_on[disk] > 0 && left[disk] <= members_on[disk]).collect();
+        let limit = full_disks.iter().map(|disk| limit_of(*disk)).min().unwrap_or(limit);
         Forecast { shares, shortfall: unplaced.unwrap_or(0).max(too_large), data, limit, disks, full_disks }
     }
 

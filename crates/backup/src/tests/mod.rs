@@ -37,7 +37,7 @@ struct World {
 impl World {
     fn new(seed: u64) -> Self {
         let faults = Arc::new(Mutex::new((StdRng::seed_from_u64(seed), 0.0)));
-        let store = Faulty { sound: Arc::default(), faults };
+        let store = Faulty { sound: Arc::default(), faults, delays: Arc::default() };
         let schedule = Some(Schedule { every: 8 * STEP, keep: KEEP });
         Self {
             cluster: Cluster::new(Archive::over(Arc::new(store.clone())), seed),

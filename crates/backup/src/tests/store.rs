@@ -16,6 +16,8 @@ pub struct Faulty {
     pub sound: Arc<InMemory>,
     /// With the share of calls that fail.
     pub faults: Arc<Mutex<(StdRng, f64)>>,
+    /// How long the next uploads take, last first.
+    pub delays: Arc<Mutex<Vec<std::time::Duration>>>,
 }
 
 impl Faulty {
@@ -39,6 +41,8 @@ impl fmt::Display for Faulty {
 impl ObjectStore for Faulty {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         self.fault()?;
+        let delay = self.delays.lock().unwrap().pop();
+        futures::future::OptionFuture::from(delay.map(tokio::time::sleep)).await;
         self.fault().and(self.sound.put_opts(path, payload, options).await)
     }
 

@@ -35,6 +35,46 @@ async fn an_outage_of_the_store_is_not_covered_and_does_not_count_towards_keep()
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_that_is_lost_costs_30_s_and_a_slow_link_costs_its_failed_tries_only_once() {
+    let world = World::new(0);
+    let archive = Archive::over(Arc::new(world.store.clone()));
+    for (delays, expected) in [(&[1, 9999][..], 31), (&[100; 3], 220), (&[100], 100)] {
+        *world.store.delays.lock().unwrap() = delays.iter().map(|it| Duration::from_secs(*it)).collect();
+        let began = tokio::time::Instant::now();
+        let mut packer = crate::Packer::new(&archive, crate::format::Kind::Log, 1);
+        packer
+            .add_value(&Vec::from_iter(StdRng::seed_from_u64(0).random_iter::<u64>().take(1 << 17)))
+            .await
+            .unwrap();
+        packer.finish().await.unwrap();
+        assert_eq!(began.elapsed().as_secs(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn times_that_need_an_object_which_was_found_lost_are_not_listed_until_it_is_back() {
+    for folder in ["log", "tables", "steps"] {
+        let mut world = World::new(0);
+        world.wish.schedule = Some(Schedule { every: 100 * KEEP, keep: 100 * KEEP });
+        world.run(10).await;
+        let all =
+            Vec::from_iter(objects(&world).await.into_iter().filter(|it| it.as_ref().starts_with(folder)));
+        let (lost, aside) = (&all[if folder == "tables" { 0 } else { all.len() - 2 }], "aside".into());
+        world.store.sound.rename(lost, &aside).await.unwrap();
+        world.run(20).await;
+        for is_lost in [true, false] {
+            let spans = Catalog::read(&world.archive).await.unwrap().spans().await.unwrap();
+            let is_listed = |cut: &Timestamp| spans.iter().any(|it| (it.earliest..=it.latest).contains(cut));
+            for cut in &world.claimed {
+                assert_eq!(is_listed(cut), world.restores(*cut, 1).await, "{lost}, {cut}");
+            }
+            assert_eq!(world.claimed.iter().all(is_listed), !is_lost, "{lost}");
+            _ = world.store.sound.rename(&aside, lost).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_tables_come_from_a_replica_that_differs() {
     for odd in (0..3).map(MemberId) {
         let mut world = World::new(0);

@@ -138,7 +138,7 @@ fn check_may_load(member: &Member, shard: ShardId) -> Result<()> {
         return Err(failed("the cluster is paused"));
     }
     let is_tight = member.backups.disk.get().is_some_and(|disk| disk.has_reached(Limit::Move));
-    if is_tight || member.node.borrow().room(shard).is_some() {
+    if is_tight && member.space.is_shared() || member.node.borrow().room(shard).is_some() {
         return Err(Error::Store(format!(
             "shard {shard} has no room; free disk space, or give the cluster more members or larger volumes"
         )));
