@@ -25,6 +25,5 @@ Each record is stored and sent twice over. A change costs one more encoding and 
 
 ## What is left
 
-- Until an upgrade from an earlier release is finalized, a host can still forge unsigned records.
-- A control machine that is rebuilt from such an installation's `recovery` file doesn't know that it was finalized until an honest host says so. A forger that is first looks like a host that is still on 0.4.0, and refusing both would leave that release's stores with no rebuild.
+- Until an upgrade from an earlier release is finalized, hosts can [in some cases](bugs/unsigned_record_counts_until_finalized.md) still forge unsigned records.
 - A keeper can withhold a record, which looks like an old disk.

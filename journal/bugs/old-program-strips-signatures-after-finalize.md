@@ -6,8 +6,8 @@
 
 **Cause.** A control machine that is rebuilt with 0.4.0 leads for a second, and agents replace their signed records with its unsigned ones. It came with the signing of records.
 
-**Fix.** None yet. Once format 2 is committed, an agent should keep a signed record over an unsigned one.
+**Fix.** Once its home or the store shows format 2, an agent writes no unsigned record or label. The old program so gets no term, and changes to the new one as before.
 
-**Cost.** It is open.
+**Cost.** No member is added while a controller of 0.4.0 leads a finalized installation.
 
-**Test.** The script `old_program_strips_signatures_after_finalize`.
+**Tests.** `an_agent_keeps_its_signed_records_and_labels_from_a_store_that_signs_nothing`, and the script `old_program_strips_signatures_after_finalize`.

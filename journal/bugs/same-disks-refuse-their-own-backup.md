@@ -6,8 +6,8 @@
 
 **Cause.** The fix of `restore_fills_the_live_clusters_disks` admits up to 80% and loads up to 85%, while a cluster may run fuller.
 
-**Fix.** None yet. Those limits should hold only on disks that another cluster uses.
+**Fix.** Those limits hold only on a disk where another cluster has a member or a claim. Any other may be filled as far as clients could fill it.
 
-**Cost.** It is open.
+**Cost.** Beside another cluster, a restore past 80% is still refused.
 
-**Test.** The script `same_disks_refuse_their_own_backup`.
+**Tests.** `a_restore_may_fill_only_disks_that_no_other_cluster_uses`, and the script `same_disks_refuse_their_own_backup`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An upgrade from $EBB_PREVIOUS is finalized. The control machine is then rebuilt from its image, which has the old `ebb`.
 
 One of four hosts is off. Requests must be saved as before, and a further loss of the store must lose none.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The store takes one upload of the log whole, and never answers it, as when a balancer loses one connection.
 
 Every other request is served at once. Cuts must go on within 50 s. With --control that upload is answered.

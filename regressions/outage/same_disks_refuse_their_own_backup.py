@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A cluster takes writes on disks that are two thirds full, with no warning. It is backed up, and then destroyed by mistake.
 
 Its backup must be restored on the same disks, which are now empty and have just held that data. With --control it has less data.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A password's overlap ends while the orchestrator is down. That then starts while 4 of 7 keepers, all empty, are off.
 
 No port may take the old password again. With `--control` the keepers stay up.

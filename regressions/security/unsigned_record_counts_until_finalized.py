@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An installation of release 0.4.0 (EBB_PREVIOUS) is upgraded, and not finalized. On one keeper a cluster's record then loses its
 signature and its `deletionProtection`, and gets a higher serial. The store is lost.
 
