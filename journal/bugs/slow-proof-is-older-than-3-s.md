@@ -18,7 +18,18 @@ Starting later isn't open to us: a deletion takes up to four rounds, so rounds o
 
 **Tests.** `only_a_slow_proof_lasts_over_3_s_and_only_for_its_own_leavers`, and the guards `Ticket` and `LateDeletionNeedsProof`, whose absence the check still notices.
 
-**Still open.** A folder may go on a proof of up to 31 s. `no_folder_goes_on_a_slow_proof_that_is_over_3_s_old` shows it, and is expected to fail.
+**What that left.** A folder could go on a proof of up to 31 s. The roll call after it asked only whether the members were up, and could itself be nearly as old.
 
 **An unfinished attempt.** `may_delete` was made to ignore the grace, so that the ledger records the destruction but the folder stays. That kept the folder in this test, and two simulator
 tests of slow disks held. It was not kept: where no proof fits in 3 s, each refusal should ask for another proof without end, and it was run neither on the two seeds above nor on real slow disks.
+
+**The fix.** A sync of 2 s can't be made fresher, but what it showed can be confirmed without one. Each member already listed its full, sound replicas when it answered a roll call, and the leader
+threw that away. It now counts them. Once a ticket is 3 s old, its folder goes only if a roll call that was asked for in the last 3 s finds 3 such replicas of every shard. Otherwise the folder moves back, and waits for a new proof.
+
+So the last check before a folder goes is under 3 s old on any disk. The simulator demands that again, of each shard, from the nonces and answers that it saw itself. It now counts up to the orchestrator's last consent,
+which is later than the move that it used to count to. The nonce of a slow proof may still be 31 s old, and so may the ticket on which the ledger says `destroyed`, which `ebb recover` can take back while the folder stays.
+
+**Cost.** After a slow proof, a folder waits while any shard is short of a replica, even one that the leaver never held, or while roll calls take over 3 s. It also waits while the coordinators' leader runs 0.4.0, which counts none. No format changes.
+
+**Tests.** `no_folder_goes_on_a_slow_proof_that_is_over_3_s_old`, `a_slow_proof_counts_once_a_roll_call_of_the_last_3_s_has_found_every_replica` and `a_roll_call_counts_the_replicas_that_are_still_sound`.
+`slow_disks_block_every_removal` still ends. A simulated story with every disk at 0.5 to 2 s was dropped: in 7 of 8 seeds it never got as far as a destruction, probably because the simulator's own calls don't wait longer for slow disks.

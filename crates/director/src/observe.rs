@@ -138,6 +138,7 @@ impl Observer<'_> {
             short_shards,
             last_copies,
             blocked,
+            asked_at: Duration::ZERO,
         }
     }
 

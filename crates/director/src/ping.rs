@@ -164,19 +164,16 @@ impl Round {
         self.confirmed.silent = view.roster.members.keys().copied().filter(is_silent).collect();
         self.confirmed.shards.resize(view.map.shards.len(), Condition::default());
         let mut doubted = self.confirmed.silent.clone();
-        if self.is_roll_call {
-            doubted.retain(|member| may_be_a_witness(view, *member));
-            return doubted;
-        }
+        doubted.retain(|member| !self.is_roll_call || may_be_a_witness(view, *member));
         for record in view.map.records() {
             let situation = view.situation(record.id);
             let (shown, believed) = (self.shown(situation), situation.condition(&self.confirmed.silent));
-            let shown =
-                if has_time && may_be_about_to_fail_over(situation) { Condition::default() } else { shown };
+            let waits = has_time && !self.is_roll_call && may_be_about_to_fail_over(situation);
+            let shown = if waits { Condition::default() } else { shown };
             let best = &mut self.confirmed.shards[usize::from(record.id.0)];
             (best.is_writable, best.copies) =
                 (best.is_writable || shown.is_writable, best.copies.max(shown.copies));
-            if self.confirmed.limit(record.id, believed) != believed {
+            if !self.is_roll_call && self.confirmed.limit(record.id, believed) != believed {
                 doubted.extend(epochs(situation).flat_map(|epoch| &epoch.replicas).map(|it| it.member));
             }
         }

@@ -64,6 +64,8 @@ pub enum Haste {
 pub struct Observer {
     keyring: Keyring,
     feed: Arc<Feed>,
+    /// When the core's monotonic clock read zero.
+    started: Instant,
     /// One for each question that has a connection of its own.
     askers: Semaphore,
     lines: Mutex<BTreeMap<(ClusterId, Evidence, Haste), SharedLine>>,
@@ -142,11 +144,11 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 }
 
 impl Observer {
-    pub fn new(feed: Arc<Feed>, keyring: Keyring) -> Self {
+    pub fn new(feed: Arc<Feed>, keyring: Keyring, started: Instant) -> Self {
         let (lines, followed, last_words, probed, lossless) = Default::default();
         // A search for the leader dials every coordinator.
         let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
-        Observer { feed, keyring, askers, lines, followed, last_words, probed, lossless }
+        Observer { feed, keyring, started, askers, lines, followed, last_words, probed, lossless }
     }
 
     pub async fn observe(self: &Arc<Self>, cluster: &str) -> Option<Arc<Observation>> {
@@ -204,7 +206,9 @@ impl Observer {
         let asked = Instant::now();
         let seen = tokio::select! {
             reply = line.client.request_following(&request, || self.directory(&cluster)) => match reply {
-                Ok(AdminReply::Observation(observation)) => Some(Arc::from(observation)),
+                Ok(AdminReply::Observation(observation)) => {
+                    Some(Arc::new(Observation { asked_at: asked - self.started, ..*observation }))
+                }
                 _ => None,
             },
             never = self.keep_probing(&cluster, &contact) => match never {},

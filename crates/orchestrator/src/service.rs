@@ -67,7 +67,7 @@ pub struct Service {
 impl Service {
     pub fn new(feed: Arc<Feed>, writer: Writer, issuer: Arc<Issuer>) -> Self {
         Service {
-            observer: Arc::new(Observer::new(feed.clone(), issuer.keyring.clone())),
+            observer: Arc::new(Observer::new(feed.clone(), issuer.keyring.clone(), writer.started)),
             collector: Collector::new(feed.clone(), issuer.keyring.clone()),
             issuer,
             feed,

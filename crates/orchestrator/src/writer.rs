@@ -58,6 +58,8 @@ struct Decided {
 
 pub struct Writer {
     jobs: mpsc::Sender<Job>,
+    /// When the core's monotonic clock read zero.
+    pub started: Instant,
 }
 
 impl Writer {
@@ -71,7 +73,7 @@ impl Writer {
     ) -> (Writer, oneshot::Receiver<anyhow::Error>) {
         let (jobs, queue) = mpsc::channel();
         let (decisions, unstored) = mpsc::channel();
-        let (stopped, failure) = oneshot::channel();
+        let ((stopped, failure), started) = (oneshot::channel(), clock.0);
         std::thread::spawn(move || decide(core, clock, &queue, &decisions));
         std::thread::spawn(move || {
             if let Err(error) = persist(&save, &feed, &unstored) {
@@ -79,7 +81,7 @@ impl Writer {
                     stopped.send(error.context("cannot write the store; check its disk, then run `ebb up`"));
             }
         });
-        (Writer { jobs }, failure)
+        (Writer { jobs, started }, failure)
     }
 
     /// Returns once the writes are stored and visible to watches, unless the request is one that promises nothing.

@@ -224,6 +224,9 @@ pub struct Observation {
     /// The size of every shard. Empty unless the receiver has added it, from [`AdminRequest::Shards`].
     #[serde(skip)]
     pub shard_bytes: Vec<u64>,
+    /// By the orchestrator's monotonic clock. It fills this in itself.
+    #[serde(skip)]
+    pub asked_at: crate::Time,
 }
 
 impl Observation {

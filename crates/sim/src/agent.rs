@@ -62,6 +62,7 @@ struct Deleting {
     next_label: Option<VolumeLabel>,
     due: Time,
     moved_at: Time,
+    answered_at: Time,
     /// Set while the orchestrator looks at the cluster, to answer its question.
     asked_at: Option<Time>,
 }
@@ -226,11 +227,19 @@ impl World {
                     self.show_directories(id);
                 }
                 Action::Delete(volume) => {
-                    let (deletion, next_label, due, moved_at, asked_at) = Default::default();
+                    let (deletion, next_label, due, moved_at, asked_at, answered_at) = Default::default();
                     let deletions = &mut self.agent(id).deletions;
                     let uid = volume.metadata.uid;
-                    let fresh =
-                        Deleting { volume, deletion, is_spared: false, next_label, due, moved_at, asked_at };
+                    let fresh = Deleting {
+                        volume,
+                        deletion,
+                        is_spared: false,
+                        next_label,
+                        due,
+                        moved_at,
+                        asked_at,
+                        answered_at,
+                    };
                     deletions.entry(uid).or_insert(fresh).is_spared = false;
                 }
                 Action::Spare(volume) => {
@@ -298,7 +307,7 @@ impl World {
         let is_due = |it: &&Deleting| now >= it.due && !is_paused;
         let Some(deleting) = self.agent(id).deletions.get(&uid).filter(is_due) else { return };
         let (step, volume, moved_at) = (deleting.deletion.step(), deleting.volume.clone(), deleting.moved_at);
-        let asked_at = deleting.asked_at.unwrap_or(now);
+        let (asked_at, answered_at) = (deleting.asked_at.unwrap_or(now), deleting.answered_at);
         let (is_spared, mut pause, mut succeeded) = (deleting.is_spared, self.env.latency(), true);
         match step {
             Step::Ask { is_reversible } => {
@@ -309,7 +318,8 @@ impl World {
                 let is_open = self.env.connects(Site::Agent(id), Site::Orchestrator)
                     && self.awaits_last_look(&question, asked_at);
                 self.agent(id).deletions.entry(uid).and_modify(|it| {
-                    (it.asked_at, it.due) = (is_open.then_some(asked_at), now + LOOK_AGAIN);
+                    (it.asked_at, it.answered_at, it.due) =
+                        (is_open.then_some(asked_at), now, now + LOOK_AGAIN);
                 });
                 if is_open {
                     return self.env.after(LOOK_AGAIN, Event::Agent(id));
@@ -325,7 +335,7 @@ impl World {
             Step::Wait(_) if is_spared => return self.end_deletion(id, uid),
             Step::Wait(length) => pause = length,
             Step::Discard => {
-                self.check_deletion(&volume, moved_at);
+                self.check_deletion(&volume, moved_at, answered_at);
                 let member = volume.member;
                 self.stop_member(member, End::Killed);
                 self.members.remove(&member);

@@ -1,10 +1,11 @@
 //! The shipped core of the orchestrator, on a store that can be lost or put back.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ebb_api::{Change, Error, ErrorKind, Objects, Record, Reply, Request, Snapshot, Stage, Volume};
 use ebb_orchestrator::{Core, Entry, Evidence, Now, Observations, Settings, last_look};
-use ebb_protocol::Time;
+use ebb_protocol::{COPIES, Time};
 use jiff::SignedDuration;
 use rand::Rng;
 use tracing::info;
@@ -101,12 +102,11 @@ impl World {
         let now = self.orchestrator.now(&self.env);
         let is_users = matches!(request, Request::User { .. });
         let observed = match self.evidence_for(&request) {
-            Some(Evidence::RollCall) => self.orchestrator.roll_calls.last_answer(),
+            Some(Evidence::RollCall) => self.orchestrator.roll_calls.last_answer(self.env.now, now.monotonic),
             None if !is_users => None,
-            _ => self.story.fresh_observation(self.env.now),
+            _ => self.story.fresh_observation(self.env.now).cloned(),
         };
-        let mut observed: Observations =
-            observed.map(|seen| (CLUSTER.into(), seen.clone())).into_iter().collect();
+        let mut observed: Observations = observed.map(|seen| (CLUSTER.into(), seen)).into_iter().collect();
         if is_users {
             observed.extend(self.space.observe_neighbours());
         }
@@ -166,8 +166,8 @@ impl World {
         }
     }
 
-    /// When an agent discards a folder, which it took from its place at `moved_at`.
-    pub fn check_deletion(&self, volume: &Volume, moved_at: Time) {
+    /// When an agent discards a folder, which it took from its place at `moved_at`, with the consent of `allowed_at`.
+    pub fn check_deletion(&self, volume: &Volume, moved_at: Time, allowed_at: Time) {
         let Some(member) = self.members.get(&volume.member) else {
             return;
         };
@@ -175,11 +175,21 @@ impl World {
         let since = self.checks.oldest_nonce_for(id, moved_at);
         let vouches = |it| it != id && self.checks.reports.was_awake_since(it, moved_at);
         for shard in self.checks.records.iter().map(|record| record.id) {
+            if disk.state(self.checks.replica_with(shard, disk.sharding())).log.last().index == 0 {
+                continue;
+            }
             require!(
                 DestroyedOnlyOnProof,
-                disk.state(self.checks.replica_with(shard, disk.sharding())).log.last().index == 0
-                    || self.checks.logs.is_proved(shard, since, vouches),
+                self.checks.logs.is_proved(shard, since, vouches),
                 "the folder of member {id} is deleted, and no fresh proof covers its shard {shard}"
+            );
+            let lately = allowed_at.saturating_sub(millis(3000));
+            let holders = self.checks.proof_ages.holders_since(shard, lately).filter(|it| *it != id);
+            require!(
+                DestroyedOnlyOnProof,
+                self.checks.logs.is_proved(shard, lately, vouches)
+                    || BTreeSet::from_iter(holders.map(|it| self.env.hosts[&it].zone)).len() >= COPIES,
+                "the folder of member {id} is deleted, and its shard {shard} was last checked over 3 s ago"
             );
         }
     }

@@ -21,8 +21,10 @@ pub struct RollCalls {
 }
 
 impl RollCalls {
-    pub fn last_answer(&self) -> Option<&Observation> {
-        self.last.as_ref()?.1.as_ref()
+    /// `monotonic` is what the orchestrator's clock reads `now`.
+    pub fn last_answer(&self, now: Time, monotonic: Time) -> Option<Observation> {
+        let (asked_at, seen) = self.last.as_ref()?;
+        Some(Observation { asked_at: monotonic.saturating_sub(now - *asked_at), ..seen.clone()? })
     }
 
     pub fn take_answer(&mut self, caller: Caller, seen: &Observation) {

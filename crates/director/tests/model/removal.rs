@@ -96,6 +96,20 @@ fn a_proof_waits_for_slow_disks_and_only_then_earns_its_ticket_more_time() {
 }
 
 #[test]
+fn a_roll_call_counts_the_replicas_that_are_still_sound() {
+    let mut cluster = Cluster::new(&[1; 3], 2, MIB);
+    let by_copies = |cluster: &mut Cluster| match cluster.request(AdminRequest::RollCall) {
+        AdminReply::Observation(seen) => seen.shards.by_copies,
+        refused => panic!("{refused:?}"),
+    };
+    assert_eq!(by_copies(&mut cluster), [0, 0, 0, 2]);
+    let member = cluster.ids()[0];
+    cluster.store(member).damage_ranks(ebb_protocol::ShardId(0), 0..100);
+    cluster.store(member).scrub();
+    assert_eq!(by_copies(&mut cluster), [0, 0, 1, 1]);
+}
+
+#[test]
 fn a_patient_ping_waits_for_a_late_witness_only_in_a_cluster_that_is_slow() {
     for (sync, request, is_up) in [
         (millis(800), AdminRequest::PatientPing, true),

@@ -2,7 +2,8 @@
 //!
 //! A proof turns a volume into a tombstone. The folder is on a host that may be away, so a tombstone is no order:
 //! its agent must ask, and is allowed to delete only while the proof is as fresh as it had to be for the tombstone.
-//! An agent that asks later has the operator prove it again.
+//! An agent that asks later has the operator prove it again. Slow disks make a proof last longer, but its folder then
+//! goes only on a roll call that confirms it, and that is as fresh as a quick proof has to be.
 
 use std::collections::BTreeSet;
 
@@ -217,7 +218,9 @@ impl Transaction<'_> {
             let expiry = issued.at + lifetime + clearance.proof.grace;
             let fresh = match is_reversible {
                 true => self.check_age(issued, lifetime, &clearance.proof),
-                false => self.check_fresh(issued, lifetime, &clearance.proof, seen),
+                false => self.check_fresh(issued, lifetime, &clearance.proof, seen).and_then(|age| {
+                    if age < lifetime { Ok(age) } else { self.check_confirmed(lifetime, seen) }
+                }),
             };
             Some((expiry, fresh))
         };
@@ -287,6 +290,18 @@ impl Transaction<'_> {
                 Err(void(&format!("{} has failed since the proof", member_name(&issued.cluster, failed))))
             }
             None => Ok(age),
+        }
+    }
+
+    /// In a roll call, each member lists the shards of which it has a full, sound replica. That waits for no sync. Returns
+    /// the roll call's age.
+    fn check_confirmed(&self, lifetime: Time, seen: Option<&Observation>) -> Result<Time> {
+        let whole = seen.filter(|seen| seen.shards.by_copies[COPIES] == seen.shards.total);
+        let short = || void(&format!("it is slow, and not every shard has confirmed {COPIES} full replicas"));
+        let age = self.now.monotonic.saturating_sub(whole.ok_or_else(short)?.asked_at);
+        match age < lifetime {
+            true => Ok(age),
+            false => Err(void(&format!("it is slow, and even the roll call after it took {age:.1?}"))),
         }
     }
 

@@ -375,9 +375,24 @@ fn members_whose_records_are_archived_still_count_as_destroyed() {
     assert_eq!(copy.snapshot("db").unwrap().destroyed, [LEAVER].into());
 }
 
-/// Expected to fail: a slow proof's grace also lets its folder go.
 #[test]
-#[should_panic = "the folder goes on a proof that is 5 s old"]
+fn a_slow_proof_counts_once_a_roll_call_of_the_last_3_s_has_found_every_replica() {
+    for (age, short, is_allowed) in [(2999, 0, true), (3000, 0, false), (0, 1, false)] {
+        let mut story = Story::with_verified_leaver();
+        let volume = story.objects().volumes["db-10"].metadata.uid;
+        let ticket = story.ticket(LEAVER);
+        story.pass(5, &[]);
+        story.destroy(ticket, Proof { grace: std::time::Duration::from_secs(3), ..proof(2) }).unwrap();
+        let seen = story.observed.get_mut("db").unwrap();
+        (seen.shards.total, seen.shards.by_copies) = (4, [0, 0, short, 4 - short]);
+        seen.asked_at = story.now.monotonic - std::time::Duration::from_millis(age);
+        let reply = story.send(Request::MayDelete { host: "e-1".into(), volume, is_reversible: false });
+        assert_eq!(matches!(reply.unwrap(), Reply::MayDelete(true)), is_allowed, "{age} ms, {short} short");
+        assert_eq!(story.objects().tombstones[&volume].needs_proof, !is_allowed);
+    }
+}
+
+#[test]
 fn no_folder_goes_on_a_slow_proof_that_is_over_3_s_old() {
     let mut story = Story::with_verified_leaver();
     let volume = story.objects().volumes["db-10"].metadata.uid;

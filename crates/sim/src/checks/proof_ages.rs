@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::control::Pong;
+use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::verdict::require;
 
@@ -20,11 +21,23 @@ pub struct ProofAges {
     tickets: BTreeMap<u64, Time>,
     /// From each proof's ticket until it is too old.
     spans: BTreeMap<MemberId, Vec<Range<Time>>>,
+    /// When each member last answered a ping with a full, sound replica of the shard.
+    confirmed: BTreeMap<ShardId, BTreeMap<MemberId, Time>>,
 }
 
 impl ProofAges {
     pub fn note_ticket(&mut self, ticket: u64, now: Time) {
         self.tickets.insert(ticket, now);
+    }
+
+    pub fn note_pong(&mut self, member: MemberId, pong: &Pong, now: Time) {
+        for &shard in &pong.full {
+            self.confirmed.entry(shard).or_default().insert(member, now);
+        }
+    }
+
+    pub fn holders_since(&self, shard: ShardId, since: Time) -> impl Iterator<Item = MemberId> {
+        self.confirmed.get(&shard).into_iter().flatten().filter(move |(_, at)| **at >= since).map(|it| *it.0)
     }
 
     /// When the operator has the proof. Whatever holds its request up from then on earns it no time.

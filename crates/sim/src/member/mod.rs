@@ -375,6 +375,9 @@ impl World {
     }
 
     fn carry_out(&mut self, id: MemberId, output: Output<Verdict>) {
+        if let Output::Report(Report::Pong(pong)) = &output {
+            self.checks.proof_ages.note_pong(id, pong, self.env.now);
+        }
         let (process, env) = self.running(id);
         match output {
             Output::Reply(..) => unreachable!("the core makes answers of them"),
