@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Hands busy stock clients over again and again, and counts what doubles, loses its order or fails.
 
 Each library runs with its defaults, and without its name. Its workers send lone writes, pipelines, transactions, scans, and short
 bursts on one key, with and without `ONCE`. Where it can, it also sends a stream that never waits, and a write right behind a transaction.
 The rounds go through each cause of a move, with the clients busy or idle. The seed decides their order and the workers' pauses.
 
-A wrong order or count fails it. Failed writes are only counted, as the moves of each kind of client that had any.
+A wrong order or count fails it, and so does a worker that doesn't go on. Errors are only counted, as the moves of each kind of client
+that had any. The counts are printed even if the run ends early.
 
 SEED, ROUNDS, COPIES (of each client), CLIENTS, WAYS, CAUSES and STATES may be set, and more than 5 rounds need a longer TIMEOUT.
 LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
@@ -47,7 +47,7 @@ def busiest_host():
 def all_go_on():
     since = time.monotonic()
     if not lab.until(lambda: min(heard.values()) > since, 20):
-        raise RuntimeError(f"stuck: {[worker for worker, at in heard.items() if at < since]}")
+        lab.expect(False, f"all go on within 20 s, but not {[worker for worker, at in heard.items() if at < since]}")
 
 
 @contextlib.contextmanager
@@ -64,7 +64,35 @@ def moving(cause, state):
     all_go_on()
 
 
-with Lab() as lab:
+def judge():
+    wrong, reader = collections.defaultdict(set), Client(lab.url)
+    failed = {what: {kind: set() for kind in CLIENTS} for what in ("write", "scan")}
+    for mishap in mishaps.copy():
+        calls, move = mishap["calls"], (mishap["name"], mishap["hand_over"])
+        values = reader.insist([("GET", key) for key in calls], time.monotonic() + 10)
+        is_doubled = any(int(value or 0) > calls[key] for key, value in zip(calls, values))
+        if mishap.get("error"):
+            failed["write" if calls else "scan"][mishap["kind"]].add(move)
+        if is_doubled or mishap.get("fell") or not mishap.get("error"):
+            outcome = "doubled" if is_doubled else "reordered" if calls else "miscounted"
+            wrong[mishap["kind"], mishap["worker"].split(".")[0], outcome, hand_overs[move[1]]].add(move)
+    for what, moves in sorted(wrong.items()):
+        lab.say(f"{', '.join(what)}: {len(moves)}")
+    count = (len(hand_overs) - 1) * COPIES
+    for what, kinds in failed.items():
+        lab.say(f"moves with a failed {what}, of {count} each: { {kind: len(moves) for kind, moves in kinds.items()} }")
+    scans, writes = (
+        set().union(*(moves for what, moves in wrong.items() if (what[1] == "scan") == is_scan))
+        for is_scan in (True, False)
+    )
+    lab.figure = (
+        f"of {count * len(CLIENTS)} moves of a client, {len(writes)} doubled or reordered a write, {len(scans)} had a wrong scan, "
+        f"and {sum(map(len, failed['write'].values()))} a failed write"
+    )
+    lab.expect(not wrong, "each write counts once and in its order, and each scan is whole")
+
+
+with Lab() as lab, contextlib.ExitStack() as ending:
     signal.alarm(60 + 60 * ROUNDS)
     choices, rest = random.Random(SEED), lab.root / "rest"
     lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2")
@@ -90,6 +118,7 @@ with Lab() as lab:
             threading.Thread(target=listen, args=(kind, name, lab.children[-1]), daemon=True).start()
     lab.expect(lab.until(lambda: len({name for name, _ in list(heard)}) == len(lab.children), 30), "all have begun")
     time.sleep(2)
+    ending.callback(judge)
     rounds = list(itertools.product(CAUSES, STATES))
     choices.shuffle(rounds)
     for cause, state in itertools.islice(itertools.cycle(rounds), ROUNDS):
@@ -116,27 +145,3 @@ with Lab() as lab:
             with moving("rebalance", state if cause == "rebalance" else "busy"):
                 lab.ebb("rebalance", "db")
                 time.sleep(3.5)
-
-    wrong, failed, reader = collections.defaultdict(set), {kind: set() for kind in CLIENTS}, Client(lab.url)
-    for mishap in mishaps.copy():
-        calls, move = mishap["calls"], (mishap["name"], mishap["hand_over"])
-        values = reader.insist([("GET", key) for key in calls], time.monotonic() + 10)
-        is_doubled = any(int(value or 0) > calls[key] for key, value in zip(calls, values))
-        if mishap.get("error") and calls:
-            failed[mishap["kind"]].add(move)
-        if is_doubled or mishap.get("fell") or not mishap.get("error"):
-            outcome = "doubled" if is_doubled else "reordered" if calls else "miscounted"
-            wrong[mishap["kind"], mishap["worker"].split(".")[0], outcome, hand_overs[move[1]]].add(move)
-    for what, moves in sorted(wrong.items()):
-        lab.say(f"{', '.join(what)}: {len(moves)}")
-    count = (len(hand_overs) - 1) * COPIES
-    lab.say(f"moves with a failed write, of {count} each: { {kind: len(moves) for kind, moves in failed.items()} }")
-    scans, writes = (
-        set().union(*(moves for what, moves in wrong.items() if (what[1] == "scan") == is_scan))
-        for is_scan in (True, False)
-    )
-    lab.figure = (
-        f"of {count * len(CLIENTS)} moves of a client, {len(writes)} doubled or reordered a write, {len(scans)} had a wrong scan, "
-        f"and {sum(map(len, failed.values()))} a failed write"
-    )
-    lab.expect(not wrong, "each write counts once and in its order, and each scan is whole")

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: a client is refused if a neighbour has used its keys since the move.
 """Calls of redis-py that work on a healthy cluster go on working after `ebb retire`, while every gateway lives.
 
 Each case has a client of its own, which connected before the hosts were retired. --control retires none.

@@ -12,6 +12,7 @@ use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
 
 use super::gathering::LONGEST_QUIET;
+use super::late_login::LateLogin;
 use super::orders::{Order, Outstanding, Stage};
 use super::{Connection, Socket};
 
@@ -218,6 +219,7 @@ impl<S: Socket> Connection<S> {
         } else if departure.state == State::Following {
             departure.delivered_at = None;
         }
+        self.prompt_late_login(&departure);
         self.departure = Some(departure);
         alarm
     }
@@ -237,9 +239,9 @@ impl<S: Socket> Connection<S> {
         let is_its_turn = is_its_turn && is_safe;
         let is_overdue = now >= departure.ordered_at + TO_END_A_SCAN;
         let has_read_its_pages =
-            !self.is_its_clients_only() || now >= departure.scan_ended_at + TO_READ_A_LAST_PAGE;
+            self.library.is_pooled || now >= departure.scan_ended_at + TO_READ_A_LAST_PAGE;
         let is_due = (is_overdue || !self.is_scanning(now)) && has_read_its_pages;
-        self.replies.fails_scans = is_its_turn && (is_overdue || is_due) && self.is_its_clients_only();
+        self.replies.fails_scans = is_its_turn && (is_overdue || is_due) && !self.library.is_pooled;
         if is_its_turn && is_due {
             self.send_notice(departure, now);
         }
@@ -397,6 +399,7 @@ impl<S> Connection<S> {
         let Some(departure) = self.departure.as_ref().filter(|_| !self.is_ending) else { return 0 };
         let all = self.replies.output.len();
         match departure.state {
+            _ if matches!(self.late_login, LateLogin::Kept(..)) => all,
             // It may await each `QUEUED`, and can't be sealed before its `EXEC` anyway.
             State::Draining(_)
                 if (self.session.is_in_a_transaction() || self.session.is_watching()) && self.needs_bytes =>

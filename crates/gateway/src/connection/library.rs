@@ -24,6 +24,8 @@ pub struct Library {
     pub is_gathered: bool,
     /// A connection carries one pipeline at a time, and the next only once every reply is in.
     pub is_pooled: bool,
+    /// A pipeline takes its connections to all nodes before it sends to any.
+    pub connects_first: bool,
     /// It gives up on what it can't send.
     pub is_read_ahead: bool,
     /// It may read no reply until it has sent a whole pipeline, and never times out, so only the budget bounds that.
@@ -49,6 +51,7 @@ const PATIENT: Library = Library {
     sends_in_parts: false,
     is_gathered: false,
     is_pooled: false,
+    connects_first: false,
     is_read_ahead: false,
     may_block_on_its_send: false,
     resends_only_unanswered: false,
@@ -127,6 +130,7 @@ impl Library {
         let is_blocking_redis_py = library.sends_in_parts && greeting.is_pipelined();
         Self {
             is_gathered: library.is_gathered && !is_blocking_redis_py,
+            connects_first: is_blocking_redis_py,
             heeds_notices: library.sends_in_parts && heeds_notices,
             ..library
         }

@@ -15,6 +15,7 @@ mod greeting;
 mod hold;
 mod input;
 mod joins;
+mod late_login;
 mod library;
 mod lost_watches;
 mod orders;
@@ -51,6 +52,7 @@ use self::greeting::Greeting;
 pub use self::greeting::KeptReplies;
 use self::hold::Hold;
 use self::input::Input;
+use self::late_login::LateLogin;
 use self::library::Library;
 pub use self::library::stops_over;
 use self::lost_watches::Watching;
@@ -147,6 +149,7 @@ pub struct Connection<S> {
     arrival: Arrival,
     ticket_check: TicketCheck,
     redirects: Option<Box<Redirects>>,
+    late_login: LateLogin,
     stopover: Stopover,
     welcome: Welcome,
     watching: Watching,
@@ -201,6 +204,7 @@ impl<S> Connection<S> {
             arrival: Arrival::default(),
             ticket_check: TicketCheck::default(),
             redirects: None,
+            late_login: LateLogin::No,
             stopover: Stopover::default(),
             welcome: Welcome::default(),
             watching: Watching::default(),
@@ -294,7 +298,7 @@ impl<S> Connection<S> {
     }
 
     pub fn has_requests_to_start(&self) -> bool {
-        self.has_requests_to_parse() || self.has_tickets_to_apply_for()
+        self.has_requests_to_parse() || self.has_tickets_to_apply_for() || self.has_a_login_to_report()
     }
 
     fn has_requests_to_parse(&self) -> bool {

@@ -11,17 +11,20 @@ use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::arrival::digest;
+use super::late_login::LateLogin;
 use super::{Backend, Connection};
 use crate::block::SidePort;
 use crate::forward::Tag;
-use crate::moves::{Answer, Application, DELIVER_WITHIN, Footprint, Redirected};
+use crate::moves::{Answer, Application, DELIVER_WITHIN, EqualWrites, Footprint, Redirected};
 
 pub const OVERTAKEN: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: this client is changing its gateway\r\n";
+/// redis-rs follows `MOVED` on a connection that it drops when its next map has loaded. After this it loads the map first.
+pub const RELOAD: &[u8] = b"-READONLY not run: another gateway is to serve this client; load a new map\r\n";
 /// For a ticket, out of the time that is kept for a reply to reach its client.
-const LEAST_WAIT: Duration = Duration::from_millis(200);
+pub(super) const LEAST_WAIT: Duration = Duration::from_millis(200);
 const MOST_HELD_KEYS: usize = 1 << 16;
-const LOOK_EVERY: Duration = Duration::from_millis(2);
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// A client that sends here this long after a refusal has read that, and no notice has moved it.
 const STAYS_AFTER: Duration = Duration::from_millis(500);
 
@@ -52,23 +55,35 @@ pub(super) struct Redirects {
     first_refused_at: Option<Time>,
 }
 
-fn moved(slot: u16, node: SocketAddr) -> Bytes {
-    format!("-MOVED {slot} {}:{}\r\n", node.ip(), node.port()).into()
+fn moved(slot: u16, node: SocketAddr, must_reload: bool) -> Bytes {
+    if must_reload {
+        RELOAD.into()
+    } else {
+        format!("-MOVED {slot} {}:{}\r\n", node.ip(), node.port()).into()
+    }
 }
 
 impl<S> Connection<S> {
     pub(super) fn redirect(
         &mut self,
         request: &Request,
-        target: Target,
+        mut target: Target,
         backend: &mut impl Backend,
         (came, now): (Time, Time),
     ) {
         backend.metrics().moved += 1;
         let footprint = Footprint::of(request, self.caller(backend.source()).hash());
+        let resends_in_any_order = self.current_library().resends_in_any_order;
+        let must_reload = resends_in_any_order && request.is_watch();
         // Release 0.4.0 issues no tickets.
         if footprint.keys.is_empty() || !format::is_finalized() || !Guard::RedirectsNeedTickets.holds() {
-            return self.replies.push(moved(request.slot(), target.node));
+            return self.replies.push(moved(request.slot(), target.node, must_reload));
+        }
+        // A redirect doesn't change its map, so none of its new calls can pass for a redirected one there.
+        // But a watch is on its connection to the main port.
+        let needs_no_watch = !(request.is_watch() || request.is_transaction());
+        if resends_in_any_order && needs_no_watch && backend.has_side_ports(target.gateway) {
+            target.node = SidePort::UNLISTED.at(target.gateway);
         }
         let held = Held {
             tag: self.replies.reserve(size_of_val(&footprint.keys[..]), false, came),
@@ -106,18 +121,27 @@ impl<S> Connection<S> {
     pub(super) fn apply_for_tickets(&mut self, backend: &mut impl Backend, now: Time) {
         let next = self.redirects.as_ref().filter(|it| it.asked.is_none()).and_then(|it| it.unasked.front());
         let Some(&(Held { target: Target { gateway, node, since }, .. }, _)) = next else { return };
+        let (library, is_unlisted) = (self.current_library(), |node| node == SidePort::UNLISTED.at(gateway));
+        let is_for_a_stopover = (library.stops_over || library.resends_in_any_order) && is_unlisted(node);
         let mut application = Application {
             caller: self.caller(backend.source()),
             connection: self.session.id(),
             age: now.saturating_sub(since),
-            is_for_a_stopover: self.current_library().stops_over && node == SidePort::UNLISTED.at(gateway),
+            counts_from_login: matches!(self.late_login, LateLogin::NotedAt(it) if it == gateway),
+            is_for_a_stopover,
+            equal_writes: match library {
+                _ if library.resends_in_any_order => EqualWrites::MaySwap,
+                _ if library.is_pooled || is_for_a_stopover => EqualWrites::KeepTheirOrder,
+                _ => EqualWrites::MayShift,
+            },
             must_move: self.has_stayed_for(since) >= Some(STAYS_AFTER),
             requests: Vec::new(),
         };
         let Redirects { unasked, asked, .. } = &mut **self.redirects.get_or_insert_default();
         let held;
+        let goes_along = |it: Target| it.gateway == gateway && is_unlisted(it.node) == is_unlisted(node);
         (held, application.requests) =
-            std::iter::from_fn(|| unasked.pop_front_if(|(it, _)| it.target.gateway == gateway)).unzip();
+            std::iter::from_fn(|| unasked.pop_front_if(|(it, _)| goes_along(it.target))).unzip();
         *asked = Some((held, backend.moves(|moves, now| moves.applications.make(gateway, application, now))));
     }
 
@@ -146,8 +170,9 @@ impl<S> Connection<S> {
                 let refused_at = &mut self.redirects.get_or_insert_default().first_refused_at;
                 *refused_at = refused_at.filter(|at| *at >= target.since).or(Some(now));
             }
+            let must_reload = is_watch && self.library.resends_in_any_order;
             self.replies
-                .fill(tag, if may_go { moved(slot, target.node) } else { Bytes::from_static(OVERTAKEN) });
+                .fill(tag, if may_go { moved(slot, target.node, must_reload) } else { OVERTAKEN.into() });
         }
         None
     }

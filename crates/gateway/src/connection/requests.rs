@@ -100,6 +100,7 @@ impl<S: Socket> Connection<S> {
             release(self.input.front());
         }
         self.end_pilot(backend, now);
+        self.report_late_login(backend, now);
         self.apply_for_tickets(backend, now);
         self.library = self.current_library();
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();

@@ -10,6 +10,7 @@ use super::arrival::digest;
 use super::redirecting::OVERTAKEN;
 use super::verdict::Gate;
 use super::{Backend, Connection};
+use crate::block::SidePort;
 use crate::forward::Tag;
 use crate::moves::{Admission, Entrant, Footprint, RecentKeys, Way};
 
@@ -79,11 +80,14 @@ impl<S> Connection<S> {
     }
 
     fn entrant<'a>(&self, request: &Request, caller: u64, run: &'a Arc<()>, now: Time) -> Entrant<'a> {
+        let library = self.current_library();
         let way = if self.may_be_stopping_over() {
             Way::Stopover { has_been_here: self.stopover.came_from_the_main_port }
-        } else if self.current_library().is_pooled {
-            Way::Pooled
-        } else if self.is_a_cluster_library() && self.may_have_its_pilot_mistaken() {
+        } else if library.resends_in_any_order && self.side_port == Some(SidePort::UNLISTED) {
+            Way::Stopover { has_been_here: true }
+        } else if (self.is_a_cluster_library() || self.takes_notices())
+            && !(library.is_pooled || library.resends_in_any_order)
+        {
             Way::Doubtful
         } else {
             Way::Plain

@@ -21,6 +21,7 @@ impl<S: Socket> Connection<S> {
         self.review_ticket_check();
         let ends = [
             self.review_redirects(now),
+            self.review_late_login(now),
             self.greeting.review(&mut self.replies, now),
             self.review_gathering(now),
             self.review_hold(has_budget, now),

@@ -18,6 +18,17 @@ pub struct Redirected {
     pub footprint: Footprint,
 }
 
+/// What can become of equal writes on their way from one connection. The successor knows them only by their words.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EqualWrites {
+    /// A new call can take the first one's ticket, and that one the second's. So all but the first get void tickets.
+    #[default]
+    MayShift,
+    /// Only the first is redirected. The others get tickets too, since they come along if they are of its pipeline.
+    MaySwap,
+    KeepTheirOrder,
+}
+
 /// For requests of one connection, in their order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
@@ -25,7 +36,10 @@ pub struct Application {
     pub connection: u64,
     /// Of the move.
     pub age: Duration,
+    /// The move counts from when its connection logged in. With no requests, that is now.
+    pub counts_from_login: bool,
     pub is_for_a_stopover: bool,
+    pub equal_writes: EqualWrites,
     /// Refusals haven't moved its client. So a request that can't run gets a void ticket, and is refused after its redirect.
     pub must_move: bool,
     pub requests: Vec<Redirected>,
@@ -34,8 +48,17 @@ pub struct Application {
 impl Application {
     /// One with no requests asks whether the caller is served there.
     pub fn question(caller: Caller) -> Self {
-        let (connection, age, is_for_a_stopover, must_move, requests) = Default::default();
-        Self { caller, connection, age, is_for_a_stopover, must_move, requests }
+        let (connection, age, is_for_a_stopover, equal_writes, must_move, requests) = Default::default();
+        Self {
+            caller,
+            connection,
+            age,
+            counts_from_login: false,
+            is_for_a_stopover,
+            equal_writes,
+            must_move,
+            requests,
+        }
     }
 }
 

@@ -27,7 +27,7 @@ use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
 
 use self::applications::Applications;
-pub(crate) use self::applications::{Answer, Application, Redirected};
+pub(crate) use self::applications::{Answer, Application, EqualWrites, Redirected};
 pub use self::barriers::Barrier;
 use self::barriers::Barriers;
 pub(crate) use self::in_use::InUse;
@@ -292,7 +292,7 @@ impl Moves {
                 self.pilots.expect((from, number), (caller, series), digests, (is_sure, is_late), now)
             }
             Message::Apply { number, application } => {
-                let issued = match application.requests.is_empty() {
+                let issued = match application.requests.is_empty() && !application.counts_from_login {
                     true => vec![self.serves(application.caller, now)],
                     false => self.tickets.issue(from, number, application, now),
                 };

@@ -16,6 +16,18 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const SETS: usize = 1 << 15;
 const CALLERS: usize = 1 << 12;
 const TICK_MILLIS: u128 = 250;
+const FINGERPRINT_BITS: u32 = 24;
+const FINGERPRINT: u64 = (1 << FINGERPRINT_BITS) - 1;
+
+/// A coarse time, whose last byte counts the moments that were told apart within it. Zero stands for never.
+#[derive(Clone, Copy)]
+pub struct Tick(u64);
+
+impl Tick {
+    pub fn of(time: Time) -> Self {
+        Self(((time.as_millis() / TICK_MILLIS) as u64 + 1) << 8)
+    }
+}
 
 /// A request's keys, each hashed with its caller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,14 +61,15 @@ struct Set {
 }
 
 impl Set {
-    fn note(&self, fingerprint: u32, tick: u32) {
-        let new = u64::from(tick) << 32 | u64::from(fingerprint);
+    fn note(&self, fingerprint: u64, Tick(tick): Tick) {
+        let new = tick << FINGERPRINT_BITS | fingerprint;
         loop {
             let entries = self.entries.iter().map(|entry| (entry, entry.load(SeqCst)));
-            let (entry, old) =
-                entries.min_by_key(|(_, old)| (*old as u32 != fingerprint, *old)).expect("a set has entries");
-            if old as u32 != fingerprint {
-                self.evicted.fetch_max(old >> 32, SeqCst);
+            let (entry, old) = entries
+                .min_by_key(|(_, old)| (old & FINGERPRINT != fingerprint, *old))
+                .expect("a set has entries");
+            if old & FINGERPRINT != fingerprint {
+                self.evicted.fetch_max(old >> FINGERPRINT_BITS, SeqCst);
             } else if old >= new {
                 return;
             }
@@ -66,43 +79,48 @@ impl Set {
         }
     }
 
-    fn may_have(&self, fingerprint: u32, since: u32) -> bool {
+    fn may_have(&self, fingerprint: u64, Tick(since): Tick) -> bool {
         let mut entries = self.entries.iter().map(|entry| entry.load(SeqCst));
-        entries.any(|it| it as u32 == fingerprint && it >> 32 >= since.into())
-            || self.evicted.load(SeqCst) >= since.into()
+        entries.any(|it| it & FINGERPRINT == fingerprint && it >> FINGERPRINT_BITS >= since)
+            || self.evicted.load(SeqCst) >= since
     }
 }
 
 pub struct RecentKeys {
     /// Made at the first request, since most of a host's clusters may get none.
     sets: OnceLock<Box<[Set]>>,
-    callers: Box<[AtomicU32]>,
+    callers: Box<[AtomicU64]>,
+    /// No request is noted with a lower one.
+    least_tick: AtomicU64,
     /// How many tickets each caller may have, so that the others need no lock.
     tickets: Box<[AtomicU32]>,
 }
 
-/// Zero stands for never.
-fn tick(time: Time) -> u32 {
-    (time.as_millis() / TICK_MILLIS) as u32 + 1
-}
-
 impl Default for RecentKeys {
     fn default() -> Self {
-        let cells = || (0..CALLERS).map(|_| AtomicU32::new(0)).collect();
-        Self { sets: OnceLock::new(), callers: cells(), tickets: cells() }
+        fn cells<T: Default>() -> Box<[T]> {
+            (0..CALLERS).map(|_| T::default()).collect()
+        }
+        Self { sets: OnceLock::new(), callers: cells(), least_tick: AtomicU64::new(0), tickets: cells() }
     }
 }
 
 impl RecentKeys {
-    fn place(&self, key: u64, is_write: bool) -> (&Set, u32) {
+    fn place(&self, key: u64, is_write: bool) -> (&Set, u64) {
         let sets = self.sets.get_or_init(|| (0..SETS).map(|_| Set::default()).collect());
-        (&sets[(key >> 32) as usize % SETS], key as u32 ^ u32::from(is_write))
+        (&sets[(key >> 32) as usize % SETS], key & FINGERPRINT ^ u64::from(is_write))
+    }
+
+    /// One that parts the requests so far from all later ones.
+    pub fn next_tick(&self, now: Time) -> Tick {
+        self.least_tick.fetch_max(Tick::of(now).0, SeqCst);
+        Tick(self.least_tick.fetch_add(1, SeqCst) + 1)
     }
 
     pub fn note(&self, request: &Request, caller: u64, now: Time) {
-        let (is_write, now) = (counts_as_a_write(request), tick(now));
+        let (is_write, now) = (counts_as_a_write(request), Tick::of(now).0.max(self.least_tick.load(SeqCst)));
         for (set, fingerprint) in hashes(request, caller).map(|key| self.place(key, is_write)) {
-            set.note(fingerprint, now);
+            set.note(fingerprint, Tick(now));
         }
         let last = &self.callers[caller as usize % CALLERS];
         if last.load(SeqCst) < now {
@@ -111,16 +129,20 @@ impl RecentKeys {
     }
 
     pub fn has_served(&self, caller: u64, since: Time) -> bool {
-        self.callers[caller as usize % CALLERS].load(SeqCst) >= tick(since)
+        self.last_served(caller) >= Tick::of(since).0
+    }
+
+    fn last_served(&self, caller: u64) -> u64 {
+        self.callers[caller as usize % CALLERS].load(SeqCst)
     }
 
     /// Whether a request has started since then whose order with this one matters.
-    pub fn conflicts(&self, Footprint { keys, is_write }: &Footprint, caller: u64, since: Time) -> bool {
+    pub fn conflicts(&self, Footprint { keys, is_write }: &Footprint, caller: u64, since: Tick) -> bool {
         let has = |key, is_write| {
             let (set, fingerprint) = self.place(key, is_write);
-            set.may_have(fingerprint, tick(since))
+            set.may_have(fingerprint, since)
         };
-        self.has_served(caller, since)
+        self.last_served(caller) >= since.0
             && keys.iter().any(|&key| has(key, true) || *is_write && has(key, false))
     }
 

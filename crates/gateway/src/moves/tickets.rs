@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 
-use super::applications::{Application, Redirected};
-use super::recent_keys::{Footprint, RecentKeys};
+use super::applications::{Application, EqualWrites, Redirected};
+use super::recent_keys::{Footprint, RecentKeys, Tick};
 
 const AWAITED_FOR: Duration = Duration::from_secs(1);
 /// A client that stands still for longer has lost its connections anyway.
@@ -58,14 +58,11 @@ impl Entrant<'_> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Way {
-    /// Only a redirect leads there, and the client says whether it has been at the main port.
-    Stopover {
-        has_been_here: bool,
-    },
+    /// Only a redirect leads there. A client has been at the main port unless it shows otherwise.
+    Stopover { has_been_here: bool },
     /// A new call with the same words could pass for the redirected one.
     Doubtful,
-    /// So it could in a pipeline, which would then go on past its tickets.
-    Pooled,
+    /// It is doubted only if its connection goes on past its tickets without awaiting their replies.
     Plain,
 }
 
@@ -101,9 +98,11 @@ pub struct Tickets {
     void_by_digest: BTreeSet<(u64, u64)>,
     by_end: BTreeSet<(Time, u64)>,
     answers: BTreeMap<(SocketAddr, u64), (Vec<bool>, Time)>,
+    /// By the connection, with when each was reported.
+    logins: BTreeMap<(SocketAddr, u64), (Tick, Time)>,
 }
 
-fn numbers(index: &BTreeSet<(u64, u64)>, of: u64) -> impl Iterator<Item = u64> {
+fn numbers(index: &BTreeSet<(u64, u64)>, of: u64) -> impl DoubleEndedIterator<Item = u64> {
     index.range((of, 0)..=(of, u64::MAX)).map(|(_, number)| *number)
 }
 
@@ -115,20 +114,33 @@ impl Tickets {
         if let Some((answer, _)) = self.answers.get(&(from, number)) {
             return answer.clone();
         }
-        let Application { caller, connection, age, is_for_a_stopover, must_move, requests } = application;
-        let (caller, recent) = (caller.hash(), self.recent.clone());
+        let Application {
+            caller, connection, age, is_for_a_stopover, equal_writes, must_move, requests, ..
+        } = application;
+        let (caller, origin, recent) = (caller.hash(), (from, connection), self.recent.clone());
+        self.logins.retain(|_, (_, at)| now < *at + ANSWERS_KEPT_FOR);
+        if requests.is_empty() {
+            self.logins.entry(origin).or_insert_with(|| (recent.next_tick(now), now));
+        }
+        let login = self.logins.get(&origin).filter(|_| application.counts_from_login);
+        let since = login.map_or(Tick::of(now.saturating_sub(age)), |(tick, _)| *tick);
         // A request that is noted from now on waits for the lock.
         recent.tickets(caller).fetch_add(1, SeqCst);
         let answer = Vec::from_iter(requests.into_iter().map(|request| {
-            let is_contested = recent.conflicts(&request.footprint, caller, now.saturating_sub(age));
+            let is_contested = recent.conflicts(&request.footprint, caller, since);
             let is_void = is_contested && !is_for_a_stopover;
             if is_void && !must_move || !self.make_room(now) {
                 return false;
             }
+            let is_a_repeat = request.footprint.is_write
+                && numbers(&self.by_digest, request.digest ^ caller)
+                    .rev()
+                    .any(|it| self.all[&it].origin == origin);
+            let is_void = is_void || is_a_repeat && equal_writes == EqualWrites::MayShift;
             self.last_number += 1;
             let ticket = Ticket {
                 caller,
-                origin: (from, connection),
+                origin,
                 request,
                 is_for_a_stopover,
                 is_contested,
@@ -140,7 +152,7 @@ impl Tickets {
             recent.tickets(caller).fetch_add(1, SeqCst);
             self.all.insert(self.last_number, ticket);
             self.index(self.last_number, true);
-            true
+            !(is_a_repeat && equal_writes == EqualWrites::MaySwap)
         }));
         recent.tickets(caller).fetch_sub(1, SeqCst);
         self.answers.insert((from, number), (answer.clone(), now));
@@ -184,7 +196,7 @@ impl Tickets {
         }
         for number in ahead {
             let Ticket { state, is_in_doubt, request, .. } = &self.all[&number];
-            let goes_on = |run| own.is_none() && entrant.way == Way::Pooled && entrant.owns(run);
+            let goes_on = |run| own.is_none() && entrant.way == Way::Plain && entrant.owns(run);
             match state {
                 State::Running(run) if !(request.footprint.is_write && (*is_in_doubt || goes_on(run))) => {
                     self.remove(number)

@@ -109,6 +109,8 @@ fn play(random: &mut Random) -> Summary {
                 clients.iter_mut().for_each(|client| client.lose(OLD));
                 watcher.iter_mut().for_each(|it| it.lose(OLD));
                 latecomer = Some(Latecomer::new(&mut gateways, random, now));
+                // An event loop gives a connection its order as it accepts it.
+                gateways[OLD].census(&work.plan(), now);
             } else {
                 gateways[OLD].census(&Default::default(), now);
                 gateways[OLD].moves.borrow_mut().set_handing_over(false, now);

@@ -13,6 +13,7 @@ struct Successor {
     tickets: Tickets,
     run: Arc<()>,
     now: Time,
+    equal_writes: EqualWrites,
 }
 
 fn request(key: &'static str) -> Request {
@@ -25,7 +26,8 @@ fn footprint(key: &'static str) -> Footprint {
 
 impl Successor {
     fn new() -> Self {
-        Self { tickets: Tickets::default(), run: Arc::default(), now: Time::from_secs(100) }
+        let (tickets, run, equal_writes) = Default::default();
+        Self { tickets, run, now: Time::from_secs(100), equal_writes }
     }
 
     fn issue(&mut self, number: u64, must_move: bool, sets: &[Set]) -> Vec<bool> {
@@ -33,7 +35,9 @@ impl Successor {
             caller: CALLER,
             connection: 1,
             age: Duration::from_secs(5),
-            is_for_a_stopover: false,
+            counts_from_login: true,
+            is_for_a_stopover: self.equal_writes == EqualWrites::MaySwap,
+            equal_writes: self.equal_writes,
             must_move,
             requests: sets
                 .iter()
@@ -73,6 +77,17 @@ fn a_key_that_was_used_since_the_move_began_gets_no_valid_ticket() {
 }
 
 #[test]
+fn after_a_late_login_only_later_uses_count_however_close_they_are() {
+    let mut it = Successor::new();
+    it.tickets.recent.note(&request("before"), CALLER.hash(), it.now);
+    it.issue(1, false, &[]);
+    // An event loop's time may lag.
+    it.tickets.recent.note(&request("after"), CALLER.hash(), it.now - Duration::from_secs(1));
+    it.issue(1, false, &[]);
+    assert_eq!(it.issue(2, false, &[("before", 1), ("after", 2)]), [true, false]);
+}
+
+#[test]
 fn a_later_write_waits_for_a_ticket_and_then_voids_it() {
     let mut it = Successor::new();
     it.issue(1, false, &[("key", 1)]);
@@ -95,8 +110,26 @@ fn requests_that_are_sent_again_keep_their_turns_on_any_connection() {
 }
 
 #[test]
+fn an_equal_call_cannot_shift_redirected_ones_onto_each_others_tickets() {
+    for way in [Way::Doubtful, Way::Plain] {
+        let mut it = Successor::new();
+        assert_eq!(it.issue(1, false, &[("key", 1); 2]), [true; 2]);
+        assert_eq!([(); 3].map(|()| it.admit(("key", 1), way)), [Ticketed, Overtaken, Overtaken]);
+    }
+}
+
+#[test]
+fn equal_writes_that_may_swap_run_only_in_the_first_ones_pipeline() {
+    let mut it = Successor { equal_writes: EqualWrites::MaySwap, ..Successor::new() };
+    let sets = [("key", 1), ("key", 1), ("key", 2)];
+    assert_eq!(it.issue(1, false, &sets), [true, false, true]);
+    assert_eq!(it.admit(("key", 1), Way::Plain), Wait, "a new call takes no ticket");
+    assert_eq!(sets.map(|set| it.admit(set, Way::Stopover { has_been_here: true })), [Ticketed; 3]);
+}
+
+#[test]
 fn the_real_request_is_refused_if_an_equal_one_may_have_used_its_ticket() {
-    for way in [Way::Doubtful, Way::Pooled] {
+    for way in [Way::Doubtful, Way::Plain] {
         let mut it = Successor::new();
         it.issue(1, false, &[("key", 1)]);
         assert_eq!([1, 2, 1].map(|digest| it.admit(("key", digest), way)), [Ticketed, Free, Overtaken]);
