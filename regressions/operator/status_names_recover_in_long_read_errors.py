@@ -8,7 +8,7 @@ strace injects EIO into each read of a table, and no byte changes. Once the erro
 
 from harness import *
 
-CONTROL = "--control" in sys.argv
+CONTROL, FLAKY = "--control" in sys.argv, "--flaky" in sys.argv
 
 with Lab() as lab:
     lab.ebb("up", "--hosts", "a=1,b=1,c=1")
@@ -24,7 +24,7 @@ with Lab() as lab:
         "-fqq",
         "-o/dev/null",
         "-etrace=read,pread64,preadv2",
-        "-einject=read,pread64,preadv2:error=EIO" + (":when=1+3" if "--flaky" in sys.argv else ""),
+        "-einject=read,pread64,preadv2:error=EIO" + (":when=1+3" if FLAKY else ""),
     ]
     tracers = [
         subprocess.Popen([*strace, "-p", str(pid), *(f"-P{path}" for path in tables(name))])
@@ -37,15 +37,23 @@ with Lab() as lab:
         Client(lab.url, 1).insist([("GET", key)], time.monotonic() + 1)
 
     helps = []
-    for _ in range(4):
-        time.sleep(2)
+    for turn in range(20 if FLAKY else 4):
+        time.sleep(0.5 if FLAKY else 2)
+        if FLAKY:
+            Client(lab.url, 1).insist([("GET", key) for key in keys[turn::100]], time.monotonic() + 0.3)
         blockers = lab.status()["blockers"]
         lab.say(str([(it["cause"], it["help"]) for it in blockers]))
         helps.append(" ".join(it["help"] or "" for it in blockers))
+    if FLAKY:
+        shown = lab.ebb("recover", "db", "--dry-run", check=False)
+        lab.say(shown.stdout + shown.stderr)
+        lab.expect("are deleted" not in shown.stdout, "`ebb recover` offers to delete nothing")
     for tracer in tracers:
         tracer.terminate()
         tracer.wait()
     lab.figure = f"status suggested {helps}"
     lab.expect(not any("recover" in it for it in helps), "no status suggests a recovery")
-    lab.expect(CONTROL or "ebb logs" in helps[-1], "status points to a member's log")
+    # The reads that succeed may have been enough to write the tables again.
+    has_healed = FLAKY and not blockers
+    lab.expect(CONTROL or has_healed or "ebb logs" in helps[-1], "status points to a member's log")
     lab.expect(lab.converges(40), "the cluster converges once the errors end")

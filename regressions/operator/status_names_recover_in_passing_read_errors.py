@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """While read errors come and go on every replica, `status` must not point to `ebb recover`.
 
 This is `status_names_recover_in_long_read_errors.py --flaky`. --control has the errors on two of the three members.

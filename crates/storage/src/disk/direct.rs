@@ -10,11 +10,14 @@ use std::path::Path;
 use aligned_vec::{AVec, ConstAlign};
 use rustix::fs::{AtFlags, OFlags, StatFs, StatxFlags};
 
+use super::governor::GOVERNOR;
 use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 
 /// Offsets, lengths and addresses are multiples of this, which suits every device.
 pub const BLOCK_BYTES: usize = 4096;
 pub const READ_BYTES: usize = 256 << 10;
+/// Errors that come and go get at least this many chances to come, and as many to go.
+const TRIAL_READS: usize = 8;
 /// A direct write waits for the device, so smaller ones leave it idle between them.
 const DIRECT_WRITE_BYTES: usize = 1 << 20;
 
@@ -68,6 +71,23 @@ fn fill(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<usize> 
 pub fn can_read(file: &File, offset: u64) -> bool {
     bypass_cache(file);
     file.read_at(&mut zeroed(BLOCK_BYTES), offset - offset % BLOCK_BYTES as u64).is_ok()
+}
+
+/// Whether the device both fails and answers reads of the same part of the file, which a bad sector never does.
+pub fn is_erratic(file: &File, length: u64) -> bool {
+    let mut piece = zeroed(READ_BYTES);
+    let read = |index| {
+        GOVERNOR.wait_for_turn();
+        fill(file, (index * READ_BYTES) as u64..length, &mut piece).is_ok()
+    };
+    has_both_outcomes((length as usize).div_ceil(READ_BYTES), read)
+}
+
+fn has_both_outcomes(pieces: usize, mut read: impl FnMut(usize) -> bool) -> bool {
+    (0..pieces).any(|index| {
+        let has_failed = (0..TRIAL_READS.div_ceil(pieces)).any(|_| !read(index));
+        has_failed && (0..TRIAL_READS).any(|_| read(index))
+    })
 }
 
 /// The kernel then reads only what is asked for. Its own read-ahead may be megabytes for each file, even for a lookup
@@ -151,6 +171,16 @@ mod tests {
     use std::io::Read;
 
     use super::*;
+
+    #[test]
+    fn errors_that_come_and_go_are_told_from_bad_sectors() {
+        for (pieces, period, fails_mostly) in itertools::iproduct!([1, 2, 3, 16, 100], 2..=8, [false, true]) {
+            let mut turns = 1..;
+            let read = |_| (turns.next().unwrap() % period == 0) == fails_mostly;
+            assert!(has_both_outcomes(pieces, read), "{pieces} {period}");
+            assert!(!has_both_outcomes(pieces, |index| (index % period == 0) == fails_mostly));
+        }
+    }
 
     #[test]
     fn a_file_of_any_length_reads_back_as_written() {

@@ -141,17 +141,13 @@ impl DiskStore {
 
     pub fn open_with(options: Options, limits: Limits) -> io::Result<Self> {
         let start = std::time::Instant::now();
-        let (mut store, hidden_split, is_durable) =
-            Self::recover(&options, limits).map_err(in_context(&options.dir))?;
+        let (mut store, is_durable) = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables(is_durable).map_err(in_context(&options.dir))?;
         store.summarize();
         let mut budget = 2 * limits.window_bytes;
         for shard in store.shards() {
             store.catch_up(shard, budget as usize);
             budget = budget.saturating_sub(store.replicas[&shard].unflushed_cost);
-        }
-        if let Some(sharding) = hidden_split {
-            store.split(sharding);
         }
         tracing::info!("opened {} shards in {:.0?}", store.replicas.len(), start.elapsed());
         store.look_again_soon();
@@ -164,8 +160,8 @@ impl DiskStore {
         self.open_tables_ahead();
     }
 
-    /// Also returns a split that has to be made again, and whether all that was read is known to be durable.
-    fn recover(options: &Options, limits: Limits) -> io::Result<(Self, Option<Sharding>, bool)> {
+    /// Also returns whether all that was read is known to be durable.
+    fn recover(options: &Options, limits: Limits) -> io::Result<(Self, bool)> {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
         let mut found = recovery::recover(&table_cache)?;
@@ -232,7 +228,7 @@ impl DiskStore {
             housekeeping,
         };
         let is_durable = !found.is_unproved || store.log.pending() == 0;
-        Ok((store, found.hidden_split, is_durable))
+        Ok((store, is_durable))
     }
 
     /// Suspects tables that are missing, and removes those that a crash left unfinished or replaced. On a full disk the

@@ -27,7 +27,6 @@ use crate::mark::Reach;
 pub struct Recovered {
     pub replicas: BTreeMap<ShardId, Replica>,
     pub sharding: Sharding,
-    pub hidden_split: Option<Sharding>,
     pub disk: DiskId,
     pub reach: Reach,
     /// The segment in which the log ends, if there is a log, and how to go on in it, if it is fit for that.
@@ -74,7 +73,6 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     for &number in segments.iter().filter(|&number| end.as_ref().is_none_or(|(first, _)| number >= first)) {
         replay.add(number, reader.read(number)?)?;
     }
-    let hidden_split = replay.hidden_split();
     let Replay { disk, sharding, manifests, mut fragments, forks, reach, has_gaps, abridged, .. } = replay;
     damaged |= has_gaps || synced > reach.syncs || (end.is_none() && !volume.list(Kind::Table)?.is_empty());
     let mut tables = BTreeMap::new();
@@ -112,7 +110,6 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     Ok(Recovered {
         replicas,
         sharding,
-        hidden_split,
         disk: disk.unwrap_or(volume.first_disk_id),
         reach,
         end,

@@ -93,12 +93,6 @@ impl Replay {
         Ok(())
     }
 
-    /// A split that was in a gap, and that the manifests don't have. If no member made it again, a restarted quorum would
-    /// leave out the new halves.
-    pub fn hidden_split(&self) -> Option<Sharding> {
-        None
-    }
-
     fn knows_sharding(&self) -> bool {
         self.doubt.as_ref().is_none_or(|doubt| doubt.knows_sharding)
     }

@@ -20,7 +20,7 @@ use super::replica::Replica;
 use super::table::{BadTable, Table, TableCache};
 use super::tree::Run;
 use super::volume::{Kind, spawn};
-use super::{DiskStore, backlog};
+use super::{DiskStore, backlog, direct};
 
 /// Between these, a table waits for its next check a quarter of the time that it has been suspect.
 const RECHECK_GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(60));
@@ -40,6 +40,10 @@ impl Rechecked {
         let repaired = table.repair();
         if table.recheck().is_ok() && repaired.is_ok() {
             return Self::Sound;
+        }
+        // Steady errors of this kind can fail the same step of every check, and so pass for a lasting hole.
+        if direct::open_past_cache(&table.path()).is_ok_and(|it| direct::is_erratic(&it, table.meta.bytes)) {
+            return Self::Bad { ranks: Vec::new(), is_unreadable: true };
         }
         if let Some(tables) = table.rebuild(table_cache) {
             return Self::Rebuilt(tables);
@@ -92,7 +96,8 @@ impl Suspects {
     }
 
     pub fn are_unreadable_in(&self, run: &Run) -> bool {
-        let may_pass = |it: &Suspect| it.is_unreadable || (it.had_io_error && !it.has_lasted);
+        let has_a_hole = |it: &Suspect| it.has_lasted && it.bad_ranks.iter().any(|ranks| !ranks.is_empty());
+        let may_pass = |it: &Suspect| it.is_unreadable || (it.had_io_error && !has_a_hole(it));
         run.tables.iter().any(|table| self.0.get(&table.meta.number).is_some_and(may_pass))
     }
 
@@ -251,6 +256,7 @@ impl DiskStore {
             let gap = (suspect.since.elapsed() / 4).clamp(RECHECK_GAPS.0, RECHECK_GAPS.1);
             suspect.next_check = Some(Instant::now() + gap);
             suspect.is_unreadable = is_unreadable;
+            suspect.had_io_error |= is_unreadable;
             suspect.has_lasted = suspect.since.elapsed() >= LASTING;
         }
     }
