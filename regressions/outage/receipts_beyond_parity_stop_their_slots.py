@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A block of a last copy is damaged beyond its parity. The slots whose receipts it held must still take writes to new keys.
 
 This is `last_copy_hole_costs_more_than_its_keys.py --beyond-parity`. --control flips no bit.

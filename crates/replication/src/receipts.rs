@@ -17,6 +17,9 @@
 //! If `ebb recover` gives up rows of a slot, its list is *restarted*: emptied, and marked so for good. Any session may have
 //! had a seat there, so a new one goes only to a request of which no other copy can have run.
 //!
+//! Such a request also does without a list, or its seat's cells, that lie in a lasting hole. They would be in memory if they had
+//! been used in this epoch, and the fence stops any first copy from before it.
+//!
 //! A reply from a receipt acknowledges a write, so it waits for the commit like the first reply.
 
 mod rows;
@@ -28,7 +31,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::Effect;
+use ebb_protocol::log::{Effect, receipt_rank};
 use ebb_protocol::operation::{MANY_RECEIPTS, RENEWAL_SECONDS, Recall, Receipt, Session, Stamp, Turn};
 use ebb_protocol::store::{ReadError, Store};
 use ebb_protocol::{ShardId, Time};
@@ -98,6 +101,10 @@ struct Stored<'a, S> {
     inherited: &'a Inherited,
     shard: ShardId,
     slot: u16,
+    /// They are read for a request of which no other copy can have run.
+    may_give_up: bool,
+    /// That request has met a lasting hole.
+    has_given_up: bool,
 }
 
 #[derive(Default)]
@@ -141,7 +148,7 @@ impl Receipts {
         stamp: &Stamp,
     ) -> Result<Recall, ReadError> {
         let now = self.listened;
-        let (list, mut stored) = self.open(store, shard, stamp.slot)?;
+        let (list, mut stored) = self.open(store, (shard, stamp.slot), stamp.turn)?;
         let (known, mut last) = (list.seat_of(stamp.session), 0);
         if let Some(seat) = known {
             list.seats[seat].heard = now;
@@ -157,7 +164,7 @@ impl Receipts {
                 return Ok(stored.receipt(seat, cells[found])?.map_or(Recall::Unknown, Recall::Ran));
             }
         }
-        if list.is_restarted && known.is_none() && stamp.turn.is_some_and(|turn| turn.is_repeat) {
+        if list.is_restarted && last == 0 && stamp.turn.is_some_and(|turn| turn.is_repeat) {
             return Ok(Recall::Unknown);
         }
         // A seat with a later generation may be a new one, which knows nothing of what ran in the last.
@@ -179,10 +186,11 @@ impl Receipts {
         receipt: Option<&Receipt>,
     ) -> Result<Vec<Effect>, ReadError> {
         let (mut rows, now) = (Vec::with_capacity(1), self.listened);
-        let (list, mut stored) = self.open(store, shard, slot)?;
+        let (list, mut stored) = self.open(store, (shard, slot), Some(turn))?;
         let known = list.seat_of(session);
         let seat = known.map_or_else(|| list.seat_for(&mut stored, session), Ok)?;
         let cells = list.cells(&mut stored, seat)?;
+        let is_new = known.is_none() || cells.is_empty();
         let is_answered = |cell: &Cell| cell.number < turn.oldest_open;
         if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
             rows.extend(clear(cells, slot, seat));
@@ -214,7 +222,7 @@ impl Receipts {
         if taken.session.id != session.id {
             list.floor = list.floor.max(taken.session.generation.saturating_add(1));
         }
-        if known.is_none() || taken.session < session || (is_bulky && !taken.is_bulky) {
+        if is_new || taken.session < session || (is_bulky && !taken.is_bulky) {
             taken.session = if known.is_some() { taken.session.max(session) } else { session };
             (taken.is_bulky, taken.heard) = (taken.is_bulky || is_bulky, now);
             rows.push(list.page_row(slot, seat / PAGE_SEATS));
@@ -243,7 +251,7 @@ impl Receipts {
                 }
                 // Its list is in memory, since only an open one is found to be bulky.
                 self.bulky.pop_first();
-                let Ok((list, mut stored)) = self.open(store, shard, slot) else { continue };
+                let Ok((list, mut stored)) = self.open(store, (shard, slot), None) else { continue };
                 let (mut pages, mut is_pending) = (BTreeSet::new(), false);
                 for seat in 0..list.seats.len() {
                     let is_due = list.seats[seat].is_bulky && is_silent(list.seats[seat].heard);
@@ -257,7 +265,7 @@ impl Receipts {
                     // The store reports damage. The seat is tried again after another silence.
                     list.seats[seat].heard = now;
                     let Ok(cells) = list.cells(&mut stored, seat) else { continue };
-                    let number = cells.back().map_or(0, |cell| cell.number);
+                    let Some(&Cell { number, .. }) = cells.back() else { continue };
                     rows.extend(clear(cells, slot, seat));
                     cells.push_back(Cell { place: 0, number, index });
                     rows.push(Effect {
@@ -275,7 +283,7 @@ impl Receipts {
                 }
             } else if let Some(slot) = slots.clone().nth(self.searched).filter(|_| budget.spend(1)) {
                 if !self.slots.contains_key(&slot) {
-                    match self.open(store, shard, slot).map(|(list, _)| list.first_heard()) {
+                    match self.open(store, (shard, slot), None).map(|(list, _)| list.first_heard()) {
                         Err(ReadError::Pending) => break,
                         Ok(None) => _ = self.slots.remove(&slot),
                         _ => {}
@@ -292,14 +300,16 @@ impl Receipts {
     fn open<'a, S: Store>(
         &'a mut self,
         store: &'a mut S,
-        shard: ShardId,
-        slot: u16,
+        (shard, slot): (ShardId, u16),
+        turn: Option<Turn>,
     ) -> Result<(&'a mut List, Stored<'a, S>), ReadError> {
-        let mut stored = Stored { store, inherited: &self.inherited, shard, slot };
+        let (inherited, may_give_up) = (&self.inherited, turn.is_some_and(|turn| !turn.is_repeat));
+        let mut stored = Stored { store, inherited, shard, slot, may_give_up, has_given_up: false };
         let list = match self.slots.entry(slot) {
             Entry::Occupied(list) => list.into_mut(),
             Entry::Vacant(unread) => {
-                let list = unread.insert(stored.list()?);
+                let list = unread.insert(stored.unless_lost(Stored::list)?);
+                list.is_restarted |= stored.has_given_up;
                 self.bulky.extend(list.first_heard().map(|heard| (heard, slot)));
                 list
             }
@@ -322,7 +332,7 @@ impl List {
         });
         if lowest.is_none() {
             // A list that `ebb recover` has given up leaves its cells behind, which must not pass for the newcomer's.
-            let cells = Some(stored.cells(count)?);
+            let cells = Some(self.read_cells(stored, count)?);
             self.seats.push(Seat { session: newcomer, is_bulky: false, heard: Time::ZERO, cells });
         }
         Ok(lowest.unwrap_or(count))
@@ -338,11 +348,20 @@ impl List {
         stored: &mut Stored<S>,
         seat: usize,
     ) -> Result<&mut VecDeque<Cell>, ReadError> {
-        let cells = &mut self.seats[seat].cells;
-        if cells.is_none() {
-            *cells = Some(stored.cells(seat)?);
+        if self.seats[seat].cells.is_none() {
+            self.seats[seat].cells = Some(self.read_cells(stored, seat)?);
         }
-        Ok(cells.get_or_insert_default())
+        Ok(self.seats[seat].cells.get_or_insert_default())
+    }
+
+    fn read_cells<S: Store>(
+        &mut self,
+        stored: &mut Stored<S>,
+        seat: usize,
+    ) -> Result<VecDeque<Cell>, ReadError> {
+        let cells = stored.unless_lost(|stored| stored.cells(seat))?;
+        self.is_restarted |= stored.has_given_up;
+        Ok(cells)
     }
 
     fn page_row(&self, slot: u16, page: usize) -> Effect {
@@ -362,6 +381,16 @@ fn clear(cells: &mut VecDeque<Cell>, slot: u16, seat: usize) -> impl Iterator<It
 }
 
 impl<S: Store> Stored<'_, S> {
+    /// If one of the rows is given up, so are all, since the rest would pass for the whole.
+    fn unless_lost<T: Default>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        self.has_given_up = false;
+        let found = read(self);
+        if self.has_given_up { Ok(T::default()) } else { found }
+    }
+
     fn list(&mut self) -> Result<List, ReadError> {
         let (mut list, mut pages) = (List::default(), 0);
         while list.seats.len() == pages * PAGE_SEATS
@@ -417,7 +446,13 @@ impl<S: Store> Stored<'_, S> {
     }
 
     fn row(&mut self, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.inherited.0.get(key).map_or_else(|| self.store.receipt(self.shard, key), |row| Ok(row.clone()))
+        let Self { store, shard, .. } = self;
+        let row = self.inherited.0.get(key).map_or_else(|| store.receipt(*shard, key), |row| Ok(row.clone()));
+        self.has_given_up |= self.may_give_up
+            && matches!(row, Err(ReadError::Damaged { .. }))
+            && !store.is_unreadable(*shard)
+            && receipt_rank(key).is_some_and(|rank| store.holes(*shard).iter().any(|it| it.contains(&rank)));
+        row
     }
 
     fn malformed(&self) -> ReadError {

@@ -87,6 +87,45 @@ fn every_open_request_gets_its_own_reply_before_its_commit_and_after_a_failover(
 }
 
 #[test]
+fn a_new_request_does_without_receipts_in_a_hole_and_none_that_ran_runs_again() {
+    for keeps_the_list in [false, true] {
+        let mut primary = Primary::new();
+        let repeat = |gateway, number| {
+            let first = stamp(gateway, number, 1);
+            Stamp { turn: first.turn.map(|turn| Turn { is_repeat: true, ..turn }), ..first }
+        };
+        for (gateway, number) in [(1, 1), (1, 2), (1, 3), (2, 1)] {
+            primary.run(stamp(gateway, number, 1), reply(OK));
+        }
+        primary.fail_over();
+        if keeps_the_list {
+            primary.recall(stamp(3, 1, 1));
+        }
+        let ranks = ebb_protocol::slots::first_rank(9000)..ebb_protocol::slots::first_rank(9001);
+        primary.store.damage_ranks(SHARD, ranks.clone());
+        primary.store.scrub();
+        assert!(primary.receipts.recall(&mut primary.store, SHARD, &repeat(1, 3)).is_err());
+        assert_eq!(
+            [stamp(1, 4, 1), repeat(1, 3)].map(|it| primary.recall(it)),
+            [Recall::Due, Recall::Unknown]
+        );
+        primary.run(stamp(1, 4, 1), reply("fourth"));
+
+        // A mend brings the old rows back, beneath the new ones.
+        primary.store.undo_damage(&((ranks.start, Bytes::new())..(ranks.end, Bytes::new())));
+        for _ in 0..2 {
+            assert_eq!(
+                [1, 2, 3].map(|number| primary.recall(repeat(1, number))),
+                [const { Recall::Unknown }; 3]
+            );
+            assert_eq!(primary.recall(repeat(1, 4)), Recall::Ran(reply("fourth").unwrap()));
+            assert_ne!(primary.recall(repeat(2, 1)), Recall::Due);
+            primary.fail_over();
+        }
+    }
+}
+
+#[test]
 fn a_read_finds_its_predecessor_among_inherited_entries() {
     let mut primary = Primary::new();
     primary.run(stamp(1, 1, 1), reply(OK));
