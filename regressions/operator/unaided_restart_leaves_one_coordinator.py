@@ -2,7 +2,8 @@
 """Five coordinators must span four zones. The power fails everywhere, and the zone with two seats is a minute late.
 
 Nobody asks for anything, so the coordinators must still span four zones, counting those that are down. Then one other coordinator's machine
-dies, and the late zone returns. Four of the five are up with sound disks, so every shard must take writes without a person.
+dies, and the late zone returns. Four of the five are up with sound disks, so they must lead without a person.
+The dead machine's shards have only rebooted replicas left, so they must wait and say why, and take writes after one `ebb forget`.
 With --control the processes die but no host reboots. With --forget a person gives the late zone up, and the rest must serve.
 """
 
@@ -34,6 +35,9 @@ with Lab() as lab:
     if not forgets:
         lab.ebb("chaos", "down", members[dead]["host"])
         lab.ebb("chaos", "revive", *(host for host in hosts if host[0] == late))
+        if "--control" not in sys.argv:
+            lab.expect(lab.until(lambda: lab.status()["shards"], 25), "the coordinators elect a leader by themselves")
+            forget_awaited(lab, members[dead]["host"])
     time.sleep(3)
     writable = lambda: (lab.status()["shards"] or {}).get("writable", 0)
     lab.expect(lab.until(lambda: writable() == 32, 50, 1), "every shard takes writes within 50 s")

@@ -61,6 +61,16 @@ pub struct BackupRequest {
     pub takes_over: bool,
 }
 
+impl BackupSpec {
+    pub fn why_a_copy_lacks_it(&self, cluster: &str) -> String {
+        format!(
+            "{cluster} is not backed up, since {} is its original's; if that is gone for good, run \
+             `ebb backup create {cluster} --take-over`",
+            self.to
+        )
+    }
+}
+
 /// Where a cluster has begun backups.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, rename_all = "camelCase")]

@@ -38,7 +38,7 @@ pub(super) struct Stamps {
 
 impl Stamps {
     /// A copied store or volume beside originals catches up from them, and they must not wait for it.
-    fn show_a_copy(&self) -> bool {
+    pub(super) fn show_a_copy(&self) -> bool {
         self.originals.is_empty() && (self.is_home_copied || self.copies.len() - self.dormant >= COPIES)
     }
 }
@@ -64,20 +64,25 @@ impl Installation {
                 };
             }
         }
-        if stamps.show_a_copy() && !from_copy {
-            bail!(Error::refused(format!(
-                "the files in {} are a copy, such as a backup or a move to another file system, and {MAY_BE_MISSING}. \
-                 If the original still exists, start that. To go on from this copy, make sure that the original \
-                 is stopped, and run `ebb up --from-copy`",
-                root.display()
-            )));
-        }
+        self.refuse_a_copy(&stamps, from_copy)?;
         if stamps.is_home_copied {
             // Each member sees to its own volume, and the home's lock is in use.
             let skipped = self.hosts().map(|host| host.volumes()).chain([root.join("lock")]).collect();
             unshare(root, &skipped).context("cannot part the copy's files from the original's")?;
         }
         Ok(stamps)
+    }
+
+    pub(super) fn refuse_a_copy(&self, stamps: &Stamps, from_copy: bool) -> Result<()> {
+        if stamps.show_a_copy() && !from_copy {
+            bail!(Error::refused(format!(
+                "the files in {} are a copy, such as a backup or a move to another file system, and {MAY_BE_MISSING}. \
+                 If the original still exists, start that. To go on from this copy, make sure that the original \
+                 is stopped, and run `ebb up --from-copy`",
+                self.home.root().display()
+            )));
+        }
+        Ok(())
     }
 
     /// All that can be read while the home runs, as it may after a start that was interrupted.
@@ -109,7 +114,11 @@ impl Installation {
             log.exists() && (is_copied(self.home.root()) || log.parent().is_some_and(is_copied))
         };
         let copies = self.controller_homes(setup).iter().filter(|home| is_copy(home.raft_log())).count();
-        self.home.controller_list().read().len() <= setup.controllers && 2 * copies > setup.controllers
+        self.has_all_controllers(setup) && 2 * copies > setup.controllers
+    }
+
+    pub(super) fn has_all_controllers(&self, setup: &Setup) -> bool {
+        self.home.controller_list().read().len() <= setup.controllers
     }
 
     /// Outdates every backup of the home. A full disk may refuse that, and then the volumes' stamps still tell.
@@ -122,26 +131,18 @@ impl Installation {
     }
 
     /// Recovers each cluster that has nothing but copies, which gives it a new lineage. Returns what a person should know.
-    pub(super) async fn go_on_from_copies(&self, stamps: &Stamps) -> Result<Vec<String>> {
-        if !stamps.is_home_copied && stamps.copies.is_empty() {
-            return Ok(vec!["nothing here is a copy that has yet to be started; see `ebb status`".into()]);
-        }
+    pub(super) async fn go_on_from_copies(&self, stamps: &Stamps, is_trial: bool) -> Result<Vec<String>> {
         let client = Client::for_home(&self.home)?;
         let mut watch = client.watch(Filter::All);
         watch.refresh().await?;
         let objects = watch.objects();
-        let mut notes = vec![format!("this home is a copy, and {MAY_BE_MISSING}")];
-        // Before any of them can take a cut.
-        for (name, cluster) in objects.clusters.iter().filter(|_| stamps.show_a_copy()) {
-            client.command(Command::DisownBackups { cluster: name.clone() }, false).await?;
-            notes.extend(cluster.spec.backup.iter().map(|it| {
-                format!(
-                    "{name} is not backed up, since {} is its original's; if that is gone for good, run \
-                     `ebb backup create {name} --take-over`",
-                    it.to
-                )
-            }));
+        // Hosts may have brought clusters that the store lacked.
+        let mut notes = if is_trial { disown_backups(&client, objects).await? } else { Vec::new() };
+        if !stamps.is_home_copied && stamps.copies.is_empty() {
+            notes.insert(0, "nothing here shows a copy that has yet to be started; see `ebb status`".into());
+            return Ok(notes);
         }
+        notes.insert(0, format!("this home is a copy, and {MAY_BE_MISSING}"));
         let each = objects.clusters.values().map(|cluster| self.go_on(&client, objects, cluster, stamps));
         notes.into_iter().map(Ok).chain(futures::future::join_all(each).await).collect()
     }
@@ -194,6 +195,14 @@ impl Installation {
             sleep(50 * POLL).await;
         }
     }
+}
+
+/// Returns what a person should know.
+pub(super) async fn disown_backups(client: &Client, objects: &Objects) -> Result<Vec<String>> {
+    let disown = |name: &String| client.command(Command::DisownBackups { cluster: name.clone() }, false);
+    futures::future::try_join_all(objects.clusters.keys().map(disown)).await?;
+    let note = |cluster: &Cluster| Some(cluster.spec.backup.as_ref()?.why_a_copy_lacks_it(cluster.name()));
+    Ok(objects.clusters.values().filter_map(note).collect())
 }
 
 /// Returns how many shards the copy lacks, in whole or in part. Nobody has agreed to lose those.

@@ -17,6 +17,7 @@ use super::Installation;
 use super::controllers::{enlist, free_address};
 use super::join::route_to;
 use crate::awaited::{Awaited, PATIENCE, POLL, take};
+use crate::copies::disown_backups;
 use crate::options::{UpOptions, UpReport};
 
 /// The home's setup once `options` are added to it.
@@ -111,6 +112,11 @@ impl Installation {
         } else {
             self.home_stamp()
         };
+        // An agent has a unit of its own, and may have started first.
+        let starts_the_store = !running.iter().any(|found| found.role == Role::Orchestrator);
+        if starts_the_store {
+            self.refuse_a_copy(&stamps, options.from_copy)?;
+        }
         let setup = self.record_setup(options, !running.is_empty())?;
         if let (Some(client), Some(listen)) = (joining, setup.listen) {
             ebb_host::block_on(enlist(&self.home, &client, listen, &setup))?;
@@ -121,15 +127,20 @@ impl Installation {
             ));
         }
         Memory::of_this_user().sweep();
-        let mut report =
-            ebb_host::block_on(self.start_missing(&setup, options, running, &turn)).map_err(|error| {
+        // A snapshot of blocks keeps its stamps, so the person's word counts. One controller among others says nothing
+        // about the clusters.
+        let is_trial = options.from_copy
+            && (options.recover_controllers
+                || (starts_the_store || stamps.show_a_copy()) && self.has_all_controllers(&setup));
+        let mut report = ebb_host::block_on(self.start_missing(&setup, options, running, &turn, is_trial))
+            .map_err(|error| {
                 limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
             })?;
         if is_cold || options.from_copy {
             self.renew_stamp(true);
         }
         if options.from_copy {
-            report.warnings.extend(ebb_host::block_on(self.go_on_from_copies(&stamps))?);
+            report.warnings.extend(ebb_host::block_on(self.go_on_from_copies(&stamps, is_trial))?);
         }
         Ok(report)
     }
@@ -224,6 +235,7 @@ impl Installation {
         options: &UpOptions,
         mut running: Vec<Found>,
         turn: &std::fs::File,
+        is_trial: bool,
     ) -> Result<UpReport> {
         let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
         let start_endpoint = || {
@@ -264,7 +276,9 @@ impl Installation {
             }
         }
         (report.hosts, report.zones) = (agents.len(), zones.len());
-        self.await_ready(&mut watch, &agents, old_lease).await?;
+        // Before any cluster can take a cut. It returns only once the hosts have saved that.
+        let copied = if is_trial { watch.objects().clone() } else { Default::default() };
+        tokio::try_join!(disown_backups(&client, &copied), self.await_ready(&mut watch, &agents, old_lease))?;
         report.warnings.extend(self.await_controllers(&client, &controllers, setup).await?);
         Ok(report)
     }

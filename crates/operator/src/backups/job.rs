@@ -64,6 +64,10 @@ pub async fn run(
     job.members.ask_all(Ask::StopKeeping(job.to)).await;
 }
 
+fn is_disowned(cluster: &Cluster, to: &str) -> bool {
+    cluster.requests.backup_places.lineages(to).is_some_and(BTreeSet::is_empty)
+}
+
 impl Job {
     async fn run(&mut self, mut arrivals: Waiters) {
         let mut waiters = Vec::new();
@@ -78,7 +82,13 @@ impl Job {
                 waiters.clear();
                 first_waiter(&mut arrivals, true).await
             };
+            // A step that began while a copy was down would otherwise take a cut after its recovery.
+            let (mut snapshots, to) = (self.link.snapshots.clone(), self.to.clone());
+            let was_disowned = is_disowned(&snapshot.cluster, &to);
+            let disowned = async { snapshots.wait_for(|it| is_disowned(&it.cluster, &to)).await.map(drop) };
             let stepped = tokio::select! {
+                biased;
+                Ok(()) = disowned, if !was_disowned => Err(Error::Cluster("the cluster is a copy".into())),
                 stepped = self.step(&snapshot.cluster, &wish) => stepped,
                 _ = turn_away => unreachable!("all are turned away"),
             };
@@ -141,8 +151,7 @@ impl Job {
             may_be_unmarked_copy: !is_finalized(),
             takes_over: wish.request.is_some() && backup.as_ref().is_some_and(|it| it.takes_over),
         };
-        let is_disowned = claim.wrote_in.as_ref().is_some_and(BTreeSet::is_empty);
-        self.writer.take_if(|writer| writer.lineage != claim.lineage || is_disowned);
+        self.writer.take_if(|writer| writer.lineage != claim.lineage || is_disowned(cluster, &self.to));
         if self.writer.is_none() {
             self.writer = Some(self.open(cluster, claim, wish).await?);
         }

@@ -48,7 +48,7 @@ impl Transaction<'_> {
         // A grave may free a name.
         news.sort_by_key(|record| !matches!(record.subject, Subject::Grave(_)));
         for record in news {
-            let copy = self.copy_among(&record, join);
+            let copy = self.copy_among(&record);
             self.adopt_record(record, &join.host);
             if let Some(cluster) = copy.and_then(|id| self.cluster_by_id(id)) {
                 self.disown(cluster.clone());

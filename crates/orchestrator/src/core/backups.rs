@@ -1,7 +1,7 @@
 //! Records `ebb backup create` and `ebb restore`, which the operator carries out.
 
 use ebb_api::{
-    BackupOutcome, BackupRequest, Cluster, Error, Join, Manifest, Outcome, RecordKey, RequestRecord, Restore,
+    BackupOutcome, BackupRequest, Cluster, Error, Manifest, Outcome, RecordKey, RequestRecord, Restore,
     Result, Subject,
 };
 use ebb_protocol::ClusterId;
@@ -40,14 +40,12 @@ impl Transaction<'_> {
         Ok(said(format!("{name} leaves its original's backups alone")))
     }
 
-    /// The cluster of a record that is about to be adopted, if its rights to backups are its original's. So they are
-    /// if the record comes from copied files, or is from before the store was told that it is a copy.
-    pub(super) fn copy_among(&self, record: &RequestRecord, join: &Join) -> Option<ClusterId> {
+    /// The cluster of a record that is about to be adopted, if the record is from before it was known to be a copy.
+    pub(super) fn copy_among(&self, record: &RequestRecord) -> Option<ClusterId> {
         let Subject::Cluster(record) = &record.subject else { return None };
         let (theirs, known) = (&record.requests.backup_places, self.cluster_by_id(record.id));
         let is_unaware = !theirs.is_copy && known.is_some_and(|it| it.requests.backup_places.is_copy);
-        let has_rights = record.spec.backup.is_some() || !theirs.is_empty();
-        (is_unaware || join.records_may_be_old && has_rights).then_some(record.id)
+        is_unaware.then_some(record.id)
     }
 
     pub(super) fn disown(&mut self, mut cluster: Cluster) {

@@ -2,6 +2,7 @@
 //! is restarted first, and the shards are then planned afresh. While a lease is waited out, the run ends and its caller
 //! starts another, since the members keep the time.
 
+mod copies;
 mod plan;
 mod shown;
 
@@ -20,6 +21,7 @@ use ebb_protocol::{Lineage, MemberId};
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::copies::are_all_copies;
 pub use self::plan::{Answer, Answers, GivenUp, Plan, QuorumRestart, inventory};
 use crate::{
     observer::answered,
@@ -182,6 +184,9 @@ impl Run<'_> {
         self.recovery.messages.extend(kept.unsaved.iter().map(about_the_mark));
         self.recovery.messages.dedup();
         if !has_leader {
+            if are_all_copies(&answers) {
+                self.disown_backups(&snapshot).await?;
+            }
             return self.restart_quorum(&client, &plan).await.map(|()| false);
         }
         self.state_switched_off(&mut client, &snapshot).await?;
@@ -209,6 +214,13 @@ impl Run<'_> {
         answered(self.name, client.request(&request).await)?;
         self.recovery.messages.extend(self.given_up.remarks_on_switched_off(snapshot));
         Ok(true)
+    }
+
+    /// Due before a copy can take a cut, however its home was started.
+    async fn disown_backups(&mut self, Snapshot { cluster, .. }: &Snapshot) -> Result<()> {
+        self.command(Command::DisownBackups { cluster: self.name.into() }).await?;
+        self.recovery.messages.extend(cluster.spec.backup.iter().map(|it| it.why_a_copy_lacks_it(self.name)));
+        Ok(())
     }
 
     async fn restart_quorum(&mut self, client: &AdminClient, plan: &Plan<'_>) -> Result<()> {

@@ -35,7 +35,7 @@ fn a_lost_store_is_rebuilt_from_volumes_and_their_pods_keep_running() {
 
 #[test]
 fn a_copy_adopts_no_right_to_its_originals_backups() {
-    for (is_store_lost, is_copy) in [(false, true), (true, true), (true, false)] {
+    for is_store_lost in [false, true] {
         let (mut story, place) = (Story::with_cluster(), "file:///backups");
         let old_copy = story.disk.clone();
         story.write([Write::BeginBackup { to: place.into(), lineages: [0].into() }]).unwrap();
@@ -48,10 +48,15 @@ fn a_copy_adopts_no_right_to_its_originals_backups() {
             story.command(Command::DisownBackups { cluster: "db".into() }).unwrap();
         }
         for zone in ZONES {
-            let join = Join { records_may_be_old: is_copy && is_store_lost, ..join_with(zone, &disks) };
+            let join =
+                Join { records_may_be_old: is_store_lost && zone == ZONES[0], ..join_with(zone, &disks) };
             story.send(Request::Join(join)).unwrap();
         }
-        assert_eq!(story.cluster().requests.backup_places.lineages(place).unwrap().is_empty(), is_copy);
+        // One copied host doesn't make the cluster a copy.
+        assert_eq!(
+            story.cluster().requests.backup_places.lineages(place).unwrap().is_empty(),
+            !is_store_lost
+        );
     }
 }
 
