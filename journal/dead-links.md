@@ -14,5 +14,5 @@
 - A padded handshake. It needs a new format, and would refuse a path that small packets can use.
 - A detour for lost large packets. It helps only gateways, and not if all of a host's paths have the fault.
 
-**What is left.** A proxy that acknowledges bytes and drops them deceives the kernel, so callers keep their own limits on answers. The coordinators' limit is still reset by the other direction.
-A path that passes each handshake and then nothing, whatever the size, is redialled for ever by a gateway. The design for that: a second hang-up for silence with no answer between starts a detour, whose length doubles each time, and counts as a failed dial.
+**Beyond the kernel.** A proxy that acknowledges bytes and drops them deceives the kernel, so callers keep their own limits on answers, and [coordinators acknowledge on the same connection](bugs/proxy-that-drops-bytes-stops-elections.md).
+Where new connections fare no better, [a gateway](bugs/path-that-passes-only-handshakes.md) and [a session](bugs/cut-link-at-the-leader-stops-writes.md) go through another member until the direct way has carried an answer.

@@ -214,6 +214,57 @@ fn sessions_and_requests_leave_a_leader_that_has_gone_quiet() {
 }
 
 #[test]
+fn members_that_are_cut_from_the_leader_alone_have_sessions() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.wait_for_sessions().quorum.leader;
+    let apart = ids([leader.0 % 5 + 1, MEMBERS]);
+    let cuts = Cuts { cuts: vec![Partition { from: apart.clone(), to: [leader].into() }], ..Cuts::default() };
+    let path = Cuts::path_beside(&cluster.folder.path().join("directory.json"));
+    cluster.stop(&apart);
+    cluster.publish(&path, serde_json::to_vec(&cuts).unwrap());
+    cluster.start(apart);
+    cluster.wait_for_sessions();
+    std::fs::remove_file(path).unwrap();
+    cluster.move_voters(ids(1..=5));
+    cluster.wait_for_sessions();
+}
+
+/// A stand-in for a voter keeps talking to the leader, and takes the leader's bytes as a proxy that drops them would.
+#[test]
+fn a_coordinator_replaces_a_connection_that_leads_nowhere_though_the_other_direction_works() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.wait_for_sessions().quorum.leader;
+    let voter = MemberId(leader.0 % 5 + 1);
+    cluster.stop(&[voter].into());
+    let endpoint = Endpoint::new(CLUSTER, voter, BootId(1), KEY, &KEYRING);
+    cluster.runtime.block_on(async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialled = endpoint.dial(leader, cluster.directory.members[&leader], Channel::Raft).await;
+        let (_, mut writer) = endpoint.framed(leader, dialled.unwrap().1);
+        writer.send(&listener.local_addr().unwrap()).await.unwrap();
+        let keep_asking = async {
+            // Lineage 0, and `WhoAreYou`.
+            while writer.send(&[0u8, 2]).await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let take_two_connections = async {
+            let mut held = Vec::new();
+            while held.len() < 2 {
+                let accepted = endpoint.accept(listener.accept().await.unwrap().0).await;
+                held.extend(accepted.ok().filter(|(peer, _)| {
+                    peer.member == leader && matches!(peer.channel, Channel::Raft | Channel::AcknowledgedRaft)
+                }));
+            }
+        };
+        tokio::select! {
+            () = keep_asking => panic!("the sound connection was closed"),
+            taken = tokio::time::timeout(Duration::from_secs(30), take_two_connections) => taken.unwrap(),
+        }
+    });
+}
+
+#[test]
 fn no_member_names_a_leader_once_the_quorum_is_lost() {
     let mut cluster = Cluster::new();
     let leader = cluster.wait_for_sessions().quorum.leader;

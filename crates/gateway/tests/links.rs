@@ -47,7 +47,16 @@ async fn serve(
         // So that it loses a race between two dials.
         sleep(Duration::from_millis(200)).await;
     }
-    let (peer, stream) = endpoint.accept(stream).await?;
+    answer(&endpoint, endpoint.accept(stream).await?, myself, mapped, in_charge).await
+}
+
+async fn answer(
+    endpoint: &Endpoint,
+    (peer, stream): (ebb_net::Handshake, ebb_net::Stream),
+    myself: SocketAddr,
+    mapped: watch::Receiver<SocketAddr>,
+    in_charge: watch::Receiver<SocketAddr>,
+) -> Result<(), NetError> {
     let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
     loop {
         if peer.channel == Channel::Map {
@@ -97,10 +106,14 @@ struct Client {
 impl Client {
     /// Of a new gateway, to which the orchestrator gives this address.
     async fn start(listed: SocketAddr) -> Self {
+        Self::start_among(&[(MEMBER, listed)]).await
+    }
+
+    async fn start_among(listed: &[(MemberId, SocketAddr)]) -> Self {
         let (listener, address) = listen().await;
         let access = Access { cluster: CLUSTER, peer_key: KEY.into() };
         let users = ebb_protocol::users::Users::only_default("secret");
-        let members = Members { addresses: [(MEMBER, listed)].into(), users, ..Members::default() };
+        let members = Members { addresses: listed.iter().copied().collect(), users, ..Members::default() };
         let mut gateway =
             Gateway::start(Role::Endpoint, Limits::of_process(), &std::env::temp_dir(), &KEYRING).unwrap();
         let entrance =
@@ -143,6 +156,38 @@ async fn the_orchestrators_address_serves_while_the_maps_is_silent() {
     let ((_silent, stale), (listener, listed)) = (listen().await, listen().await);
     run(listener, watch::channel(stale).1, watch::channel(listed).1);
     Client::start(listed).await.expect_answer_from(listed).await;
+}
+
+#[tokio::test]
+async fn a_path_that_passes_only_handshakes_is_gone_round() {
+    const RELAY: MemberId = MemberId(2);
+    let ((near, mute), (far, sound), (other, relay)) = (listen().await, listen().await, listen().await);
+    let (mapped, in_charge) = (watch::channel(mute).1, watch::channel(sound).1);
+    run(far, mapped.clone(), in_charge.clone());
+    tokio::spawn(async move {
+        let (endpoint, mut held) = (Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY, &KEYRING), Vec::new());
+        while let Ok((stream, _)) = near.accept().await {
+            held.push(endpoint.accept(stream).await);
+        }
+    });
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = other.accept().await {
+            let (mapped, in_charge) = (mapped.clone(), in_charge.clone());
+            tokio::spawn(async move {
+                let endpoint = Endpoint::new(CLUSTER, RELAY, BootId(2), KEY, &KEYRING);
+                let (peer, stream) = endpoint.accept(stream).await?;
+                match peer.channel {
+                    Channel::Relay => ebb_net::relay::serve(&endpoint, stream, |_| Some(sound)).await,
+                    _ => answer(&endpoint, (peer, stream), relay, mapped, in_charge).await,
+                }
+            });
+        }
+    });
+    let (mut client, began) = (Client::start_among(&[(MEMBER, mute), (RELAY, relay)]).await, Instant::now());
+    while client.ask("*2\r\n$6\r\nEXISTS\r\n$1\r\nk\r\n").await.starts_with('-') {
+        assert!(began.elapsed() < Duration::from_secs(40), "the gateway keeps to the dead path");
+    }
+    client.expect_answer_from(sound).await;
 }
 
 #[tokio::test]

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use ebb_protocol::format;
 use ebb_protocol::launch::Directory;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::NetError;
 use crate::lineage::Highest;
+use crate::relay_choice::RelayChoice;
 pub use crate::search::SUSPICION;
 use crate::search::{Contact, Search, Whereabouts};
 use crate::{Channel, Endpoint, FrameReader, FrameWriter, Stream};
@@ -18,6 +20,9 @@ use crate::{Channel, Endpoint, FrameReader, FrameWriter, Stream};
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(250);
 /// A line on which nothing was said for this long may be dead without our knowing.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+
+/// Between a relayed session's tries of the direct way.
+const DIRECT_RETRY: Duration = Duration::from_secs(1);
 
 /// What a member says first on the `Session` and `Admin` channels. It sends `Elsewhere` whenever its
 /// belief changes, until it leads or the caller hangs up.
@@ -40,6 +45,7 @@ pub struct LeaderLine {
     pub known: Whereabouts,
     pub reader: FrameReader<Stream>,
     pub writer: FrameWriter<Stream>,
+    pub is_relayed: bool,
 }
 
 type Hint = (Contact, Whereabouts, oneshot::Sender<bool>);
@@ -58,19 +64,35 @@ pub async fn find_leader(
     let start = Instant::now();
     let mut search = Search::new(known, rand::random::<u32>() as usize);
     let (hint_sender, mut hints) = mpsc::unbounded_channel::<Hint>();
-    let mut lines = JoinSet::new();
+    let (mut lines, mut relayed_lines, mut relays) = (JoinSet::new(), JoinSet::new(), RelayChoice::default());
+    let is_new_enough = |line: &LeaderLine| (line.known.lineage, line.term) >= (known.lineage, least_term);
     loop {
         if let Some(directory) = new_directory() {
             highest.raise(directory.lineage);
+            relays.cluster_size = directory.members.len();
             search.read_directory(directory);
         }
         for contact in search.due(start.elapsed()) {
             let (endpoint, hints) = (endpoint.clone(), hint_sender.clone());
             lines.spawn(async move { (contact, ask(&endpoint, contact, channel, &hints).await) });
         }
+        if channel == Channel::Session
+            && format::is_finalized()
+            && let Some(relay) = relays.due(start.elapsed())
+        {
+            relayed_lines.spawn(ask_once(endpoint.clone(), relay, Channel::SessionRelay));
+        }
         tokio::select! {
+            Some(Ok(line)) = relayed_lines.join_next() => {
+                if let Some(line) = line.filter(|it| it.known.lineage >= highest.get() && is_new_enough(it)) {
+                    highest.raise(line.known.lineage);
+                    return line;
+                }
+            }
             Some((from, hint, keep)) = hints.recv() => {
                 highest.raise(hint.lineage);
+                let (me, leader) = (endpoint.member(), hint.leader.map(|(leader, _)| leader));
+                relays.heard(start.elapsed(), from, leader.filter(|it| from.0 != me && ![me, from.0].contains(it)));
                 let _ = keep.send(search.heard(from, &hint));
             }
             Some(Ok((contact, outcome))) = lines.join_next() => match outcome {
@@ -78,17 +100,38 @@ pub async fn find_leader(
                     highest.compare_with(endpoint, contact);
                     search.ended(contact, start.elapsed());
                 }
-                Ok(line) if (line.known.lineage, line.term) >= (known.lineage, least_term) => {
+                Ok(line) if is_new_enough(&line) => {
                     highest.raise(line.known.lineage);
                     return line;
                 }
                 // An old leader hangs up on its sessions before it leads again, so it isn't asked twice.
                 Ok(_) => {}
-                Err(_) => search.ended(contact, start.elapsed()),
+                Err(_) => {
+                    relays.ended(contact);
+                    search.ended(contact, start.elapsed());
+                }
             },
             () = sleep_until(start + search.next_wake(start.elapsed())) => {}
         }
     }
+}
+
+/// Waits until the leader of a relayed session can be reached without the relay.
+pub async fn reach_directly(endpoint: &Endpoint, leader: Option<Contact>) -> LeaderLine {
+    loop {
+        sleep(DIRECT_RETRY).await;
+        if let Some(leader) = leader
+            && let Some(line) = ask_once(endpoint.clone(), leader, Channel::Session).await
+        {
+            return line;
+        }
+    }
+}
+
+/// Hangs up unless a leader answers.
+async fn ask_once(endpoint: Endpoint, contact: Contact, channel: Channel) -> Option<LeaderLine> {
+    let (unheard, _) = mpsc::unbounded_channel();
+    ask(&endpoint, contact, channel, &unheard).await.ok()
 }
 
 async fn ask(
@@ -101,7 +144,15 @@ async fn ask(
     let (mut reader, writer) = endpoint.framed(peer.member, stream);
     loop {
         match timeout(LONGEST_SILENCE, reader.next()).await.map_err(|_| NetError::TimedOut)?? {
-            Greeting::Leading { term, known } => return Ok(LeaderLine { term, known, reader, writer }),
+            Greeting::Leading { term, known } => {
+                return Ok(LeaderLine {
+                    term,
+                    known,
+                    reader,
+                    writer,
+                    is_relayed: channel == Channel::SessionRelay,
+                });
+            }
             Greeting::Elsewhere(hint) => {
                 let (keep, verdict) = oneshot::channel();
                 if hints.send((contact, hint, keep)).is_err() || verdict.await != Ok(true) {

@@ -3,6 +3,7 @@
 //! Each process has one [`Endpoint`], through which it dials and accepts. A member has one port for
 //! clients and peers: a connection whose first byte is [`MAGIC`] belongs to [`Endpoint::accept`].
 
+pub mod acknowledgements;
 pub mod admin;
 pub mod cuts;
 mod endpoint;
@@ -15,6 +16,7 @@ mod link;
 mod liveness;
 mod occupants;
 pub mod relay;
+mod relay_choice;
 pub mod search;
 mod socket;
 mod stopwatch;

@@ -47,7 +47,7 @@ fn probe_every(socket: impl AsFd, gap: Duration) -> io::Result<()> {
 /// Due at both ends of each TCP connection between peers.
 pub(crate) fn limit_silence(socket: impl AsFd, channel: Channel) -> io::Result<()> {
     let limit = match channel {
-        Channel::Shard | Channel::Raft => UNACKNOWLEDGED,
+        Channel::Shard | Channel::Raft | Channel::AcknowledgedRaft => UNACKNOWLEDGED,
         _ => LONGEST_UNACKNOWLEDGED,
     };
     sockopt::set_tcp_user_timeout(&socket, limit.as_millis() as u32)?;

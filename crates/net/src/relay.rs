@@ -1,4 +1,4 @@
-//! A gateway's way round one cut link: a third member carries its bytes to the member that it can't reach.
+//! The way round one cut link: a third member carries a gateway's link to a member, or a session to the leader.
 //!
 //! The gateway names the member, and gets one byte back once the relay has logged in there. From then on it is an
 //! ordinary link, only longer. The relay parses none of it, and dials nothing but its own cluster's members.
@@ -10,7 +10,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 
 use crate::endpoint::in_time;
 use crate::error::NetError;
-use crate::{Channel, Endpoint, Socket, Stream};
+use crate::search::Contact;
+use crate::{Channel, Endpoint, FrameWriter, Socket, Stream};
 
 /// A link to `target`, by way of the member `relay` at this address.
 pub async fn dial(
@@ -25,6 +26,30 @@ pub async fn dial(
         Ok(stream.into_socket())
     })
     .await
+}
+
+/// Returns when either end hangs up.
+pub async fn carry_session(
+    endpoint: Endpoint,
+    (member, near): (MemberId, Stream),
+    (leader, address): Contact,
+) -> Result<(), NetError> {
+    let (_, far) = endpoint.dial(leader, address, Channel::RelayedSession).await?;
+    let mut to_leader = FrameWriter::new(far.clone(), endpoint.gate(leader));
+    to_leader.send(&member).await?;
+    tokio::select! {
+        ended = pass_on(near.clone(), to_leader) => ended,
+        ended = pass_on(far, FrameWriter::new(near, endpoint.gate(member))) => ended,
+    }
+}
+
+async fn pass_on(mut from: Stream, mut to: FrameWriter<Stream>) -> Result<(), NetError> {
+    let mut bytes = vec![0; 16 << 10];
+    while let count @ 1.. = from.read(&mut bytes).await? {
+        to.push_encoded(&bytes[..count]);
+        to.flush().await?;
+    }
+    Ok(())
 }
 
 /// Returns when either end hangs up, since the other may never.

@@ -173,6 +173,9 @@ impl<S: Store, Reply> Local<S, Reply> {
     }
 
     pub fn report(&mut self, Term { shard, epoch }: Term, news: ShardNews) {
+        if let ShardNews::Stalled(peer) = news {
+            self.round_trips.note_reported_stall(peer);
+        }
         self.outputs.push(Output::Report(Report::Shard { shard, epoch, news }));
     }
 

@@ -52,6 +52,11 @@ impl RoundTrips {
         }
     }
 
+    /// The leader may take the link for cut from this report on, and only a round trip tells it otherwise.
+    pub fn note_reported_stall(&mut self, peer: MemberId) {
+        self.watched.entry(peer).or_default().is_overdue = true;
+    }
+
     /// Ends a tick. The shorter waits go along, since they show whether the trouble is shared.
     fn take_overdue(&mut self, now: Time) -> Option<BTreeMap<MemberId, Duration>> {
         let overdue = std::mem::take(&mut self.overdue);
@@ -82,7 +87,12 @@ impl RoundTrips {
 
     fn note_echo(&mut self, now: Time, peer: MemberId, took: Duration) {
         self.note_wait(now, peer, took);
-        self.watched.entry(peer).and_modify(|it| (it.round_trip, it.is_overdue) = (took, false));
+        let Some(watched) = self.watched.get_mut(&peer) else { return };
+        watched.round_trip = took;
+        if std::mem::take(&mut watched.is_overdue) {
+            // The leader may take in the first good news just before the stall.
+            watched.until = now + PING_FOR;
+        }
     }
 
     /// How long the peer may answer nothing before it is reported.

@@ -720,3 +720,25 @@ fn a_rebuild_from_a_long_log_commits_as_it_goes_and_keeps_pace_with_its_disk() {
     cluster.wait_seconds(1);
     assert_eq!(cluster.reply(read), Some(Done(1)));
 }
+
+#[test]
+fn a_candidate_that_reported_a_silent_replica_reports_round_trips_once_the_link_heals() {
+    let mut cluster = Cluster::new();
+    cluster.cut_links.insert((1, 3));
+    cluster.restart_process(1);
+    cluster.propose(&[1, 2, 3]);
+    cluster.wait_seconds(2);
+    assert!(cluster.news.contains(&ShardNews::Stalled(MemberId(3))));
+    assert!(cluster.change_epoch(&[2, 1, 3]));
+    let round_trips_in_20_s = |cluster: &mut Cluster| {
+        let heartbeats = (0..20).map(|_| {
+            cluster.wait_seconds(1);
+            cluster.take_waits(1)
+        });
+        heartbeats.filter_map(|waits| waits.followers.get(&MemberId(3))?.mean()).count()
+    };
+    assert_eq!(round_trips_in_20_s(&mut cluster), 0);
+    cluster.cut_links.clear();
+    assert!(round_trips_in_20_s(&mut cluster) > 1);
+    assert_eq!(round_trips_in_20_s(&mut cluster), 0, "a sound link is sent no pings");
+}

@@ -115,13 +115,10 @@ async fn receive(
     inward: Gate,
     events: &Events,
 ) -> Result<(), NetError> {
+    let member = if peer.channel == Channel::RelayedSession { reader.next().await? } else { peer.member };
     loop {
-        if peer.channel == Channel::Session {
-            events.send(Event::Input(Input::Report {
-                session: id,
-                member: peer.member,
-                report: reader.next().await?,
-            }));
+        if peer.channel != Channel::Admin {
+            events.send(Event::Input(Input::Report { session: id, member, report: reader.next().await? }));
         } else {
             let request = reader.next().await?;
             // Operators don't read the file of cuts, so theirs are applied here.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ebb_net::leader::{Heard, LeaderLine, find_leader, listen};
+use ebb_net::leader::{Heard, LONGEST_SILENCE, LeaderLine, find_leader, listen, reach_directly};
 use ebb_net::search::{Backoff, Whereabouts};
 use ebb_net::{Channel, FrameWriter, NetError, Stream};
 use ebb_protocol::control::Report;
@@ -74,11 +74,14 @@ impl Link {
         backoff: &mut Backoff,
         was_served: &mut bool,
     ) -> Option<LeaderLine> {
-        let LeaderLine { term, mut known, mut reader, writer } = line;
+        let LeaderLine { term, mut known, mut reader, writer, is_relayed } = line;
+        if is_relayed {
+            tracing::warn!(leader = ?known.leader, "the leader is out of reach, so another member carries the session");
+        }
         tracing::debug!(term, leader = ?known.leader, "opened a session");
         self.shared.believe(|belief| (belief.linked, belief.known) = (true, known.clone()));
         self.emit(LinkEvent::SessionOpened);
-        let lineage = known.lineage;
+        let (lineage, leader) = (known.lineage, known.leader);
         let take_orders = async {
             loop {
                 let (began, delay) = (Instant::now(), backoff.delay());
@@ -107,7 +110,15 @@ impl Link {
             successor = take_orders => successor,
             () = self.shared.highest.passes(lineage) => None,
             _ = send_reports(reports, writer) => None,
+            line = reach_directly(&self.shared.endpoint, leader), if is_relayed => Some(line),
         };
+        if is_relayed && successor.is_some() {
+            // If it closed before the next one has registered, the leader would fail this member over.
+            tokio::spawn(async move {
+                tokio::time::sleep(LONGEST_SILENCE).await;
+                drop(reader);
+            });
+        }
         self.shared.believe(|belief| belief.linked = false);
         self.emit(LinkEvent::SessionLost);
         successor

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use ebb_net::leader::Greeting;
 use ebb_net::lineage::Highest;
-use ebb_net::{Channel, Endpoint, Handshake, NetError, Stream};
+use ebb_net::{Channel, Endpoint, Handshake, NetError, Stream, relay};
 use ebb_protocol::control::Report;
 use ebb_protocol::launch::{Directory, MemberLaunch};
 use ebb_protocol::{BootId, DiskId, MemberId};
@@ -75,7 +75,18 @@ impl ControlPlane {
     /// Takes a connection on any channel that isn't the member's own.
     pub fn accept(&self, peer: Handshake, stream: Stream) {
         match peer.channel {
-            Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),
+            Channel::Raft | Channel::AcknowledgedRaft | Channel::Direct => self.pass_to_service(peer, stream),
+            Channel::RelayedSession => {
+                if self.shared.belief.borrow().serving {
+                    self.pass_to_service(peer, stream);
+                }
+            }
+            Channel::SessionRelay => {
+                let Shared { belief, highest, endpoint, .. } = &*self.shared;
+                if let Some(leader) = belief.borrow().clone().for_others(highest.get()).leader {
+                    tokio::spawn(relay::carry_session(endpoint.clone(), (peer.member, stream), leader));
+                }
+            }
             Channel::Session | Channel::Admin => drop(tokio::spawn(self.clone().keep_posted(peer, stream))),
             Channel::Lineage => {
                 let Shared { highest, endpoint, .. } = &*self.shared;

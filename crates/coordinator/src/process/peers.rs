@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_director::ClusterMap;
-use ebb_net::{Channel, FrameReader, NetError, Stream};
-use ebb_protocol::MemberId;
+use ebb_net::acknowledgements::{self, Acknowledger};
+use ebb_net::{Channel, FrameReader, Handshake, NetError, Stream};
 use ebb_protocol::launch::Directory;
-use tokio::io::AsyncReadExt;
-use tokio::sync::mpsc;
+use ebb_protocol::{MemberId, format};
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::directory::DirectoryFile;
@@ -116,17 +116,25 @@ impl Peers {
         self.outbound.insert(member, Outbound { queue, unanswered_since: None, _task: task });
     }
 
-    pub fn accept(&mut self, from: MemberId, stream: Stream) {
+    pub fn accept(&mut self, Handshake { member: from, channel, .. }: Handshake, stream: Stream) {
         let events = self.events.clone();
         let task = Task::spawn(async move {
-            let _ = receive(from, FrameReader::new(stream), &events).await;
+            let source = Acknowledger::new(stream);
+            tokio::select! {
+                _ = receive(from, FrameReader::new(&source), &events) => {}
+                _ = source.run(), if channel == Channel::AcknowledgedRaft => {}
+            }
             events.send(Event::Input(Input::Raft(RaftInput::PeerLost(from))));
         });
         self.inbound.insert(from, task);
     }
 }
 
-async fn receive(from: MemberId, mut reader: FrameReader<Stream>, events: &Events) -> Result<(), NetError> {
+async fn receive(
+    from: MemberId,
+    mut reader: FrameReader<&Acknowledger>,
+    events: &Events,
+) -> Result<(), NetError> {
     events.send(Event::Announced(from, reader.next().await?));
     loop {
         events.send(Event::Input(Input::Raft(RaftInput::Peer { from, message: reader.next().await? })));
@@ -139,26 +147,27 @@ async fn transmit(
     addresses: Vec<SocketAddr>,
     mut messages: mpsc::Receiver<PeerMessage>,
 ) -> Result<(), NetError> {
-    let dials =
-        addresses.into_iter().map(|address| Box::pin(shared.endpoint.dial(member, address, Channel::Raft)));
+    let channel = if format::is_finalized() { Channel::AcknowledgedRaft } else { Channel::Raft };
+    let dials = addresses.into_iter().map(|address| Box::pin(shared.endpoint.dial(member, address, channel)));
     let dials: Vec<_> = dials.collect();
     if dials.is_empty() {
         return Ok(());
     }
     let ((_, stream), _) = futures::future::select_ok(dials).await?;
-    let (mut source, sink) = (stream.clone(), stream);
-    let mut writer = ebb_net::FrameWriter::new(sink, shared.endpoint.gate(member));
+    let mut writer = ebb_net::FrameWriter::new(stream.clone(), shared.endpoint.gate(member));
     writer.push(&shared.launch.address)?;
-    let mut batch = Vec::new();
-    loop {
-        tokio::select! {
-            _ = source.read_u8() => return Err(NetError::Closed),
-            _ = messages.recv_many(&mut batch, QUEUED_MESSAGES) => {}
+    let (sending, sent) = watch::channel(());
+    let send = async {
+        let mut batch = Vec::new();
+        while messages.recv_many(&mut batch, QUEUED_MESSAGES).await > 0 {
+            batch.drain(..).try_for_each(|message| writer.push(&message))?;
+            sending.send_if_modified(|()| channel == Channel::AcknowledgedRaft);
+            writer.flush().await?;
         }
-        if batch.is_empty() {
-            return Ok(());
-        }
-        batch.drain(..).try_for_each(|message| writer.push(&message))?;
-        writer.flush().await?;
+        Ok(())
+    };
+    tokio::select! {
+        ended = acknowledgements::expect(stream, sent) => ended,
+        ended = send => ended,
     }
 }

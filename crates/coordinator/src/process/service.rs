@@ -211,7 +211,7 @@ impl Service {
         self.core.handle(self.started.elapsed(), Input::Connected);
         let Ok(stream) = Stream::new(stream) else { return };
         match (peer.channel, self.core.serving_term()) {
-            (Channel::Raft, _) => self.peers.accept(peer.member, stream),
+            (Channel::Raft | Channel::AcknowledgedRaft, _) => self.peers.accept(peer, stream),
             (Channel::Direct, _) => {
                 tokio::spawn(answer_directly(self.shared.clone(), peer.member, stream, self.events.clone()));
             }
@@ -233,7 +233,7 @@ impl Service {
                 Input::Admin { id: self.callers.begin_request(caller), request }
             }
             Event::HungUp(caller, channel) => {
-                if !self.callers.close(caller) || channel != Channel::Session {
+                if !self.callers.close(caller) || channel == Channel::Admin {
                     return;
                 }
                 Input::SessionClosed(caller)

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::{Blockage, Hindrance};
-use ebb_protocol::{BootId, COPIES, MemberId, Time};
+use ebb_protocol::{COPIES, MemberId, Time};
 
 use super::thresholds::{PEAK_MEMORY, fits_budget};
+use crate::SessionId;
 use crate::map::named;
 use crate::roster::Roster;
 use crate::wording::{blockage, list_members};
@@ -32,7 +33,8 @@ pub(super) struct Reach {
 struct Spell {
     since: Time,
     reported_at: Time,
-    boots: [Option<BootId>; 2],
+    /// The pings end if either end is down, however briefly.
+    sessions: [Option<SessionId>; 2],
     has_lasted: bool,
 }
 
@@ -60,7 +62,7 @@ impl Reach {
                 spell.has_lasted |= are_heard && now >= spell.since + LASTING.max(patience);
                 (are_heard || spell.has_lasted)
                     && ends.iter().all(|end| roster.is_up(*end))
-                    && spell.boots == boots(roster, *ends)
+                    && spell.sessions == sessions(roster, *ends)
             });
         }
         let mut unreachable = BTreeSet::from_iter(lasting(&self.failed_dials).map(|[_, member]| member));
@@ -107,12 +109,12 @@ impl Reach {
 }
 
 fn note(spells: &mut BTreeMap<[MemberId; 2], Spell>, now: Time, roster: &Roster, ends: [MemberId; 2]) {
-    let new = || Spell { since: now, reported_at: now, boots: boots(roster, ends), has_lasted: false };
+    let new = || Spell { since: now, reported_at: now, sessions: sessions(roster, ends), has_lasted: false };
     spells.entry(ends).or_insert_with(new).reported_at = now;
 }
 
-fn boots(roster: &Roster, ends: [MemberId; 2]) -> [Option<BootId>; 2] {
-    ends.map(|end| Some(roster.session(end)?.start.boot))
+fn sessions(roster: &Roster, ends: [MemberId; 2]) -> [Option<SessionId>; 2] {
+    ends.map(|end| Some(roster.session(end)?.id))
 }
 
 fn lasting(spells: &BTreeMap<[MemberId; 2], Spell>) -> impl Iterator<Item = [MemberId; 2]> {

@@ -23,7 +23,7 @@ use super::post::Post;
 use super::probe::Sightings;
 use super::spill::Spills;
 use super::statistics::Statistics;
-use super::view::{KeyCount, Outlook, Question};
+use super::view::{KeyCount, News, Outlook, Question, ViewChanges};
 use super::{Access, Event, Gateway, Limits, Members, Role};
 use crate::connection::KeptReplies;
 use crate::hand_over::{Census, Plan};
@@ -34,6 +34,8 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 /// A member that has been silent, or has refused every dial, for this long is also tried through others.
 const RELAY_AFTER: Duration = Duration::from_secs(1);
 const RELAYS_AT_ONCE: usize = 2;
+/// For an answer that the member has at hand. The handshake's several round trips have taken no longer.
+const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
 /// What all of a gateway's clusters share.
 pub struct Dials {
@@ -244,22 +246,57 @@ impl Contacts {
         });
     }
 
+    /// `None` also once the service is closed.
+    fn address_if_up(&self, member: MemberId) -> Option<SocketAddr> {
+        self.members.has_changed().ok()?;
+        self.outlook.borrow().view.members.iter().find(|it| it.id == member && it.is_up)?.address
+    }
+
     /// It goes on dialling, since a member that has lost its shards for this gets no more requests.
     async fn report_until_reached(self: Arc<Self>, member: MemberId) {
-        let address_if_up = || {
-            self.members.has_changed().ok()?;
-            self.outlook.borrow().view.members.iter().find(|it| it.id == member && it.is_up)?.address
-        };
         if !self.unreachable.send_if_modified(|members| members.insert(member)) {
             return;
         }
-        while let Some(address) = address_if_up() {
+        while let Some(address) = self.address_if_up(member) {
             sleep(RELAY_AFTER).await;
             if self.either_way(member, Some(address)).await.is_some() {
                 break;
             }
         }
         self.unreachable.send_if_modified(|members| members.remove(&member));
+    }
+
+    /// Due when a link is given up. If the direct way passes a handshake and nothing more, no dial would fail. So a
+    /// detour starts, and lasts until that way has carried an answer.
+    pub fn note_silence(self: &Arc<Self>, member: MemberId) {
+        let contacts = self.clone();
+        self.runtime.spawn(async move {
+            let is_mute = contacts.answers_directly(member).await == Some(false);
+            if is_mute && contacts.start_detour(member, "carries only handshakes") {
+                while contacts.address_if_up(member).is_some()
+                    && contacts.answers_directly(member).await != Some(true)
+                {
+                    sleep(RELAY_AFTER).await;
+                }
+                contacts.detours.send_if_modified(|detours| detours.remove(&member));
+            }
+        });
+    }
+
+    /// `None` if it can't be dialled.
+    async fn answers_directly(&self, member: MemberId) -> Option<bool> {
+        let mut line = self.open_line(member, Some(self.address_if_up(member)?)).await?;
+        Some(matches!(timeout(ANSWER_WITHIN, line.ask::<News<ViewChanges>>(&Question::Map)).await, Ok(Ok(_))))
+    }
+
+    /// Returns false if there is one already.
+    fn start_detour(&self, member: MemberId, fault: &str) -> bool {
+        let is_new = self.detours.send_if_modified(|detours| detours.insert(member));
+        if is_new {
+            tracing::warn!(%member, "the link to a member {fault}, so its requests go through another");
+            self.loops.in_use().for_each(|id| self.loops.tell(id, Event::Detour(member)));
+        }
+        is_new
     }
 
     /// It may start a detour, which lasts for as long as trials show it to be the quicker way.
@@ -275,10 +312,7 @@ impl Contacts {
             let direct = || contacts.dial(member, mapped, dial).map(|link| link.is_some());
             let relayed = || contacts.dial_through_others(member).map(|link| link.is_some());
             while contacts.members.has_changed().is_ok() && detours::is_quicker(relayed, direct).await {
-                if contacts.detours.send_if_modified(|detours| detours.insert(member)) {
-                    tracing::warn!(%member, "the link to a member is slow, so its requests go through another");
-                    contacts.loops.in_use().for_each(|id| contacts.loops.tell(id, Event::Detour(member)));
-                }
+                contacts.start_detour(member, "is slow");
                 sleep(DETOUR_LASTS).await;
             }
             contacts.detours.send_if_modified(|detours| detours.remove(&member));

@@ -419,6 +419,14 @@ impl Cluster {
         }
     }
 
+    /// As for a heartbeat.
+    pub fn take_waits(&mut self, member: u32) -> ebb_protocol::waits::Waits {
+        let now = self.now;
+        let waits = self.node(member).take_waits(now);
+        self.run();
+        waits
+    }
+
     /// Until nothing more happens.
     pub fn run(&mut self) {
         let members: Vec<u32> = self.nodes.keys().copied().collect();

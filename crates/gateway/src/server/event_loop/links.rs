@@ -144,6 +144,7 @@ impl Shell<Request> for Outlet<'_> {
 
     fn hang_up(&mut self, member: MemberId) {
         self.links.remove(&member).map(|key| self.sockets.remove_link(key));
+        self.contacts.note_silence(member);
     }
 
     fn send(&mut self, member: MemberId, forward: &Forward<&Request>) {

@@ -1,0 +1,18 @@
+# One cut link at the coordinators' leader stopped every write in three zones
+
+**Found by** an independent test of the fixes, by a model. 0.4.0 has it too.
+
+**How it showed.** No write was acknowledged in the 60 s of the cut, and `status` said that a running member wasn't answering.
+
+**Cause.** A member is up only while it has a session with the leader, and a session took only the direct way.
+
+**Fix.** If others follow a leader that has said nothing to this member for a second, one of them carries the session, without reading it. The member is then up, and the link
+[is judged like any other](cut-between-two-zones-stops-writes.md). The member keeps dialling the leader, and registers directly before it closes the relayed session.
+The second grows by 10 ms for each member, so that a new leader who is greeting a thousand isn't sent more.
+
+**Rejected.** Handing the lead to a voter that reaches both ends. There may be none, and the leader hears nothing of a member that isn't a voter.
+
+**Cost.** Two channels, so it waits for format 2. In one run, writes stalled for 7.6 s. If the relay dies or freezes, the member is down until it has found another.
+The simulator has its own search for the leader, which doesn't relay. To the cores, a relayed session is an ordinary one.
+
+**Test.** `cut_link_at_the_leader_stops_writes`, and `members_that_are_cut_from_the_leader_alone_have_sessions` in `coordinator`.
