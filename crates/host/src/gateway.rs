@@ -75,10 +75,15 @@ pub(crate) async fn keep_running(
         Some(process) => drop(process.ended().await),
         None => seal::note_host_restart(&folder),
     }
+    let mut kills = None;
     loop {
-        let (began, path, folder) = (Instant::now(), path.clone(), folder.clone());
+        let (began, unit, path, folder) = (Instant::now(), path.clone(), path.clone(), folder.clone());
         match off_thread(move || start(ebb_release::own_file(), role, &path, &folder)).await {
-            Ok(Some(process)) => drop(process.ended().await),
+            Ok(Some(process)) => {
+                process.ended().await;
+                let note = move || crate::upgrade::note_end(role, &unit, kills, began.elapsed());
+                kills = off_thread(note).await.unwrap_or(kills);
+            }
             Ok(None) => {}
             Err(error) => warn!("cannot start the {}: {error:#}", role.name()),
         }

@@ -339,7 +339,7 @@ impl Kills {
         self.longest_life.saturating_sub(self.shortest_life)
     }
 
-    fn after(earlier: Option<Kills>, life: Duration) -> Option<Kills> {
+    pub fn after(earlier: Option<Kills>, life: Duration) -> Option<Kills> {
         // One long life before a burst of kills would otherwise set how long the burst is watched for.
         let own = Kills { count: 0, shortest_life: life, longest_life: life };
         let is_alike = |it: &Kills| life < it.reprieve() && it.longest_life < 4 * own.reprieve();

@@ -23,6 +23,7 @@ use tokio::time::sleep;
 
 pub(crate) use self::fallback::run as run_fallback;
 pub(crate) use self::follower::{Follower, News};
+pub(crate) use self::trial::note_end;
 pub use self::trial::note_panic;
 use self::unit::{COMMIT_POLL, RECONNECT, Unit};
 use crate::process::{CHOSEN_VARIABLE, Role};

@@ -2,17 +2,19 @@
 
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::Result;
-use ebb_api::{Uid, Upgrade};
+use ebb_api::{Kills, Uid, Upgrade};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
 
 use super::unit::Unit;
 use crate::files;
 use crate::format::FORMAT;
+use crate::process::Role;
 
 /// Anybody may kill a process once or twice.
 const MOST_FAILURES: u32 = 3;
@@ -98,6 +100,25 @@ pub(super) fn count_crashes_of(unit: Unit, upgrade: &Upgrade) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// For whoever restarts a process, which can't count a kill by itself. Returns the kills in a row that this end makes.
+pub(crate) fn note_end(
+    role: Role,
+    path: &Path,
+    earlier: Option<Kills>,
+    life: Duration,
+) -> Result<Option<Kills>> {
+    let unit = Unit::new(role, path)?;
+    let upgrade = unit.programs().upgrade().filter(|it| !it.stage.is_final() && *unit.wanted(it) == it.to);
+    let Some(trial) = upgrade.map(|it| unit.trial(&it)).filter(Trial::has_passed) else { return Ok(None) };
+    let kills = Kills::after(earlier, life);
+    // The first may have been its predecessor's.
+    if kills.is_some_and(|it| it.count > Kills::SUSPICIOUS) {
+        Trial { failures: MOST_FAILURES, ..trial }
+            .fail("keeps being killed, as for lack of memory".into())?;
+    }
+    Ok(kills)
 }
 
 /// For the panic hook. Only a parent could otherwise tell a late crash from a kill.

@@ -77,7 +77,32 @@ impl Transaction<'_> {
         self.core.saved.remove(&name);
         self.core.generations.extend(join.generation.map(|it| (name.clone(), it)));
         self.core.heard.insert(name, self.now.monotonic);
+        self.readmit_needed_hosts();
         Ok(None)
+    }
+
+    /// A forgotten host that has joined again starts afresh once its members have moved. With nowhere in its zone to move
+    /// them to, it keeps them.
+    pub(super) fn readmit_needed_hosts(&mut self) {
+        let hosts = &self.objects().hosts;
+        let is_needed = |(name, host): &(&String, &Host)| {
+            host.forgotten
+                && host.ready
+                && self.core.heard.contains_key(*name)
+                && !hosts.values().any(|other| other.zone == host.zone && other.takes_members())
+        };
+        let needed = Vec::from_iter(hosts.iter().filter(is_needed).map(|(_, host)| host.clone()));
+        if needed.is_empty() || self.core.term.accepted().is_none() {
+            return;
+        }
+        for host in needed {
+            let Host { metadata, zone, .. } = &host;
+            let message =
+                format!("host {} is no longer forgotten, since zone {zone} has no other", metadata.name);
+            self.notice(None, "HostJoined", message);
+            self.put_host(Host { forgotten: false, ..host });
+        }
+        self.void_plans();
     }
 
     pub(super) fn check_zone_keeps_a_host(&self, zone: &str, leaver: &str) -> Result<()> {

@@ -106,6 +106,7 @@ impl Transaction<'_> {
         self.renumber(Subject::Keepers(keepers.clone()));
         self.restore_listed_volumes(None);
         self.drop_emptied_hosts();
+        self.readmit_needed_hosts();
     }
 
     /// Another store wrote this. Unless this one's term is already above it, it needs a new one.

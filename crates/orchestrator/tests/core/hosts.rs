@@ -161,3 +161,17 @@ fn a_silent_hosts_name_passes_only_on_evidence_or_a_persons_word() {
         assert_fails(story.send(Request::Report(from_the_original)), ErrorKind::NotJoined, "a-1");
     }
 }
+
+#[test]
+fn a_forgotten_host_that_joins_again_is_taken_back_if_its_zone_has_no_other() {
+    for has_another in [false, true] {
+        let mut story = Story::with_cluster();
+        if has_another {
+            story.send(Request::Join(Join::new("b-2", "b"))).unwrap();
+        }
+        story.pass(6, &["b-1"]);
+        story.command(Command::Forget { hosts: vec!["b-1".into()] }).unwrap();
+        story.send(Request::Join(join_of("b"))).unwrap();
+        assert_eq!(story.objects().hosts["b-1"].forgotten, has_another);
+    }
+}

@@ -35,3 +35,15 @@ fn a_person_with_no_maintenance_of_their_own_ends_that_of_their_runs_and_then_an
         assert_eq!(story.objects().hosts["a-1"].maintenance_until, left);
     }
 }
+
+#[test]
+fn ending_an_overrun_maintenance_leaves_a_later_one_of_somebody_else() {
+    let mut story = Story::with_hosts();
+    let command =
+        Command::Maintenance { hosts: vec!["a-1".into()], duration: Duration::from_secs(2), run: None };
+    story.send(Request::User { by: "ana".into(), dry_run: false, command }).unwrap();
+    story.pass(3, &[]);
+    maintain(&mut story, ("bo", None), 1);
+    maintain(&mut story, ("ana", None), 0);
+    assert!(story.objects().hosts["a-1"].in_maintenance(story.now.wall));
+}

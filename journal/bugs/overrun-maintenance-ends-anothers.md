@@ -1,0 +1,13 @@
+# Ending an overrun maintenance ended somebody else's
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** One person's maintenance ran out, another began their own, and the first's `--for 0s` ended that.
+
+**Cause.** A new maintenance dropped those that had run out, and a person with none is taken to mean anybody's.
+
+**Fix.** They are kept while the host is in maintenance or overdue. An overrun one still doesn't keep the host sealed once the later one has ended.
+
+**Cost.** None.
+
+**Tests.** `ending_an_overrun_maintenance_leaves_a_later_one_of_somebody_else`, and the script `overrun_maintenance_ends_anothers`.
