@@ -20,4 +20,4 @@ Two limits keep a revoked client from staying: refusals end after 5 s for a stre
 
 - A new release's gateway that crashes after it has taken the connections. That is a gateway's death: the successor has consumed requests that its predecessor never saw, so keeping copies of the sockets wouldn't help.
 - A member's own port, when the member restarts.
-- A seal, for a client that stands still for over a second in the middle of a pipeline.
+- A seal, for a client that [stands still](bugs/seal-doubles-a-stalled-pipeline.md) in the middle of a pipeline. That takes 30 s as `proxy`, and a second for a cluster client other than redis-py and go-redis.

@@ -31,4 +31,4 @@ Each of a pool's writes is hashed and takes a lock, which wasn't timed. A resend
 
 - The resend goes to another gateway, as after a death (`plain_gateway_dies`), or arrives before the end of the first connection does.
 - A client stands still for its whole timeout with a prompt reply in its buffer. That looks like a program that writes, sleeps and exits, whose next run would be refused with no fault.
-- A link stalls between two requests, more of the pipeline then runs, and the send still times out. Only the later part is remembered.
+- Other libraries' writes aren't remembered. A stream has no pipeline's end to forget them at, and Jedis closes every connection by a reset.

@@ -28,16 +28,39 @@ Twelve clients at one address shared a slot through six gateways, and none of th
 
 - A `WATCH` of a slot that isn't noted yet waits for a synced file and a round trip between gateways. A connection keeps its last slots for 2 s, so a loop on one key pays once.
 - A connection's first transaction waits for one or two round trips. A silent gateway adds up to half a second to each.
-- For a day after a watch is lost, each new connection of that address and library loses its first transaction, if that is on the slot. Nothing shows which connection replaced the lost one. A retry on the same connection runs,
-  so a program that reconnects for every try can't use `MULTI` on that slot meanwhile, [unless it watches](bugs/reset-after-exec-aborts-every-later-one.md).
+- For a day after a watch is lost, each new connection of that address and library loses its first transaction, if that is on the slot. Nothing shows which connection replaced the lost one.
+
+These figures are from before the next two sections, and before holders saved notes. Each connection's watch is now noted by itself, so a hot slot no longer spares the wait. That wasn't timed.
+
+## Other addresses
+
+Behind a load balancer or a NAT, a client may return from another address.
+
+| Option | Verdict |
+| --- | --- |
+| Drop the address from notes | On paper. Every transaction on a key that several machines watch would ask other gateways |
+| Carry the lost watch's versions to the shard, and refuse only if a key has changed | On paper. Notes would hold up to 32 MiB of keys, and once a key has changed it gains nothing |
+| **Note each watch a second time, for its library and user, and ask about that only for a connection's first transaction** | Kept. A connection from a new address is new |
+
+One person's `redis-cli` could then stop a slot's transactions on every machine for a day. So other addresses are spared from a minute after a lost watch's first refusal.
+
+## Retries
+
+A program that connects for each try looks, each time, like the client that lost the watch. But a retry repeats itself, and a lost watch has one owner.
+
+| Option | Verdict |
+| --- | --- |
+| Spare all connections some time after the first refusal | What there was for watched transactions. It [lost the first of two watches](bugs/cut-between-two-watches.md), and redis-rs reconnects only at its next call |
+| Spare commands that have been refused once | On paper. Workers that lose their watches together send the same commands |
+| **Spare them once they have been refused as often as there are lost watches** | Kept, so a note counts its slot's watches. A watched transaction goes by its watched keys, and needs one refusal |
 
 ## What is left
 
-`proxy_hides_a_lost_watch` shows the first two.
-
-| A lost watch | Looks the same as |
-| --- | --- |
-| A proxy drops the client and keeps the gateway's connection | One client watching while another at its address writes the key in a transaction. That is what `WATCH` is for, so it can't be refused. It can't wait either, since the watcher may be waiting for it |
-| A proxy or a library closes an idle watching connection in good order | A program that watches, finds nothing to do, and exits. Ebb could refuse in both. But such a program would then fail its own transactions on that slot for a day, with no fault |
+| A lost watch | Looks the same as | Why Ebb can't stop both |
+| --- | --- | --- |
+| A proxy or the network drops the client, and the gateway's connection stays (`proxy_hides_a_lost_watch`) | One client watches, and another connects and writes the key in a transaction | That is what `WATCH` is for. A wait wouldn't end if the watcher waits for the writer. A proxy acknowledges TCP's probes, and the protocol has none that a client must answer |
+| A connection that shows no library closes in good order | A script that watches, finds nothing to do, and exits | It could. But scripts that connect for each request would then refuse each other all the time, with no fault |
+| A library's does, and the transaction only reads, has a watch, or comes after 30 s | The same, with a library | It could, at that cost for each program that exits so. Only the unwatched write was judged worth it |
+| The transaction has the very commands, or watched keys, of a neighbour's that was refused | That neighbour's retry | Refusing both stops the neighbour for a day |
 
 A gateway also goes on without a holder that is silent for half a second. So a watch is missed if the asker reaches neither its author nor any holder that got the note. Refusing then would fail every transaction beside gateways of 0.4.0, which never answer.

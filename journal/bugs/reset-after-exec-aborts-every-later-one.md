@@ -8,4 +8,5 @@ Found by an independent test of clients, by a model.
 - **Rejected.** Sparing every watched transaction. A client that is cut between two `WATCH` commands would lose the first unnoticed.
 - **Cost.** That still happens if a neighbour was refused 5 s before the second `WATCH`, since it looks just like a new try. An answered `EXEC` that is resent after 30 s, or with only its last `WATCH`, is not stopped.
 - **Left.** A program that connects for each transaction and never watches is still refused for a day after a neighbour's lost watch. It looks just like the client that lost it.
+- **Later.** Both were mended by [knowing a retry by what it repeats](../notes-of-watches.md#retries).
 - **Test.** The script, and the tests in `moves/watches` and `moves/notes`.

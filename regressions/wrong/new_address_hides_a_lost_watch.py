@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If a watcher's "connection is cut or its gateway dies, an `EXEC` within a day aborts or gets `UNCERTAIN not run`" (docs/clients.md).
 
 ioredis watches a balance through a load balancer or NAT that has two addresses, and another client raises it. Both of its connections

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If a gateway sees redis-py give up a connection before reading its replies, equal writes get `UNCERTAIN` (docs/clients.md).
 
 Default redis-py sends an INCR and 1,000 SETs through a proxy, which resets both connections at the first reply. No link stalls.

@@ -55,7 +55,7 @@ pub(super) enum Standing {
     Clear,
 }
 
-pub(super) fn digest(request: &Request) -> u64 {
+pub(super) fn digest(request: &impl serde::Serialize) -> u64 {
     let mut bytes = Vec::new();
     ebb_net::frame::encode(request, &mut bytes).expect("a request is smaller than a frame");
     xxh3_64(&bytes)

@@ -454,7 +454,10 @@ impl<S> Connection<S> {
             // Only a new connection can take a proxy's client elsewhere.
             let kept =
                 if self.follows_redirects() || !departure.is_redirected { KEPT_IDLE } else { Duration::ZERO };
-            let is_unused = self.is_idle() && !self.is_readable && now >= self.last_heard() + kept;
+            let is_unused = self.is_idle()
+                && !self.is_readable
+                && now >= self.last_heard() + kept
+                && !self.may_be_amid_a_pipeline(now);
             let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
             // A client that has moved may keep it for its standby, and would find it closed only in its next hand-over.
             let is_spare = departure.is_redirected && !departure.order.is_seal && !self.library.stops_over;

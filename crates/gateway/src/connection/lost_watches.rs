@@ -6,34 +6,37 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
-use ebb_resp::Request;
+use ebb_resp::{Request, Step};
 
+use super::arrival::digest;
 use super::{Backend, Connection};
 use crate::forward::Tag;
 use crate::moves::{
-    ANSWER_WITHIN, Cleared, Inquired, Moves, NotedSlot, OpenWatch, REMEMBERED_FOR, RESENT_WITHIN,
+    ANSWER_WITHIN, Attempt, Caller, Cleared, Ending, Inquired, Moves, NotedSlot, OpenWatch, Refusal,
 };
 use crate::ranking::Source;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// For a reply that the socket has taken.
 const TO_ARRIVE: Duration = Duration::from_secs(2);
+const MOST_ENDED: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Watching {
     /// By their slots. A pool's connection takes its watch nowhere, so no move reports that.
     open: BTreeMap<u16, (NotedSlot, Option<OpenWatch>)>,
     ended: Option<Ended>,
-    /// By the clock of [`Moves`].
-    first_watched_at: Option<Time>,
     /// Empty replies, each of which holds back that of a `WATCH` until its note is spread, or at most until then.
     unspread: VecDeque<(Tag, NotedSlot, Time)>,
     cleared: Cleared,
-    inquired: Inquired,
+    /// About each of its callers.
+    inquired: [Inquired; 2],
     /// Its watches came with it from the gateway's predecessor, whose notes may still have them.
     is_inherited: bool,
-    /// The client has ended the connection in good order, as one does that has no more use for its watches.
+    /// The connection was ended in good order, by its client or a proxy.
     pub is_let_go: bool,
+    /// Only this shows that the client has no more use for its watches.
+    pub has_quit: bool,
     /// A `WATCH` was sent to another gateway, and nothing has run here since.
     pub is_elsewhere: bool,
     /// The transaction that waits for an inquiry began a send.
@@ -43,20 +46,30 @@ pub(super) struct Watching {
 /// A client that misses the reply to its `EXEC` may send that again, so these watches can still be lost.
 struct Ended {
     slots: BTreeMap<u16, NotedSlot>,
+    /// The slots and digests of the transactions.
+    transactions: VecDeque<(u16, u64)>,
     reply: Tag,
     sent_at: Option<Time>,
 }
 
 impl<S> Connection<S> {
+    fn callers(&self, source: Source) -> [Caller; 2] {
+        let caller = self.caller(source);
+        [caller, caller.anywhere(self.session.user())]
+    }
+
+    pub(super) fn is_a_library(&self) -> bool {
+        self.session.library().is_some() || self.session.logs_in_in_lower_case()
+    }
+
     fn add_watch(&mut self, slot: u16, source: Source, moves: &mut Moves, now: Time) -> NotedSlot {
-        let (caller, may_move) = (self.caller(source), !self.current_library().is_pooled);
-        let is_a_library = self.session.library().is_some() || self.session.logs_in_in_lower_case();
-        let has_no_map = self.session.is_proxied() || !is_a_library;
+        let (callers, may_move) = (self.callers(source), !self.current_library().is_pooled);
+        let has_no_map = self.session.is_proxied() || !self.is_a_library();
         let (noted, _) = self.watching.open.entry(slot).or_insert_with(|| {
-            let reported = may_move.then(|| moves.watches.begin(caller, slot, has_no_map, now));
-            (moves.notes.add(caller, slot, now), reported)
+            let reported = may_move.then(|| moves.watches.begin(callers[0], slot, has_no_map, now));
+            let kept = self.watching.ended.as_ref().and_then(|ended| ended.slots.get(&slot).cloned());
+            (kept.unwrap_or_else(|| moves.notes.add(callers, slot, now)), reported)
         });
-        self.watching.first_watched_at.get_or_insert(now);
         if self.departure.is_some() {
             moves.watches.hurry(now);
         }
@@ -80,23 +93,28 @@ impl<S> Connection<S> {
     /// Due after [`Self::restore`].
     pub fn restore_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
         self.watching.is_inherited = self.session.is_watching();
-        self.watching.first_watched_at = self.watching.is_inherited.then_some(Time::ZERO);
         for slot in Vec::from_iter(self.session.watched_slots()) {
             self.add_watch(slot, source, moves, now);
         }
     }
 
     /// Due after each command is parsed.
-    pub(super) fn end_watches(&mut self, backend: &mut impl Backend) {
+    pub(super) fn end_watches(&mut self, step: Option<&Step>, backend: &mut impl Backend) {
         if self.watching.open.is_empty() || self.session.is_watching() {
             return;
         }
-        let mut slots = self.watching.ended.take().map(|ended| ended.slots).unwrap_or_default();
+        let (mut slots, mut transactions) =
+            self.watching.ended.take().map(|ended| (ended.slots, ended.transactions)).unwrap_or_default();
+        if let Some(Step::Run(transaction)) = step {
+            transactions.truncate(MOST_ENDED);
+            transactions.push_front((transaction.slot(), digest(&transaction.commands())));
+        }
         for (slot, (noted, reported)) in std::mem::take(&mut self.watching.open) {
             reported.into_iter().for_each(|watch| backend.moves(|moves, now| moves.watches.end(watch, now)));
             slots.insert(slot, noted);
         }
-        self.watching.ended = Some(Ended { slots, reply: self.replies.next_tag(), sent_at: None });
+        self.watching.ended =
+            Some(Ended { slots, transactions, reply: self.replies.next_tag(), sent_at: None });
     }
 
     fn has_sent(&self, reply: Tag) -> bool {
@@ -121,46 +139,86 @@ impl<S> Connection<S> {
     }
 
     /// Due before its socket is closed.
-    pub fn lose_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
+    pub fn lose_watches(
+        &mut self,
+        source: Source,
+        has_unacknowledged_bytes: bool,
+        moves: &mut Moves,
+        now: Time,
+    ) {
+        let (callers, is_proxied) = (self.callers(source), self.session.is_proxied());
+        let Watching { open, mut ended, is_let_go, has_quit, .. } = std::mem::take(&mut self.watching);
+        let may_have_missed_replies =
+            self.has_left || self.has_hung_up && has_unacknowledged_bytes && !has_quit;
         // One that closes while it is owed a reply has timed out.
-        if self.watching.is_let_go && !self.has_left && self.replies.awaits_none() && self.deferred.is_none()
-        {
+        let is_orderly = (is_let_go || has_quit)
+            && self.input.is_empty()
+            && !self.has_left
+            && self.replies.awaits_none()
+            && self.deferred.is_none();
+        // Scripts end so all the time, and would stop each other with no fault.
+        if is_orderly && !may_have_missed_replies && (has_quit || !self.is_a_library()) {
             return;
         }
-        let Watching { open, mut ended, .. } = std::mem::take(&mut self.watching);
-        let answered = ended.take_if(|ended| self.has_sent(ended.reply) && self.deferred.is_none());
-        let (caller, is_proxied) = (self.caller(source), self.session.is_proxied());
-        // A reset may have destroyed the reply, but it is also how Jedis closes every connection.
-        for (slot, _noted) in answered.filter(|_| self.has_left).into_iter().flat_map(|it| it.slots) {
-            moves.watches.expect_resend(caller, slot, is_proxied, now);
-            moves.notes.add_lost(caller, slot, RESENT_WITHIN, now);
+        let answered =
+            ended.take_if(|ended| is_orderly || self.has_sent(ended.reply) && self.deferred.is_none());
+        // A pool tells its caller of a connection that ends under a watched transaction.
+        if may_have_missed_replies || !self.library.is_pooled && self.is_a_library() {
+            for (slot, digest) in answered.iter().flat_map(|it| &it.transactions) {
+                moves.notes.add_lost(callers, *slot, Ending::Answered(*digest), now);
+            }
         }
+        let ending =
+            if is_orderly { Ending::Closed } else { Ending::Cut { is_behind_exec: ended.is_some() } };
         let unanswered = ended.into_iter().flat_map(|it| it.slots).map(|(slot, noted)| (slot, (noted, None)));
         for (slot, (_noted, reported)) in open.into_iter().chain(unanswered) {
-            let watch = reported.unwrap_or_else(|| moves.watches.begin(caller, slot, is_proxied, now));
-            moves.watches.cut(watch, now);
-            moves.notes.add_lost(caller, slot, REMEMBERED_FOR, now);
+            if !is_orderly {
+                let watch =
+                    reported.unwrap_or_else(|| moves.watches.begin(callers[0], slot, is_proxied, now));
+                moves.watches.cut(watch, now);
+            }
+            moves.notes.add_lost(callers, slot, ending, now);
         }
     }
 
     /// Whether the other gateways have said what they know of the transaction's client.
     pub(super) fn has_inquired(&mut self, transaction: &Request, backend: &mut impl Backend) -> bool {
-        let subject = (self.caller(backend.source()), slot_of(transaction));
+        let subject = (self.callers(backend.source()), slot_of(transaction));
         self.watching.is_inherited
             || backend.moves(|moves, now| moves.has_inquired(subject, &mut self.watching.inquired, now))
     }
 
     /// Due once, just before the transaction would start.
-    pub(super) fn may_have_lost_a_watch(
+    pub(super) fn check_for_lost_watches(
         &mut self,
         transaction: &Request,
         backend: &mut impl Backend,
-    ) -> bool {
-        let (caller, slot) = (self.caller(backend.source()), slot_of(transaction));
-        let Watching { cleared, inquired, is_inherited, first_watched_at, .. } = &mut self.watching;
-        cleared.watching_since = first_watched_at.filter(|_| transaction.is_watched());
-        *is_inherited = false;
-        backend.moves(|moves, now| moves.may_have_lost_a_watch((caller, slot), (cleared, inquired), now))
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let (callers, slot, age) =
+            (self.callers(backend.source()), slot_of(transaction), now.saturating_sub(self.opened));
+        let (is_watched, may_write) = (transaction.is_watched(), transaction.may_write());
+        let digest =
+            if is_watched { digest(&transaction.watched_keys()) } else { digest(&transaction.commands()) };
+        let Watching { cleared, inquired, is_inherited, .. } = &mut self.watching;
+        if std::mem::take(is_inherited) {
+            inquired[1] = Inquired::inherited(true);
+        }
+        backend.moves(|moves, now| {
+            let connected_at = now.saturating_sub(age);
+            let attempt = Attempt { callers, slot, connected_at, is_watched, may_write, digest };
+            moves.check_for_lost_watches(&attempt, (cleared, inquired), now)
+        })
+    }
+}
+
+impl Watching {
+    pub fn has_had_a_transaction(&self) -> bool {
+        self.inquired[1].has_asked()
+    }
+
+    pub fn inherited(has_had_a_transaction: bool) -> Self {
+        Self { inquired: [false, has_had_a_transaction].map(Inquired::inherited), ..Self::default() }
     }
 }
 

@@ -30,7 +30,7 @@ impl<S: Socket> Connection<S> {
         let was_at_rest = !self.is_in_a_pipeline && self.replies.awaits_none();
         if was_at_rest {
             self.replies.begin_pipeline();
-            self.last_pipeline.is_over = true;
+            self.last_pipeline.has_caught_up = true;
         }
         let since = self.waits_since(now);
         let (mut steps, taken_before) = (0, self.taken);
@@ -40,9 +40,12 @@ impl<S: Socket> Connection<S> {
                 before == self.last_read_bytes && self.session.is_at_rest() && self.deferred.is_none();
             let (step, came) = match self.deferred.take() {
                 Some(deferred) => (Some(Step::Run(deferred.request)), deferred.since),
-                None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
+                None => {
+                    self.last_pipeline.is_resent = false;
+                    (self.session.next(self.input.front(), &backend.front(viewer)), since)
+                }
             };
-            self.end_watches(backend);
+            self.end_watches(step.as_ref(), backend);
             self.note_role();
             self.taken += before - self.input.len();
             self.needs_bytes =
@@ -62,7 +65,7 @@ impl<S: Socket> Connection<S> {
                     self.replies.push(reply);
                 }
                 Some(Step::Close(reply)) => {
-                    self.watching.is_let_go |= !reply.starts_with(b"-");
+                    self.watching.has_quit |= !reply.starts_with(b"-");
                     self.replies.push(reply);
                     self.end();
                 }

@@ -1,15 +1,17 @@
 //! One connection's part in noticing that its client may have [missed replies](crate::moves), and will send writes again.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::Time;
-use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
 use super::arrival::digest;
+use super::departure::WHOLE_SEND_BYTES;
+use super::gate::CUT_OFF;
 use super::verdict::Gate;
-use super::{Backend, Connection};
+use super::{Backend, Connection, Dismissal, Socket};
 use crate::moves::{Caller, MOST_MISSED};
 use crate::ranking::Source;
 
@@ -19,35 +21,92 @@ const MAY_HAVE_RUN: &[u8] =
 const PROMPT: Duration = Duration::from_millis(500);
 /// A connection that ends after so long a silence was idle.
 const GIVEN_UP_WITHIN: Duration = Duration::from_secs(30);
+/// Long pipelines in a row look like the parts of one, so a part is kept for only this long, or twice that.
+const PARTS_KEPT_FOR: Duration = Duration::from_secs(15);
 
-/// Its latest pipeline, which a pool sends again whole.
+/// Its latest pipeline, which a pool sends again whole. A part of it ends wherever the gateway has caught up.
 #[derive(Default)]
 pub(super) struct LastPipeline {
-    /// The digests of its writes that have no token.
-    writes: Vec<u64>,
-    began: Time,
-    /// The next request that starts begins another.
-    pub is_over: bool,
+    /// The digests of its writes that have no token, since `kept_since` and before.
+    writes: [Vec<u64>; 2],
+    kept_since: Time,
+    /// Of the latest part, among the connection's bytes.
+    part: Range<u64>,
+    part_began: Time,
+    /// The next request that starts begins another part.
+    pub has_caught_up: bool,
+    /// The request that was last parsed is a resend.
+    pub is_resent: bool,
+}
+
+impl LastPipeline {
+    fn is_over(&self) -> bool {
+        self.part.end - self.part.start <= WHOLE_SEND_BYTES as u64
+    }
+
+    /// Due for each request, with where it ends.
+    fn note(&mut self, end: u64, since: Time) {
+        if std::mem::take(&mut self.has_caught_up) {
+            let was_last = self.is_over();
+            if was_last || since >= self.kept_since + PARTS_KEPT_FOR {
+                let [latest, _] = std::mem::take(&mut self.writes);
+                (self.writes[1], self.kept_since) = (if was_last { Vec::new() } else { latest }, since);
+            }
+            (self.part.start, self.part_began) = (self.part.end, since);
+        }
+        self.part.end = self.part.end.max(end);
+    }
 }
 
 impl<S> Connection<S> {
     /// Due for each request that is about to start, and came at `since`.
     pub(super) fn gate_resend(&mut self, request: &Request, backend: &mut impl Backend, since: Time) -> Gate {
-        if self.last_pipeline.is_over {
-            self.last_pipeline = LastPipeline { began: since, ..LastPipeline::default() };
-        }
-        if !request.may_write() || request.has_token() || !self.current_library().is_pooled {
+        self.last_pipeline.note(self.parsed_bytes(), since);
+        if !request.may_write_twice() || !self.current_library().is_pooled {
             return Gate::Open;
         }
-        let (caller, digest) = (self.caller(backend.source()), digest(request));
-        let writes = &mut self.last_pipeline.writes;
+        // A transaction's watches are part of it, so one that has watched anew is no resend.
+        let digest = if request.is_self_contained() { digest(request) } else { digest(&request.commands()) };
+        let caller = self.caller(backend.source());
+        let [writes, _] = &mut self.last_pipeline.writes;
         // Even if it is refused, since its client may miss that too.
         writes.extend((writes.len() < MOST_MISSED).then_some(digest));
-        if !backend.moves(|moves, now| moves.missed_replies.take(caller, digest, now)) {
-            return Gate::Open;
+        self.last_pipeline.is_resent =
+            backend.moves(|moves, now| moves.missed_replies.take(caller, digest, now));
+        self.gate_known_resend(backend).unwrap_or(Gate::Open)
+    }
+
+    /// A write that gets `UNCERTAIN` must not land after the next, so the answer waits until its first try no longer can.
+    pub(super) fn gate_known_resend(&self, backend: &mut impl Backend) -> Option<Gate> {
+        let caller = self.last_pipeline.is_resent.then(|| self.caller(backend.source()))?;
+        if !backend.moves(|moves, now| moves.missed_replies.are_settled(caller, now)) {
+            return Some(Gate::Wait);
         }
         backend.metrics().uncertain += 1;
-        Gate::SendAway(Bytes::from_static(MAY_HAVE_RUN))
+        Some(Gate::SendAway(Bytes::from_static(MAY_HAVE_RUN)))
+    }
+
+    /// Whether bytes that came along with the end of its stream would show that it was cut, and not done.
+    pub fn must_be_read_last(&self) -> bool {
+        self.has_hung_up
+            && (self.session.is_watching() || self.library.is_pooled && !self.last_pipeline.is_over())
+    }
+
+    /// Whether a proxy's client may only be standing still, and would send a whole pipeline again if it were closed.
+    pub(super) fn may_be_amid_a_pipeline(&self, now: Time) -> bool {
+        let resends_all = self.library.times_out || !self.is_a_library();
+        let is_recent = now < self.last_heard() + GIVEN_UP_WITHIN;
+        self.session.is_proxied() && resends_all && self.may_be_cut && self.has_sent_a_write && is_recent
+    }
+
+    /// For its first request after the seal.
+    pub(super) fn refuse_rest_of_pipeline(&mut self, now: Time) -> Gate
+    where
+        S: Socket,
+    {
+        self.is_in_a_pipeline = true;
+        self.dismiss(Dismissal { refusal: CUT_OFF, farewell: None }, now);
+        Gate::Refuse
     }
 
     /// Due before its socket is closed. Returns the writes that its client may send again.
@@ -57,8 +116,8 @@ impl<S> Connection<S> {
         has_unacknowledged_bytes: impl FnOnce(&S) -> bool,
         now: Time,
     ) -> Option<(Caller, Vec<u64>)> {
-        let LastPipeline { writes, began, .. } = std::mem::take(&mut self.last_pipeline);
-        if writes.is_empty() || now > self.last_heard() + GIVEN_UP_WITHIN {
+        let LastPipeline { writes, part_began: began, .. } = std::mem::take(&mut self.last_pipeline);
+        if writes.iter().all(Vec::is_empty) || now > self.last_heard() + GIVEN_UP_WITHIN {
             return None;
         }
         let may_have_timed_out =
@@ -68,6 +127,24 @@ impl<S> Connection<S> {
             || !self.is_idle()
             || has_ended && may_have_timed_out
             || self.has_hung_up && has_unacknowledged_bytes(&self.socket);
-        is_missed.then(|| (self.caller(source), writes))
+        is_missed.then(|| (self.caller(source), writes.concat()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pipeline_is_remembered_across_its_parts_until_a_short_one_or_for_a_while() {
+        let (mut pipeline, mut end) = (LastPipeline::default(), 0);
+        let parts = [(6000, 0), (6000, 0), (100, 1), (6000, 1), (6000, 16), (6000, 31)];
+        let remembered = parts.map(|(bytes, second)| {
+            (pipeline.has_caught_up, end) = (true, end + bytes);
+            pipeline.note(end, Time::from_secs(second));
+            pipeline.writes[0].push(end);
+            pipeline.writes.concat().len()
+        });
+        assert_eq!(remembered, [1, 2, 3, 1, 2, 2]);
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::gate::Deferred;
 use super::greeting::Greeting;
 use super::library::Library;
+use super::lost_watches::Watching;
 use super::replies::NO_ROOM;
 use super::{Connection, PAUSE};
 use crate::moves::Introduction;
@@ -28,6 +29,7 @@ pub struct Snapshot {
     awaited_greeting: Option<bool>,
     has_run_requests: bool,
     has_sent_a_write: bool,
+    has_had_a_transaction: bool,
     has_been_answered: bool,
     ignores_redirects: bool,
     is_in_a_pipeline: bool,
@@ -80,7 +82,8 @@ impl<S> Connection<S> {
             || self.library.is_pooled && has_more;
         let must_stay = self.deferred.as_ref().is_some_and(|it| !it.request.is_self_contained())
             || self.is_refusing() && !(is_overdue && self.replies.awaits_none())
-            || self.is_ending && !(is_overdue && self.input.is_complete)
+            || self.is_ending && !is_overdue
+            || self.deferred.is_some() && self.last_pipeline.is_resent
             || self.dismissal.is_some()
             || self.has_left
             || self.lent_bytes.is_some();
@@ -130,11 +133,12 @@ impl<S> Connection<S> {
             session: self.session,
             awaited_greeting: is_greeted.then(|| self.greeting.is_awaited()),
             has_sent_a_write: self.has_sent_a_write,
+            has_had_a_transaction: self.watching.has_had_a_transaction(),
             has_been_answered: self.has_been_answered,
             ignores_redirects: self.ignores_redirects,
             is_in_a_pipeline: self.is_in_a_pipeline,
             has_hung_up: self.has_hung_up,
-            is_input_complete: self.input.is_complete,
+            is_input_complete: self.is_ending,
             read_ago: now.saturating_sub(self.last_read),
             held_for: self.hold.since.map(|since| now.saturating_sub(since)),
             deferred: self.deferred.map(|it| (it.request, now.saturating_sub(it.since))),
@@ -146,7 +150,8 @@ impl<S> Connection<S> {
 
     /// For a new one, on the socket that came with the snapshot.
     pub fn restore(&mut self, snapshot: Snapshot, now: Time) {
-        self.session = snapshot.session;
+        (self.session, self.watching) =
+            (snapshot.session, Watching::inherited(snapshot.has_had_a_transaction));
         self.greeting = match snapshot.awaited_greeting {
             Some(true) => Greeting::Awaited,
             Some(false) => Greeting::Pipelined,

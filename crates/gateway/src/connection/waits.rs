@@ -12,8 +12,8 @@ use super::{Connection, PAUSE, Socket};
 /// An event loop that stands still until a timeout is due ignores a reply that came meanwhile, and sends the request
 /// again. With a notice this often, it has to stand still for nearly the whole timeout.
 const NOTICE_EVERY: Duration = Duration::from_secs(1);
-/// That wait is the gateway's own doing, and must not use up even a short timeout.
-const NOTICE_IN_A_GREETING: Duration = Duration::from_millis(30);
+/// A wait that is the gateway's own doing must not use up even a short timeout.
+const NOTICE_IN_OWN_WAIT: Duration = Duration::from_millis(30);
 
 impl<S: Socket> Connection<S> {
     /// Ends the waits that are over. Returns when to look again.
@@ -104,11 +104,12 @@ impl<S: Socket> Connection<S> {
     }
 
     fn review_notice(&mut self, now: Time) -> Option<Time> {
-        if !(self.library.heeds_notices && self.replies.keeps_waiting()) {
+        let is_gathering = self.is_gathering() && self.replies.output.is_empty();
+        if !(self.library.heeds_notices && (self.replies.keeps_waiting() || is_gathering)) {
             return None;
         }
         let due = self.last_heard().max(self.last_notice)
-            + if self.greeting.is_kept_back() { NOTICE_IN_A_GREETING } else { NOTICE_EVERY };
+            + if self.greeting.is_kept_back() || is_gathering { NOTICE_IN_OWN_WAIT } else { NOTICE_EVERY };
         if due <= now {
             (self.last_notice, self.notice_bytes) = (now, self.replies.push_notice());
         }

@@ -6,17 +6,19 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Server};
 
 use super::departure::State;
+use super::redirecting::RELOAD;
 use super::verdict::Gate;
-use super::{Backend, Connection};
+use super::{Backend, Connection, Socket};
+use crate::moves::Refusal;
 
 const MOVING: &[u8] =
     b"-UNCERTAIN not run: this client is being moved to another gateway, which no watch can follow; start again from WATCH\r\n";
+const MAY_BE_RESENT: &[u8] =
+    b"-UNCERTAIN this client may have left a watch on another connection, where this transaction may have run; it was not run here\r\n";
 const LEFT_BEHIND: &[u8] =
-    b"-UNCERTAIN not run: this client may have left a watch at another gateway; start the transaction again, from its WATCH if it had one\r\n";
-/// redis-rs follows `MOVED` on a connection that it drops when its next map has loaded. After this it loads the map first.
-const RELOAD: &[u8] = b"-READONLY not run: another gateway is to serve this client; load a new map\r\n";
+    b"-UNCERTAIN not run: this client may have left a watch on another connection; start the transaction again, from its WATCH if it had one\r\n";
 
-impl<S> Connection<S> {
+impl<S: Socket> Connection<S> {
     /// While redis-rs reconnects to its gateway it sends to any other node, and then goes back.
     fn is_a_stopgap(&self, backend: &mut impl Backend) -> bool {
         self.current_library().resends_in_any_order
@@ -38,6 +40,9 @@ impl<S> Connection<S> {
         since: Time,
         now: Time,
     ) -> Gate {
+        if let Some(gate) = self.gate_known_resend(backend) {
+            return gate;
+        }
         let begins_a_send = std::mem::take(&mut self.watching.began_a_send) || begins_a_send;
         if request.is_transaction() && !self.has_inquired(request, backend) {
             self.watching.began_a_send = begins_a_send;
@@ -45,7 +50,7 @@ impl<S> Connection<S> {
         }
         let left_behind = Gate::SendAway(Bytes::from_static(LEFT_BEHIND));
         if let Some(reply) = request.local_reply() {
-            return if self.may_have_lost_a_watch(request, backend) {
+            return if self.check_for_lost_watches(request, backend, now).is_err() {
                 left_behind
             } else {
                 Gate::SendAway(reply)
@@ -61,10 +66,18 @@ impl<S> Connection<S> {
                     return Gate::SendAway(Bytes::from_static(MOVING));
                 } else if request.is_watch() {
                     self.begin_watch(request.slot(), backend, now);
-                } else if request.is_transaction() && self.may_have_lost_a_watch(request, backend) {
-                    return left_behind;
+                } else if request.is_transaction()
+                    && let Err(refusal) = self.check_for_lost_watches(request, backend, now)
+                {
+                    return match refusal {
+                        Refusal::NotRun => left_behind,
+                        Refusal::MayHaveRun => Gate::SendAway(Bytes::from_static(MAY_BE_RESENT)),
+                    };
                 }
                 return self.gate_resend(request, backend, since);
+            }
+            Gate::SendAway(_) if self.is_shut() && self.may_be_amid_a_pipeline(now) => {
+                return self.refuse_rest_of_pipeline(now);
             }
             _ if is_redirect && request.is_watch() => {
                 self.session.take_back(request);
@@ -110,13 +123,6 @@ impl<S> Connection<S> {
         let is_on_its_way = departure.is_redirected;
         match self.gate(request, begins_a_send, backend, since, now) {
             Gate::Open if request.is_watch() && is_on_its_way => Gate::SendAway(Bytes::from_static(MOVING)),
-            Gate::SendAway(reply)
-                if request.is_watch()
-                    && self.library.resends_in_any_order
-                    && reply.starts_with(b"-MOVED") =>
-            {
-                Gate::SendAway(Bytes::from_static(RELOAD))
-            }
             gate => gate,
         }
     }

@@ -31,6 +31,7 @@ mod lane;
 mod link;
 mod redirects;
 mod reply_room;
+mod strays;
 mod stream;
 mod window;
 
@@ -55,6 +56,8 @@ use self::lane::Lane;
 use self::link::{Action, Arrival, Link};
 use self::redirects::Redirects;
 pub use self::reply_room::{LongReply, REPLY_DROPPED, ReplyRoom, Reservation};
+pub use self::strays::Unsettled;
+use self::strays::{Stray, Strays};
 use self::stream::Stream;
 use self::window::{Claim, Sample, WindowId, Windows};
 use crate::wire::{Answer, CopyId, Forward, Verdict};
@@ -306,6 +309,7 @@ pub struct Forwarder<O> {
     last_request: RequestId,
     requests: FxHashMap<RequestId, Box<Request<O>>>,
     clients: FxHashMap<ClientId, Client>,
+    strays: Strays,
     lanes: FxHashMap<(ClientId, u16), Lane>,
     /// Most requests have a lane of their own, and would allocate for it.
     spare_lanes: Vec<Lane>,
@@ -351,6 +355,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             retries: BTreeSet::new(),
             releases: BTreeMap::new(),
             sweep_at: None,
+            strays: Strays::default(),
             closes_at: None,
             are_routes_stale: false,
             unread_limit: usize::MAX,
@@ -437,6 +442,26 @@ impl<O: Operation + Serialize> Forwarder<O> {
             );
         }
         self.bursts.push_back(Burst { client: client_id, requests: first..=self.last_request, sending });
+    }
+
+    /// Due just before [`Self::close`]. Returns for how long, at most, the connection's writes may take effect.
+    pub fn follow_strays(&mut self, client: ClientId) -> (Unsettled, Duration) {
+        let ids = self.clients.get(&client).into_iter().flat_map(|client| &client.requests);
+        let (count, mut last) = (Arc::new(()), self.now);
+        let strays = ids.filter_map(|id| {
+            let request = self.requests.get(id).filter(|it| it.copies_in_doubt > 0)?;
+            last = last.max(request.expired_at);
+            Some((
+                *id,
+                Stray {
+                    copies: request.copies_in_doubt,
+                    expired_at: request.expired_at,
+                    _count: count.clone(),
+                },
+            ))
+        });
+        self.strays.add(strays, self.now);
+        (Arc::downgrade(&count), last - self.now)
     }
 
     /// Forgets a connection. Its open requests get no replies and are not sent again, but may still take effect.
@@ -527,6 +552,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
     pub fn receive_long(&mut self, from: MemberId, answer: Answer, long: Option<LongReply>) {
         let Answer { id: CopyId { request: id, copy }, mut verdict, clock, serials, queued } = answer;
         let arrival = self.links.entry(from).or_default().answered(self.now, clock, serials);
+        self.strays.note_answer(id, &verdict);
         let Some(request) = self.requests.get_mut(&id).filter(|it| copy > it.void_copies) else { return };
         let Some(stream) = self.streams.get_mut(&request.slot) else { return };
         request.arrival = Some((from, arrival));

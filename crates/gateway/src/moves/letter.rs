@@ -23,6 +23,16 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// Those of its library that log in as `user`, from any address.
+    pub fn anywhere(self, user: &str) -> Self {
+        let library = xxhash_rust::xxh3::xxh3_64_with_seed(user.as_bytes(), self.library);
+        Self { source: std::net::Ipv6Addr::UNSPECIFIED.into(), library }
+    }
+
+    pub fn is_anywhere(self) -> bool {
+        self.source.is_unspecified()
+    }
+
     pub fn hash(self) -> u64 {
         let address = match self.source {
             Source::V4(address) => address.to_ipv6_mapped(),

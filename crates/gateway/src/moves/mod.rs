@@ -15,6 +15,7 @@ mod notes;
 mod pilots;
 mod predecessors;
 mod recent_keys;
+mod retries;
 mod stopovers;
 mod tickets;
 mod watches;
@@ -35,17 +36,19 @@ pub use self::letter::{Caller, DELIVER_WITHIN, Letter, Message, Tie};
 pub(crate) use self::missed_replies::MOST_MISSED;
 use self::missed_replies::MissedReplies;
 use self::notes::Notes;
-pub(crate) use self::notes::{ANSWER_WITHIN, Author, Inquired, Note, NoteMessage, NotedSlot};
+pub(crate) use self::notes::{ANSWER_WITHIN, Author, Ending, Inquired, Note, NoteMessage, NotedSlot};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
 use self::predecessors::Predecessors;
 pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
 pub(crate) use self::recent_keys::{Footprint, RecentKeys};
+use self::retries::Retries;
+pub(crate) use self::retries::{Attempt, Refusal};
 use self::stopovers::Stopovers;
 use self::tickets::Tickets;
 pub(crate) use self::tickets::{Admission, Entrant, Way};
 use self::watches::Watches;
-pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR, RESENT_WITHIN};
+pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR};
 use crate::ranking::{Ranking, Source};
 
 /// While requests wait.
@@ -75,6 +78,7 @@ pub struct Moves {
     pub(crate) stopovers: Stopovers,
     pub(crate) watches: Watches,
     pub(crate) notes: Notes,
+    retries: Retries,
     pub(crate) missed_replies: MissedReplies,
     /// The addresses with a connection in use, each with when it is next to be introduced.
     in_use: BTreeMap<Source, (InUse, Time)>,
@@ -111,6 +115,7 @@ impl Moves {
             stopovers: Stopovers::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
             notes: Notes::new(myself, first_number),
+            retries: Retries::default(),
             missed_replies: MissedReplies::default(),
             in_use: BTreeMap::new(),
             introduce_at: None,
@@ -188,24 +193,34 @@ impl Moves {
     /// Due before each transaction, until it returns true. One with no key has no slot.
     pub(crate) fn has_inquired(
         &mut self,
-        subject: (Caller, Option<u16>),
-        inquired: &mut Inquired,
+        (callers, slot): ([Caller; 2], Option<u16>),
+        inquired: &mut [Inquired; 2],
         now: Time,
     ) -> bool {
-        self.notes.has_inquired(subject, inquired, &self.ranking, now)
+        [0, 1].map(|it| self.notes.has_inquired((callers[it], slot), &mut inquired[it], &self.ranking, now))
+            == [true; 2]
     }
 
     /// Due as that transaction starts.
-    pub(crate) fn may_have_lost_a_watch(
+    pub(crate) fn check_for_lost_watches(
         &mut self,
-        (caller, slot): (Caller, Option<u16>),
-        (cleared, inquired): (&mut Cleared, &mut Inquired),
+        attempt: &Attempt,
+        (cleared, inquired): (&mut Cleared, &mut [Inquired; 2]),
         now: Time,
-    ) -> bool {
+    ) -> Result<(), Refusal> {
+        let ([caller, _], is_first) = (attempt.callers, !inquired[1].has_asked());
         let belongs_here = || self.ranking.choose(caller.source).gateway == Some(self.myself);
-        let is_orphaned = self.notes.may_be_lost((caller, slot), inquired, cleared.watching_since, now);
-        (self.watches.may_be_left((caller, slot), cleared, belongs_here, now) || is_orphaned)
-            && Guard::LeftWatchesAreReported.holds()
+        let mut suspects = self.watches.suspects((caller, attempt.slot), cleared, belongs_here, now);
+        for (caller, inquired) in attempt.callers.into_iter().zip(inquired) {
+            suspects.extend(self.notes.suspects(caller, attempt, inquired, now));
+        }
+        // Only the inquiry for a connection's first transaction tells how the others ended.
+        let may_be_resent = !is_first || suspects.iter().any(|it| it.may_have_run);
+        match self.retries.refuses(attempt, suspects, now) && Guard::LeftWatchesAreReported.holds() {
+            true if may_be_resent && attempt.may_write => Err(Refusal::MayHaveRun),
+            true => Err(Refusal::NotRun),
+            false => Ok(()),
+        }
     }
 
     /// Due before letters are sent. Puts a client's watches ahead of each letter that may let its requests start elsewhere.

@@ -1,9 +1,12 @@
 //! How a watch is known of after its gateway has died.
 //!
-//! Before `WATCH` is answered, its gateway puts a [`Note`] of the caller's watched slots on its own disk, and at the three
+//! Before `WATCH` is answered, its gateway puts a [`Note`] of the caller's watched slots on its own disk, and on those of the three
 //! gateways that rank first for the caller's address. Before a connection's first transaction, any gateway asks those three,
 //! and then the author of each note. A living author reports the watches that it has lost. If it doesn't answer, all are lost.
+//!
+//! A client may return from another address, so each watch is noted for [its user](Caller::anywhere) too.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,17 +17,24 @@ use ebb_protocol::Time;
 use serde::{Deserialize, Serialize};
 
 use super::letter::Caller;
-use super::watches::{FirstRefusal, REMEMBERED_FOR, WatchReport, Watches};
+use super::retries::{Attempt, Suspect};
+use super::watches::{REMEMBERED_FOR, WatchReport, Watches};
 use crate::ranking::{Ranking, Source};
 
 /// For one gateway, or the disk. Twice this is within every client's patience.
 pub const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// Nothing waits for a silent gateway, unless it was last tried this long ago.
 const SILENCE_LASTS: Duration = Duration::from_secs(5);
+/// A holder whose disk takes longer answers all the same, or it would pass for dead.
+const SAVE_WITHIN: Duration = Duration::from_millis(250);
 const ANSWERS_LAST: Duration = Duration::from_secs(5);
 const PRUNE_EVERY: Duration = Duration::from_millis(200);
 /// For gateways that have restarted, or missed a letter.
 const REPEAT_EVERY: Duration = Duration::from_secs(10);
+/// For a client to return, if its connection ended as a finished program's may.
+const RETURNED_WITHIN: Duration = Duration::from_secs(30);
+/// Of one caller.
+const MOST_LOSSES: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Author {
@@ -38,14 +48,15 @@ pub struct Note {
     caller: Caller,
     author: Author,
     version: u64,
-    slots: BTreeSet<u16>,
+    /// With how many.
+    slots: BTreeMap<u16, u32>,
     /// Since its author sent it.
     pub age: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NoteMessage {
-    /// One that a gateway sends to itself has all its notes, and is to be saved before it is received.
+    /// One that a gateway sends to itself has all the notes that it knows, and is to be saved before it is received.
     Keep {
         number: u64,
         notes: Vec<Note>,
@@ -53,23 +64,45 @@ pub enum NoteMessage {
     Ask {
         number: u64,
         caller: Caller,
+        slot: Option<u16>,
     },
     Answer {
         number: u64,
         process: u32,
         notes: Vec<Note>,
         reports: Vec<WatchReport>,
+        losses: Vec<Loss>,
     },
 }
 
-/// Keeps a slot in its caller's note.
+/// How a watcher's connection ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Cut {
+        is_behind_exec: bool,
+    },
+    /// In good order, by a proxy or by a program that was done.
+    Closed,
+    /// Just behind the reply to a transaction with this digest, which may be sent again.
+    Answered(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    number: u64,
+    slot: u16,
+    ending: Ending,
+}
+
+/// Keeps one connection's watch of a slot in its caller's note.
 #[derive(Clone, Default)]
 pub struct NotedSlot(Arc<AtomicBool>);
 
 /// What a connection has found out.
 #[derive(Default)]
 pub struct Inquired {
-    round: Option<u64>,
+    /// With the slot that it is about.
+    round: Option<(u64, Option<u16>)>,
     /// The number of the ranking under which it last asked.
     ranking: Option<u64>,
     /// The notes of silent authors that a transaction has since made void.
@@ -78,8 +111,9 @@ pub struct Inquired {
 
 #[derive(Default)]
 struct Own {
-    slots: BTreeMap<u16, Weak<AtomicBool>>,
-    lost: BTreeMap<u16, (NotedSlot, Time)>,
+    slots: Vec<(u16, Weak<AtomicBool>)>,
+    /// With when each is forgotten.
+    lost: Vec<(Loss, Time)>,
     version: u64,
     has_changed: bool,
     /// Those that may have a version with slots.
@@ -89,7 +123,8 @@ struct Own {
 struct Kept {
     note: Note,
     until: Time,
-    first_refusals: BTreeMap<Option<u16>, FirstRefusal>,
+    /// When its author last answered an inquiry.
+    alive_at: Time,
 }
 
 /// Letters with one number, and their answers.
@@ -99,6 +134,16 @@ struct Round {
     /// Until when each is waited for.
     asked: BTreeMap<SocketAddr, Time>,
     answered: BTreeSet<Author>,
+    losses: Vec<Loss>,
+}
+
+/// A [`NoteMessage::Keep`] that waits for the disk.
+struct Unacknowledged {
+    from: SocketAddr,
+    number: u64,
+    /// Any save with a higher number has its notes.
+    saved_after: u64,
+    until: Time,
 }
 
 pub struct Notes {
@@ -110,11 +155,25 @@ pub struct Notes {
     rounds: BTreeMap<u64, Round>,
     /// The round that is spreading its own notes, and the slots in them.
     spreading: Option<(u64, Vec<NotedSlot>)>,
+    /// The number under which others' notes are being saved, and when that is given up.
+    saving: Option<(u64, Time)>,
+    unacknowledged: Vec<Unacknowledged>,
     /// When the first and the last unanswered letter went to each gateway.
     unanswered: BTreeMap<SocketAddr, (Time, Time)>,
     outbox: Vec<(SocketAddr, NoteMessage)>,
     repeat_at: Time,
     pub(super) due: Option<Time>,
+}
+
+impl Inquired {
+    pub fn has_asked(&self) -> bool {
+        self.ranking.is_some()
+    }
+
+    /// For a connection that comes from the gateway's predecessor.
+    pub fn inherited(has_asked: bool) -> Self {
+        Self { ranking: has_asked.then_some(0), ..Self::default() }
+    }
 }
 
 impl NotedSlot {
@@ -127,7 +186,7 @@ impl NotedSlot {
 impl Note {
     /// A transaction with no key may follow a watch of any slot.
     fn concerns(&self, slot: Option<u16>) -> bool {
-        slot.map_or(!self.slots.is_empty(), |slot| self.slots.contains(&slot))
+        slot.map_or(!self.slots.is_empty(), |slot| self.slots.contains_key(&slot))
     }
 }
 
@@ -137,12 +196,43 @@ impl Kept {
     }
 }
 
+impl Ending {
+    fn is_behind_exec(self) -> bool {
+        matches!(self, Self::Cut { is_behind_exec: true } | Self::Answered(_))
+    }
+
+    fn concerns(self, attempt: &Attempt) -> bool {
+        match self {
+            Self::Cut { .. } => true,
+            // These happen with no fault too, so they stop as little as they can.
+            Self::Closed => !attempt.is_watched && attempt.may_write,
+            Self::Answered(digest) => !attempt.is_watched && attempt.digest == digest,
+        }
+    }
+}
+
 impl Own {
+    fn count(&self) -> usize {
+        self.slots.len() + self.lost.len()
+    }
+
     fn prune(&mut self, now: Time) {
-        let before = self.slots.len();
-        self.lost.retain(|_, (_, until)| now < *until);
-        self.slots.retain(|_, users| users.strong_count() > 0);
-        self.has_changed |= self.slots.len() < before;
+        let before = self.count();
+        self.lost.retain(|(_, until)| now < *until);
+        if self.lost.len() > MOST_LOSSES {
+            self.lost.select_nth_unstable_by_key(MOST_LOSSES, |(_, until)| Reverse(*until));
+            self.lost.truncate(MOST_LOSSES);
+        }
+        self.slots.retain(|(_, users)| users.strong_count() > 0);
+        self.has_changed |= self.count() < before;
+    }
+
+    fn note(&self, caller: Caller, author: Author) -> Note {
+        let mut counts = BTreeMap::new();
+        let slots =
+            self.slots.iter().map(|(slot, _)| *slot).chain(self.lost.iter().map(|(loss, _)| loss.slot));
+        slots.for_each(|slot| *counts.entry(slot).or_default() += 1);
+        Note { caller, author, version: self.version, slots: counts, age: Duration::ZERO }
     }
 }
 
@@ -164,6 +254,8 @@ impl Notes {
             kept,
             rounds,
             spreading: None,
+            saving: None,
+            unacknowledged: Vec::new(),
             unanswered,
             outbox,
             repeat_at: Time::ZERO,
@@ -171,29 +263,43 @@ impl Notes {
         }
     }
 
-    pub fn add(&mut self, caller: Caller, slot: u16, now: Time) -> NotedSlot {
+    fn change(&mut self, caller: Caller, now: Time) -> &mut Own {
         let own = self.own.entry(caller).or_default();
-        own.slots.get(&slot).and_then(Weak::upgrade).map(NotedSlot).unwrap_or_else(|| {
-            let noted = NotedSlot::default();
-            own.slots.insert(slot, Arc::downgrade(&noted.0));
-            (own.has_changed, self.due) = (true, Some(now));
-            noted
-        })
+        (own.has_changed, self.due) = (true, Some(now));
+        own
     }
 
-    /// Has others ask about the slot, for as long as a lost watch is remembered.
-    pub fn add_lost(&mut self, caller: Caller, slot: u16, remembered_for: Duration, now: Time) {
-        let noted = self.add(caller, slot, now);
-        let (_, until) = self.own.entry(caller).or_default().lost.entry(slot).or_insert((noted, now));
-        *until = (now + remembered_for).max(*until);
+    pub fn add(&mut self, callers: [Caller; 2], slot: u16, now: Time) -> NotedSlot {
+        let noted = NotedSlot::default();
+        callers.into_iter().for_each(|it| self.change(it, now).slots.push((slot, Arc::downgrade(&noted.0))));
+        noted
     }
 
-    /// Takes what another process of this gateway has saved, which is all of its notes.
+    /// Has others ask about the slot, for as long as its client may return.
+    pub fn add_lost(&mut self, callers: [Caller; 2], slot: u16, ending: Ending, now: Time) {
+        self.last_number += 1;
+        let (loss, is_cut) =
+            (Loss { number: self.last_number, slot, ending }, matches!(ending, Ending::Cut { .. }));
+        let until = now + if is_cut { REMEMBERED_FOR } else { RETURNED_WITHIN };
+        for caller in callers.into_iter().filter(|it| is_cut || it.is_anywhere()) {
+            self.change(caller, now).lost.push((loss, until));
+        }
+    }
+
+    /// Those of one address are in [`Watches`], which knows what each connection has ruled out.
+    fn losses(&self, caller: Caller, slot: Option<u16>) -> Vec<Loss> {
+        let lost =
+            self.own.get(&caller).filter(|_| caller.is_anywhere()).into_iter().flat_map(|own| &own.lost);
+        lost.map(|(loss, _)| *loss).filter(|loss| slot.is_none_or(|slot| slot == loss.slot)).collect()
+    }
+
+    /// Takes what another process of this gateway has saved, which includes all of its own notes.
     pub fn load(&mut self, author: Author, notes: Vec<Note>, now: Time) {
-        let callers = BTreeSet::from_iter(notes.iter().map(|note| note.caller));
+        let callers =
+            BTreeSet::from_iter(notes.iter().filter(|note| note.author == author).map(|note| note.caller));
         let ended = self.kept.iter_mut().filter(|(caller, _)| !callers.contains(caller));
         for Kept { note, .. } in ended.filter_map(|(_, kept)| kept.get_mut(&author)) {
-            (note.version, note.slots) = (note.version + 1, BTreeSet::new());
+            (note.version, note.slots) = (note.version + 1, BTreeMap::new());
         }
         self.keep(notes, now);
     }
@@ -204,9 +310,8 @@ impl Notes {
                 (self.kept.entry(note.caller).or_default(), now + REMEMBERED_FOR.saturating_sub(note.age));
             if kept.get(&note.author).is_none_or(|old| (old.note.version, old.until) < (note.version, until))
             {
-                let same = kept.remove(&note.author).filter(|old| old.note.version == note.version);
-                let first_refusals = same.map(|old| old.first_refusals).unwrap_or_default();
-                kept.insert(note.author, Kept { note, until, first_refusals });
+                let alive_at = kept.get(&note.author).map_or(Time::ZERO, |old| old.alive_at);
+                kept.insert(note.author, Kept { note, until, alive_at });
             }
             self.due.get_or_insert(now + REPEAT_EVERY);
         }
@@ -266,47 +371,70 @@ impl Notes {
         ranking: &Ranking,
         now: Time,
     ) -> bool {
+        // A connection that replaces one from another address is new.
+        if caller.is_anywhere() && inquired.ranking.is_some() {
+            return true;
+        }
         let notes = self.kept_for(caller).map(|kept| &kept.note);
         let notes = Vec::from_iter(notes.filter(|it| !inquired.void.contains(&(it.author, it.version))));
-        let round = inquired.round.filter(|it| self.rounds.contains_key(it));
+        let round = inquired.round.filter(|(round, about)| self.rounds.contains_key(round) && *about == slot);
         let is_due =
             inquired.ranking != Some(self.ranking_number) || notes.iter().any(|it| it.concerns(slot));
         if inquired.round.is_none() && !is_due {
             return true;
         }
         let mut gateways = holders(ranking, caller.source);
-        gateways.extend(notes.iter().filter(|it| it.concerns(None)).map(|it| it.author.gateway));
+        let concerned = slot.filter(|_| caller.is_anywhere());
+        gateways.extend(notes.iter().filter(|it| it.concerns(concerned)).map(|it| it.author.gateway));
         gateways.remove(&self.me.gateway);
-        let number = *inquired.round.insert(round.unwrap_or_else(|| self.begin_round(now)));
-        gateways.into_iter().for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller }, now));
+        let (number, _) = *inquired.round.insert(round.unwrap_or_else(|| (self.begin_round(now), slot)));
+        gateways
+            .into_iter()
+            .for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller, slot }, now));
         self.waits_until(number, now).is_none()
     }
 
-    /// Due as that transaction starts. Returns whether its watch may have been at a gateway that no longer answers.
-    pub(super) fn may_be_lost(
+    /// Due as that transaction starts. Returns the watches that were lost, or are at a gateway that no longer answers.
+    pub(super) fn suspects(
         &mut self,
-        (caller, slot): (Caller, Option<u16>),
+        caller: Caller,
+        attempt: &Attempt,
         inquired: &mut Inquired,
-        watching_since: Option<Time>,
         now: Time,
-    ) -> bool {
-        let Some(round) = inquired.round.take() else { return false };
+    ) -> Vec<Suspect> {
+        let Some((round, _)) = inquired.round.take() else { return Vec::new() };
         inquired.ranking = Some(self.ranking_number);
-        let answered = self.rounds.remove(&round).unwrap_or_default().answered;
-        let mut refuses = false;
-        for Kept { note, first_refusals, .. } in
+        let Round { asked, answered, losses, .. } = self.rounds.remove(&round).unwrap_or_default();
+        let suspect = |id, watches, may_have_run| Suspect {
+            id,
+            watches,
+            may_have_run,
+            is_of_its_address: !caller.is_anywhere(),
+        };
+        let losses = losses.into_iter().chain(self.losses(caller, attempt.slot));
+        let losses = losses.filter(|loss| loss.ending.concerns(attempt));
+        let mut suspects = Vec::from_iter(
+            losses.map(|loss| suspect((loss.number, Time::ZERO), 1, loss.ending.is_behind_exec())),
+        );
+        for Kept { note, alive_at, .. } in
             self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut)
         {
+            let Author { gateway, .. } = note.author;
+            let came_since =
+                !(asked.is_empty() || asked.contains_key(&gateway) || gateway == self.me.gateway);
             if answered.contains(&note.author) {
-                first_refusals.clear();
-            } else if note.concerns(None)
+                *alive_at = now;
+            } else if !came_since
+                && note.concerns(None)
                 && inquired.void.insert((note.author, note.version))
-                && note.concerns(slot)
+                && note.concerns(attempt.slot)
             {
-                refuses |= first_refusals.entry(slot).or_default().refuses(watching_since, now);
+                let watches =
+                    attempt.slot.map_or_else(|| note.slots.values().sum(), |slot| note.slots[&slot]);
+                suspects.push(suspect((note.version, *alive_at), watches, true));
             }
         }
-        refuses
+        suspects
     }
 
     pub(super) fn receive(
@@ -316,29 +444,43 @@ impl Notes {
         watches: &mut Watches,
         now: Time,
     ) {
-        let (number, notes, reports) = match message {
+        let (number, notes, reports, losses) = match message {
             NoteMessage::Keep { number, notes } => {
-                self.keep(notes, now);
-                (number, Vec::new(), Vec::new())
+                if from == self.me.gateway {
+                    self.saving.take_if(|(saving, _)| *saving <= number);
+                    self.unacknowledged
+                        .iter_mut()
+                        .filter(|it| it.saved_after < number)
+                        .for_each(|it| it.until = now);
+                    (number, Vec::new(), Vec::new(), Vec::new())
+                } else {
+                    self.keep(notes, now);
+                    let (saved_after, until) = (self.last_number, now + SAVE_WITHIN);
+                    self.unacknowledged.push(Unacknowledged { from, number, saved_after, until });
+                    self.due = Some(now);
+                    return;
+                }
             }
-            NoteMessage::Ask { number, caller } => {
+            NoteMessage::Ask { number, caller, slot } => {
                 let mut notes = Vec::from_iter(self.kept_for(caller).map(|kept| kept.at(now)));
                 notes.retain(|note| note.age < REMEMBERED_FOR);
-                (number, notes, watches.lost_by(caller, now))
+                (number, notes, watches.lost_by(caller, now), self.losses(caller, slot))
             }
-            NoteMessage::Answer { number, process, notes, reports } => {
+            NoteMessage::Answer { number, process, notes, reports, losses } => {
                 self.keep(notes, now);
                 watches.receive(reports, now);
                 self.unanswered.remove(&from);
                 if let Some(round) = self.rounds.get_mut(&number) {
                     round.asked.insert(from, Time::ZERO);
                     round.answered.insert(Author { gateway: from, process });
+                    round.losses.extend(losses);
                 }
                 self.due = Some(now);
                 return;
             }
         };
-        self.outbox.push((from, NoteMessage::Answer { number, process: self.me.process, notes, reports }));
+        self.outbox
+            .push((from, NoteMessage::Answer { number, process: self.me.process, notes, reports, losses }));
         self.due = Some(now);
     }
 
@@ -356,36 +498,59 @@ impl Notes {
             }
             self.spread(ranking, now);
         }
-        let is_watched = self.own.values().any(|own| own.slots.len() > own.lost.len());
+        let is_watched = self.own.values().any(|own| !own.slots.is_empty());
         let is_idle = self.own.is_empty() && self.kept.is_empty() && self.rounds.is_empty();
         self.due = match &self.spreading {
             Some((round, _)) => self.waits_until(*round, now).or(Some(now)),
             None if is_watched => Some(now + PRUNE_EVERY),
             None => (!is_idle).then_some(self.repeat_at),
         };
+        self.save_kept(now);
         std::mem::take(&mut self.outbox)
+    }
+
+    fn all(&self, now: Time) -> Vec<Note> {
+        let kept = self.kept.values().flat_map(BTreeMap::values).map(|kept| kept.at(now));
+        self.own.iter().map(|(caller, own)| own.note(*caller, self.me)).chain(kept).collect()
+    }
+
+    /// A holder that had restarted would otherwise deny a watch whose author is still down.
+    fn save_kept(&mut self, now: Time) {
+        for Unacknowledged { from, number, .. } in self.unacknowledged.extract_if(.., |it| it.until <= now) {
+            let (process, (notes, reports, losses)) = (self.me.process, Default::default());
+            self.outbox.push((from, NoteMessage::Answer { number, process, notes, reports, losses }));
+        }
+        let Some(until) = self.unacknowledged.first().map(|it| it.until) else { return };
+        // Behind a slow save, the next is queued before the last chance to.
+        if self.saving.is_none_or(|(_, until)| until <= now) {
+            self.last_number += 1;
+            self.saving = Some((self.last_number, now + SAVE_WITHIN / 2));
+            self.outbox.push((
+                self.me.gateway,
+                NoteMessage::Keep { number: self.last_number, notes: self.all(now) },
+            ));
+        }
+        self.due = [self.due, Some(until), self.saving.map(|(_, until)| until)].into_iter().flatten().min();
     }
 
     /// Sends the notes that have changed, and now and then all.
     fn spread(&mut self, ranking: &Ranking, now: Time) {
         let (repeats, author) = (now >= self.repeat_at, self.me);
         let mut letters = BTreeMap::<SocketAddr, Vec<Note>>::new();
-        let (mut saved, mut slots, mut saves) = (Vec::new(), Vec::new(), false);
+        let (mut slots, mut saves) = (Vec::new(), false);
         self.last_number += 1;
         self.own.retain(|&caller, own| {
             own.prune(now);
             let has_changed = std::mem::take(&mut own.has_changed);
             own.version = if has_changed { self.last_number } else { own.version };
-            let (version, age) = (own.version, Duration::ZERO);
-            let note = Note { caller, author, version, slots: own.slots.keys().copied().collect(), age };
             if has_changed || repeats {
+                let note = own.note(caller, author);
                 own.holders.extend(holders(ranking, caller.source));
                 own.holders.iter().for_each(|to| letters.entry(*to).or_default().push(note.clone()));
-                slots.extend(own.slots.values().filter_map(Weak::upgrade).map(NotedSlot));
+                slots.extend(own.slots.iter().filter_map(|(_, users)| users.upgrade()).map(NotedSlot));
                 saves = true;
             }
-            saved.push(note);
-            has_changed || !repeats || !own.slots.is_empty()
+            has_changed || !repeats || own.count() > 0
         });
         if repeats {
             self.repeat_at = now + REPEAT_EVERY;
@@ -399,7 +564,7 @@ impl Notes {
             });
         }
         letters.remove(&author.gateway);
-        letters.extend(saves.then_some((author.gateway, saved)));
+        letters.extend(saves.then(|| (author.gateway, self.all(now))));
         if !letters.is_empty() {
             let number = self.begin_round(now);
             letters

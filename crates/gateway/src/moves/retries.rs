@@ -37,6 +37,15 @@ pub(super) struct Suspect {
     pub id: (u64, Time),
     pub watches: u32,
     pub is_of_its_address: bool,
+    /// An `EXEC` may have started behind them.
+    pub may_have_run: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    NotRun,
+    /// Its library may be sending it again.
+    MayHaveRun,
 }
 
 #[derive(Default)]
@@ -62,6 +71,7 @@ impl Retries {
         let (count, since) = self.refusals.entry((attempt.callers[0], attempt.digest)).or_default();
         (*count, *since) = if *since < latest { (1, latest) } else { (count.saturating_add(1), *since) };
         // Workers that have each lost a watch may all send the same commands.
-        *count <= if attempt.is_watched { 1 } else { watches } || attempt.connected_at < latest + RECONNECTED_WITHIN
+        *count <= if attempt.is_watched { 1 } else { watches }
+            || attempt.connected_at < latest + RECONNECTED_WITHIN
     }
 }

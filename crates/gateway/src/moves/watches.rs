@@ -17,13 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use super::letter::Caller;
 use super::predecessors::INTRODUCE_EVERY;
+use super::retries::Suspect;
 use crate::ranking::Source;
 
 pub const REMEMBERED_FOR: Duration = Duration::from_secs(24 * 3600);
-/// How long a watch is remembered whose `EXEC` was answered just before a reset.
-pub const RESENT_WITHIN: Duration = Duration::from_secs(30);
-/// For a client that was cut between two of its `WATCH` commands to send the second, once a neighbour has got through.
-const RESUMED_WITHIN: Duration = Duration::from_secs(5);
 const SOON: Duration = Duration::from_millis(50);
 const MOST_REMEMBERED: usize = 100_000;
 /// How often news is repeated. A closed connection's watch is kept for as long, since its client may have had a later map.
@@ -60,20 +57,6 @@ pub struct Cleared {
     up_to: u64,
     /// All, while the ranking has this number, since its client belongs here and so goes nowhere.
     while_ranking: Option<u64>,
-    /// When the connection first sent `WATCH`, if the transaction at hand has a watch of its own.
-    pub watching_since: Option<Time>,
-}
-
-/// When a lost watch first stopped a transaction here.
-#[derive(Default)]
-pub(super) struct FirstRefusal(Option<Time>);
-
-impl FirstRefusal {
-    /// A connection that begins to watch well after that has started again. One that has no watch may never have.
-    pub(super) fn refuses(&mut self, watching_since: Option<Time>, now: Time) -> bool {
-        let first = *self.0.get_or_insert(now);
-        watching_since.is_none_or(|since| since < first + RESUMED_WITHIN)
-    }
 }
 
 struct Own {
@@ -85,7 +68,8 @@ struct Own {
 
 #[derive(Default)]
 struct Heard {
-    first_refusal: FirstRefusal,
+    /// When its gateway last had it, as far as that has said so itself.
+    alive_at: Time,
     number: u64,
     until: Time,
     has_ended: bool,
@@ -148,14 +132,6 @@ impl Watches {
         self.due = Some(now);
     }
 
-    /// An `EXEC` may be sent again. Its watch counts as one that is about to be forgotten.
-    pub fn expect_resend(&mut self, caller: Caller, slot: u16, is_proxied: bool, now: Time) {
-        let (id, age) =
-            (self.next_id(caller, slot, is_proxied), REMEMBERED_FOR.saturating_sub(RESENT_WITHIN));
-        self.hear(WatchReport { id, age, has_ended: false }, now).rounds_left = ROUNDS;
-        self.due = Some(now);
-    }
-
     pub fn receive(&mut self, reports: Vec<WatchReport>, now: Time) {
         reports.into_iter().for_each(|report| _ = self.hear(report, now));
         self.due.get_or_insert(now + INTRODUCE_EVERY);
@@ -163,11 +139,11 @@ impl Watches {
 
     fn hear(&mut self, WatchReport { id, age, has_ended }: WatchReport, now: Time) -> &mut Heard {
         self.last_number += 1;
-        let new = Heard { number: self.last_number, until: now, ..Heard::default() };
+        let new = Heard { number: self.last_number, alive_at: now, until: now, ..Heard::default() };
         let heard = self.heard.entry(id.caller.source).or_default().entry(id).or_insert(new);
         // Its connection may still be open, so nobody has started again.
         if age.is_zero() {
-            heard.first_refusal = FirstRefusal::default();
+            heard.alive_at = now;
         }
         if has_ended && !std::mem::replace(&mut heard.has_ended, true) {
             // A report that the withdrawal has overtaken must not bring it back.
@@ -185,29 +161,28 @@ impl Watches {
         self.due = (!(self.own.is_empty() && self.heard.is_empty())).then_some(now);
     }
 
-    /// Due at each transaction. Returns whether its client may have watched the slot on another connection.
-    pub(super) fn may_be_left(
+    /// Due at each transaction. Returns the watches of the slot that its client may have had on another connection.
+    pub(super) fn suspects(
         &mut self,
         (caller, slot): (Caller, Option<u16>),
         cleared: &mut Cleared,
         belongs_here: impl FnOnce() -> bool,
         now: Time,
-    ) -> bool {
+    ) -> Vec<Suspect> {
         let up_to = std::mem::replace(&mut cleared.up_to, self.last_number);
         if cleared.while_ranking == Some(self.ranking_number) {
-            return false;
+            return Vec::new();
         }
         cleared.while_ranking = belongs_here().then_some(self.ranking_number);
-        // A transaction that is sent again has no watch.
-        let horizon = cleared.watching_since.map_or(now, |_| now + RESENT_WITHIN);
-        let left = self.left_by(caller, horizon);
-        let left = left.filter(|(id, heard)| heard.number > up_to && slot.is_none_or(|it| it == id.slot));
-        let mut refuses = false;
-        for id in Vec::from_iter(left.map(|(id, _)| *id)) {
-            let heard = self.heard.get_mut(&caller.source).and_then(|all| all.get_mut(&id));
-            refuses |= heard.is_some_and(|it| it.first_refusal.refuses(cleared.watching_since, now));
-        }
-        refuses
+        self.left_by(caller, now)
+            .filter(|(id, heard)| heard.number > up_to && slot.is_none_or(|it| it == id.slot))
+            .map(|(_, heard)| Suspect {
+                id: (heard.number, heard.alive_at),
+                watches: 1,
+                is_of_its_address: true,
+                may_have_run: false,
+            })
+            .collect()
     }
 
     fn left_by(&self, caller: Caller, now: Time) -> impl Iterator<Item = (&WatchId, &Heard)> {
@@ -318,11 +293,9 @@ mod tests {
         }
 
         fn refuses(&mut self, gateway: usize, slot: u16, cleared: &mut Cleared) -> bool {
-            self.0[gateway].may_have_lost_a_watch(
-                (CALLER, Some(slot)),
-                (cleared, &mut Default::default()),
-                self.1,
-            )
+            let Moves { watches, ranking, myself, .. } = &mut self.0[gateway];
+            let belongs_here = || ranking.choose(CALLER.source).gateway == Some(*myself);
+            !watches.suspects((CALLER, Some(slot)), cleared, belongs_here, self.1).is_empty()
         }
     }
 
@@ -361,37 +334,6 @@ mod tests {
         assert!(all.refuses(0, 7, &mut Cleared::default()) && !all.refuses(0, 8, &mut Cleared::default()));
         all.send_clients_to(1);
         assert!(all.refuses(1, 7, &mut Cleared::default()));
-    }
-
-    fn watching_since(time: Time) -> Cleared {
-        Cleared { watching_since: Some(time), ..Cleared::default() }
-    }
-
-    #[test]
-    fn a_lost_watch_spares_a_connection_that_watches_well_after_its_first_refusal() {
-        let mut all = Gateways::new();
-        let open = all.0[0].watches.begin(CALLER, 7, false, all.1);
-        all.0[0].watches.cut(open, all.1);
-        all.send_clients_to(0);
-        let first = all.1;
-        assert!(all.refuses(0, 7, &mut watching_since(first)));
-        all.send_clients_to(0);
-        assert!(!all.refuses(0, 7, &mut watching_since(first + RESUMED_WITHIN)));
-        assert!(all.refuses(0, 7, &mut watching_since(first + RESUMED_WITHIN / 2)));
-        assert!(all.refuses(0, 7, &mut Cleared::default()));
-    }
-
-    #[test]
-    fn a_reset_behind_a_reply_briefly_stops_transactions_with_no_watch() {
-        let mut all = Gateways::new();
-        all.0[0].watches.expect_resend(CALLER, 7, false, all.1);
-        for gateway in [0, 1] {
-            all.send_clients_to(gateway);
-            assert!(!all.refuses(gateway, 7, &mut watching_since(all.1)));
-            assert!(all.refuses(gateway, 7, &mut Cleared::default()));
-        }
-        all.1 += RESENT_WITHIN;
-        assert!(!all.refuses(1, 7, &mut Cleared::default()));
     }
 
     #[test]

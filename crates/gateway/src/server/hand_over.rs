@@ -31,7 +31,8 @@ pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = 
     contacts.asked.send_modify(|asked| asked.is_to_seal = is_sealed);
     notes::load(contacts);
     let first = is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO));
-    join(run(contacts.clone(), first), run_errands(contacts.clone())).map(drop)
+    let errands = join(run_errands(contacts.clone()), notes::keep_ageing(contacts.clone()));
+    join(run(contacts.clone(), first), errands).map(drop)
 }
 
 async fn run_errands(contacts: Arc<Contacts>) {

@@ -15,6 +15,7 @@ use crate::environment::millis;
 use crate::verdict::require;
 
 pub struct Watcher {
+    address: IpAddr,
     gateway: usize,
     /// It keeps those that it has left open.
     lines: [Option<Line>; 2],
@@ -24,10 +25,23 @@ pub struct Watcher {
 
 impl Watcher {
     pub fn new() -> Self {
-        Self { gateway: OLD, lines: [None, None], is_watching: false, next_at: Time::ZERO }
+        Self {
+            address: [10, 2, 0, 0].into(),
+            gateway: OLD,
+            lines: [None, None],
+            is_watching: false,
+            next_at: Time::ZERO,
+        }
     }
 
     pub fn lose(&mut self, gateway: usize) {
+        // A NAT may give it another address once it has no connection.
+        if self.lines[gateway].is_some()
+            && self.lines[1 - gateway].is_none()
+            && self.next_at.as_millis() % 2 == 1
+        {
+            self.address = [10, 2, 0, 1].into();
+        }
         self.is_watching &= self.lines[gateway].take().is_none_or(|line| line.awaited.is_empty());
         self.gateway = 1 - gateway;
     }
@@ -53,7 +67,7 @@ impl Watcher {
         if random.random_bool(0.5) {
             self.gateway = mapped;
         }
-        let who = (IpAddr::from([10, 2, 0, 0]), "ioredis", false);
+        let who = (self.address, "ioredis", false);
         let path = Path { delay: millis(1), segment_bytes: 1448, gap: millis(0) };
         let line = self.lines[self.gateway]
             .get_or_insert_with(|| Line::open(gateways, self.gateway, who, path, now));

@@ -3,15 +3,23 @@ use std::net::{IpAddr, Ipv4Addr};
 use ebb_protocol::MemberId;
 
 use super::*;
-use crate::moves::{Cleared, Message, Moves};
+use crate::moves::{Cleared, Message, Moves, Refusal};
 use crate::ranking::Candidate;
 
 const CALLER: Caller = Caller { source: IpAddr::V4(Ipv4Addr::LOCALHOST), library: 1 };
 /// The last is an endpoint, which no ranking has.
 const GATEWAYS: usize = 6;
 
+const CUT: Ending = Ending::Cut { is_behind_exec: false };
+
 /// A connection's state.
-type Line = (Cleared, Inquired);
+type Line = (Cleared, [Inquired; 2]);
+
+/// Of the client whose address is so far past [`CALLER`]'s.
+fn callers(offset: u8) -> [Caller; 2] {
+    let caller = Caller { source: [127, 0, 0, 1 + offset].into(), ..CALLER };
+    [caller, caller.anywhere("proxy")]
+}
 
 #[derive(Default)]
 struct Cluster {
@@ -68,7 +76,7 @@ impl Cluster {
 
     /// Returns as soon as its reply could leave.
     fn watch(&mut self, gateway: usize, slot: u16) -> NotedSlot {
-        let noted = self.running.get_mut(&gateway).unwrap().notes.add(CALLER, slot, self.now);
+        let noted = self.running.get_mut(&gateway).unwrap().notes.add(callers(0), slot, self.now);
         let limit = self.now + 3 * ANSWER_WITHIN;
         while !noted.is_spread() {
             assert!(self.now < limit);
@@ -77,12 +85,49 @@ impl Cluster {
         noted
     }
 
-    fn refuses(&mut self, gateway: usize, slot: Option<u16>, (cleared, inquired): &mut Line) -> bool {
+    fn lose(&mut self, gateway: usize, ending: Ending) {
+        let _noted = self.watch(gateway, 7);
+        let moves = self.running.get_mut(&gateway).unwrap();
+        if ending == CUT {
+            let watch = moves.watches.begin(CALLER, 7, true, self.now);
+            moves.watches.cut(watch, self.now);
+        }
+        moves.notes.add_lost(callers(0), 7, ending, self.now);
+    }
+
+    /// An unwatched write of slot 7, on a new connection.
+    fn attempt(&self) -> Attempt {
+        let (callers, connected_at) = (callers(0), self.now);
+        Attempt { callers, slot: Some(7), connected_at, is_watched: false, may_write: true, digest: 1 }
+    }
+
+    /// Whether each is refused, on a new connection, 7 s after the last.
+    fn tries<const N: usize>(&mut self, gateway: usize, attempt: Attempt) -> [bool; N] {
+        [(); N].map(|()| {
+            self.wait(7);
+            self.stops(gateway, Attempt { connected_at: self.now, ..attempt }, &mut Line::default())
+        })
+    }
+
+    fn refuses(&mut self, gateway: usize, slot: Option<u16>, line: &mut Line) -> bool {
+        self.stops(gateway, Attempt { slot, ..self.attempt() }, line)
+    }
+
+    fn stops(&mut self, gateway: usize, attempt: Attempt, line: &mut Line) -> bool {
+        self.check(gateway, attempt, line).is_err()
+    }
+
+    fn check(
+        &mut self,
+        gateway: usize,
+        attempt: Attempt,
+        (cleared, inquired): &mut Line,
+    ) -> Result<(), Refusal> {
         let limit = self.now + 3 * ANSWER_WITHIN;
         loop {
             let moves = self.running.get_mut(&gateway).unwrap();
-            if moves.has_inquired((CALLER, slot), inquired, self.now) {
-                return moves.may_have_lost_a_watch((CALLER, slot), (cleared, inquired), self.now);
+            if moves.has_inquired((attempt.callers, attempt.slot), inquired, self.now) {
+                return moves.check_for_lost_watches(&attempt, (cleared, inquired), self.now);
             }
             assert!(self.now < limit);
             self.step();
@@ -123,6 +168,36 @@ fn a_watch_is_known_after_every_gateway_has_restarted() {
 }
 
 #[test]
+fn a_watch_is_known_after_all_the_others_have_restarted_while_its_gateway_is_down() {
+    for own in 0..GATEWAYS {
+        let mut cluster = Cluster::new();
+        let _watch = cluster.watch(own, 7);
+        cluster.running.clear();
+        (0..GATEWAYS).filter(|it| *it != own).for_each(|gateway| cluster.restart(gateway));
+        assert_eq!(cluster.refusals(Some(7)), GATEWAYS - 1);
+    }
+}
+
+#[test]
+fn a_transaction_is_called_not_run_only_if_no_exec_can_have_followed_the_lost_watch() {
+    for (ending, refusal) in [
+        (Some(CUT), Refusal::NotRun),
+        (Some(Ending::Closed), Refusal::NotRun),
+        (Some(Ending::Cut { is_behind_exec: true }), Refusal::MayHaveRun),
+        (Some(Ending::Answered(1)), Refusal::MayHaveRun),
+        (None, Refusal::MayHaveRun),
+    ] {
+        let mut cluster = Cluster::new();
+        let _watch = cluster.watch(0, 7);
+        match ending {
+            Some(ending) => cluster.lose(0, ending),
+            None => cluster.restart(0),
+        }
+        assert_eq!(cluster.check(1, cluster.attempt(), &mut Line::default()), Err(refusal));
+    }
+}
+
+#[test]
 fn a_live_or_ended_watch_costs_nothing() {
     for own in 0..GATEWAYS {
         let mut cluster = Cluster::new();
@@ -149,27 +224,82 @@ fn a_connection_that_met_a_watch_alive_is_refused_once_after_its_loss() {
 #[test]
 fn every_gateway_knows_at_once_of_a_watch_that_was_cut_at_an_endpoint() {
     let mut cluster = Cluster::new();
-    drop(cluster.watch(GATEWAYS - 1, 7));
-    let (endpoint, now) = (cluster.running.get_mut(&(GATEWAYS - 1)).unwrap(), cluster.now);
-    let watch = endpoint.watches.begin(CALLER, 7, true, now);
-    endpoint.watches.cut(watch, now);
-    endpoint.notes.add_lost(CALLER, 7, REMEMBERED_FOR, now);
+    cluster.lose(GATEWAYS - 1, CUT);
     assert_eq!(cluster.refusals(Some(7)), GATEWAYS);
 }
 
 #[test]
-fn a_client_that_connects_for_each_try_gets_past_a_dead_gateways_watch() {
-    for other in 1..GATEWAYS {
+fn a_client_that_returns_from_another_address_is_refused_once_at_any_gateway() {
+    let endings = [None, Some(CUT), Some(Ending::Closed), Some(Ending::Answered(1))];
+    for (own, ending) in (0..GATEWAYS).flat_map(|own| endings.map(|ending| (own, ending))) {
         let mut cluster = Cluster::new();
-        let _watch = cluster.watch(0, 7);
-        cluster.running.remove(&0);
-        let tries = [(); 3].map(|()| {
-            cluster.wait(7);
-            let mut line = Line::default();
-            line.0.watching_since = Some(cluster.now);
-            cluster.refuses(other, Some(7), &mut line)
-        });
-        assert_eq!(tries, [true, false, false]);
-        assert!(cluster.refuses(other, Some(7), &mut Line::default()));
+        let _watch = cluster.watch(own, 7);
+        match ending {
+            Some(ending) => cluster.lose(own, ending),
+            None => cluster.restart(own),
+        }
+        for gateway in 0..GATEWAYS {
+            let (attempt, mut line) = (Attempt { callers: callers(1), ..cluster.attempt() }, Line::default());
+            assert_eq!(
+                [(); 2].map(|()| cluster.stops(gateway, attempt, &mut line)),
+                [true, false],
+                "{ending:?}"
+            );
+            let other_user = [callers(1)[0], CALLER.anywhere("other")];
+            for spared in [Attempt { slot: Some(8), ..attempt }, Attempt { callers: other_user, ..attempt }] {
+                assert!(!cluster.stops(gateway, spared, &mut Line::default()));
+            }
+        }
     }
+}
+
+#[test]
+fn an_end_that_may_be_no_fault_stops_few_transactions_and_briefly() {
+    for ending in [Ending::Closed, Ending::Answered(1)] {
+        let mut cluster = Cluster::new();
+        cluster.lose(0, ending);
+        let attempt = cluster.attempt();
+        for spared in
+            [Attempt { is_watched: true, ..attempt }, Attempt { may_write: false, digest: 2, ..attempt }]
+        {
+            assert!(!cluster.stops(1, spared, &mut Line::default()));
+        }
+        cluster.wait(40);
+        assert_eq!(cluster.refusals(Some(7)), 0);
+    }
+}
+
+#[test]
+fn a_program_that_connects_for_each_try_gets_through_once_every_watcher_could_have_been_refused() {
+    let mut cluster = Cluster::new();
+    let _watches = [(); 3].map(|()| cluster.watch(0, 7));
+    cluster.running.remove(&0);
+    for digest in [1, 2] {
+        let [first, second, third, .., last] = cluster.tries::<7>(1, Attempt { digest, ..cluster.attempt() });
+        assert!(first && second && third && !last);
+    }
+}
+
+#[test]
+fn a_neighbours_retry_lets_no_transaction_through_that_has_only_some_of_its_watches() {
+    let mut cluster = Cluster::new();
+    cluster.lose(0, CUT);
+    for digest in [1, 2] {
+        assert_eq!(
+            cluster.tries(1, Attempt { is_watched: true, digest, ..cluster.attempt() }),
+            [true, false, false]
+        );
+    }
+}
+
+#[test]
+fn a_lost_watch_costs_other_addresses_nothing_after_a_minute_of_refusals() {
+    let mut cluster = Cluster::new();
+    cluster.lose(0, CUT);
+    let attempt = Attempt { callers: callers(1), ..cluster.attempt() };
+    for (digest, is_refused) in [(1, true), (2, false)] {
+        cluster.wait(60);
+        assert_eq!(cluster.tries(1, Attempt { digest, ..attempt }), [is_refused]);
+    }
+    assert_eq!(cluster.tries(1, cluster.attempt()), [true]);
 }

@@ -238,24 +238,32 @@ impl EventLoop {
         client
     }
 
-    pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
-        let mut client = self.remove_client(key);
-        if let Some(service) = self.services.get(&client.service).filter(|_| client.connection.has_watches())
-        {
+    /// Keeps what matters if the client of a connection that is about to close goes on over another.
+    fn expect_return(&mut self, key: usize) {
+        let (Client { connection, source, service, .. }, now) =
+            (&mut self.sockets.clients[key], self.sockets.now);
+        let Some(service) = self.services.get_mut(service) else { return };
+        if connection.must_be_read_last() {
+            let _ = connection.read(&mut self.scratch[..1], false, now);
+        }
+        if connection.has_watches() {
+            let is_unacknowledged = connection.socket.has_unacknowledged_bytes();
             service
                 .contacts
                 .post
-                .moves(|moves, now| client.connection.lose_watches(client.source, moves, now));
+                .moves(|moves, now| connection.lose_watches(*source, is_unacknowledged, moves, now));
         }
-        if let Some(service) = self.services.get(&client.service)
-            && let Some((caller, writes)) = client.connection.take_missed_writes(
-                client.source,
-                ClientSocket::has_unacknowledged_bytes,
-                self.sockets.now,
-            )
+        if let Some((caller, writes)) =
+            connection.take_missed_writes(*source, ClientSocket::has_unacknowledged_bytes, now)
         {
-            service.contacts.post.moves(|moves, now| moves.missed_replies.add(caller, writes, now));
+            let strays = service.feed(now).follow_strays(key as ClientId);
+            service.contacts.post.moves(|moves, now| moves.missed_replies.add(caller, writes, strays, now));
         }
+    }
+
+    pub(super) fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
+        self.expect_return(key);
+        let mut client = self.remove_client(key);
         if let Some(error) = farewell.or_else(|| client.connection.dismissal()?.farewell) {
             client.connection.say_farewell(error);
             self.log(error, format_args!("closed a connection from {}", client.source));

@@ -13,7 +13,7 @@ use ebb_net::NetError;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::moves::{Author, DELIVER_WITHIN, Letter, Message, Note, NoteMessage, REMEMBERED_FOR};
 use crate::server::Role;
@@ -22,6 +22,8 @@ use crate::server::hand_over::log_in;
 
 const MOST_QUEUED: usize = 1024;
 const IDLE_AFTER: Duration = Duration::from_millis(300);
+/// A predecessor has long ended by then, so its file has no other writer.
+const AGE_EVERY: Duration = Duration::from_secs(600);
 
 /// Each process has a file for each cluster, since a successor runs beside its predecessor.
 type Saved = (Author, Vec<Note>);
@@ -115,23 +117,36 @@ fn save(file: &Path, saved: &Saved) -> io::Result<()> {
     ebb_files::replace(file, &postcard::to_stdvec(saved).expect("memory takes any notes"))
 }
 
-/// Takes in what the gateway's other processes have saved, and removes any cluster's files that have lapsed.
+/// What the gateway's processes have saved, other than `me`.
+fn saved_by_others(folder: &Path, prefix: &str, me: Author) -> Vec<(PathBuf, Saved)> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix)).map(|it| it.path());
+    let read =
+        |file: PathBuf| postcard::from_bytes::<Saved>(&fs::read(&file).ok()?).ok().map(|it| (file, it));
+    files.filter(|file| file.extension().is_none()).filter_map(read).filter(|(_, it)| it.0 != me).collect()
+}
+
 pub fn load(contacts: &Contacts) {
-    let files = folder(contacts).into_iter().flat_map(fs::read_dir).flatten().flatten();
-    for (file, name) in files.map(|entry| (entry.path(), entry.file_name())) {
-        let age = age_of(&file).unwrap_or_default();
-        if age >= REMEMBERED_FOR {
-            let _ = fs::remove_file(file);
-        } else if name.to_string_lossy().starts_with(&prefix(contacts))
-            && file.extension().is_none()
-            && let Ok(Ok((author, mut notes))) = fs::read(file).map(|it| postcard::from_bytes::<Saved>(&it))
-        {
-            notes.iter_mut().for_each(|note| note.age = age);
-            contacts.post.moves(|moves, now| moves.notes.load(author, notes, now));
-        }
+    let (Some(folder), me) = (folder(contacts), contacts.post.moves(|moves, _| moves.notes.me)) else {
+        return;
+    };
+    for (_, (author, notes)) in saved_by_others(&folder, &prefix(contacts), me) {
+        contacts.post.moves(|moves, now| moves.notes.load(author, notes, now));
     }
 }
 
-fn age_of(file: &Path) -> Option<Duration> {
-    fs::metadata(file).ok()?.modified().ok()?.elapsed().ok()
+/// Saved notes age only while a gateway runs, since the time of day may be wrong after a restart.
+pub async fn keep_ageing(contacts: Arc<Contacts>) {
+    let me = contacts.post.moves(|moves, _| moves.notes.me);
+    while let (Some(folder), prefix) = (folder(&contacts), prefix(&contacts)) {
+        sleep(AGE_EVERY).await;
+        let _ = spawn_blocking(move || saved_by_others(&folder, &prefix, me).into_iter().for_each(age)).await;
+    }
+}
+
+/// A failure only keeps the notes for longer.
+fn age((file, (author, mut notes)): (PathBuf, Saved)) {
+    notes.iter_mut().for_each(|note| note.age += AGE_EVERY);
+    notes.retain(|note| note.age < REMEMBERED_FOR);
+    let _ = if notes.is_empty() { fs::remove_file(file) } else { save(&file, &(author, notes)) };
 }
