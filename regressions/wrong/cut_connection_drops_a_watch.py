@@ -2,7 +2,7 @@
 """ioredis runs no transaction unwatched after its connection is cut, if its gateway lives (docs/clients.md).
 
 Each client changes the key that it watches. Its connection then ends by `CLIENT KILL` or by a reset, as a cluster client and as the user `proxy`.
-A client that closes its connection itself must cost the next one nothing.
+A client that closes its connection itself must not stop the next one's transaction, which only reads.
 """
 
 from streams import *
