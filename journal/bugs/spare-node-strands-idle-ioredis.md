@@ -4,10 +4,13 @@
 
 **How it showed.** Of 12 clients, 6 kept the earlier of two values, and all scanned no key.
 
-**Cause.** By reading, ioredis is shown every gateway where its address has a connection as a spare. It keeps one that it never used, and so doesn't start afresh after the next seal.
+**Cause.** ioredis was shown every gateway where its address had a connection. It keeps a node that it never used, and so doesn't start afresh after the next seal.
 
-**Fix.** None yet. It should be shown only gateways where it has connections itself.
+**Fix.** The reported case had already gone with the rule that a redirected ioredis is shown only its own former gateway: it passed six times of six. But clients that are given the gateways, and not the endpoint,
+still failed so. They start afresh just after a seal, and were shown the sealed gateway and an unlisted port. A gateway that is done with an address is no longer a spare for ioredis, unless it has just sent a pilot.
 
-**Cost.** It is open.
+A stricter rule, with no spares from a gateway that the client is neither leaving nor going to, passed too. It was dropped: a client with a standby from release 0.4.0 would close its connection under its calls.
 
-**Test.** The script `spare_node_strands_idle_ioredis`.
+**What is left.** An ioredis that starts from a gateway while another still serves its address is shown that one. Its request is that of a client which loads maps on a timer, and which resends its writes if the map lacks its gateway. Starting from the endpoint is safe.
+
+**Test.** The scripts `spare_node_strands_idle_ioredis` and `spare_node_strands_a_restarted_ioredis`. `spare_node_strands_a_new_ioredis` shows what is left.

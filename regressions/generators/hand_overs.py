@@ -6,7 +6,8 @@ bursts on one key, with and without `ONCE`. Where it can, it also sends a stream
 The rounds go through each cause of a move, with the clients busy or idle. The seed decides their order and the workers' pauses.
 
 A wrong order or count fails it, and so does a worker that doesn't go on. Errors are only counted, as the moves of each kind of client
-that had any. The counts are printed even if the run ends early.
+that had any. So are scans with every key and some twice, for the libraries in MAY_REPEAT: by default those that docs/clients.md names.
+The counts are printed even if the run ends early.
 
 SEED, ROUNDS, COPIES (of each client), CLIENTS, WAYS, CAUSES and STATES may be set, and more than 5 rounds need a longer TIMEOUT.
 LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
@@ -25,6 +26,7 @@ CLIENTS = os.environ.get("CLIENTS", ",".join(KINDS)).split(",")
 WAYS = os.environ.get("WAYS", "lone,lone,lone,pipeline,pipeline,transaction,scan,stream,burst,once,mixed")
 CAUSES = os.environ.get("CAUSES", "maintenance,reboot,retirement,rebalance").split(",")
 STATES = os.environ.get("STATES", "busy,idle").split(",")
+MAY_REPEAT = os.environ.get("MAY_REPEAT", "valkey-glide,node-redis").split(",")
 SCANNED, LONGEST_CALL = 1000, 6
 mishaps, heard, hand_overs = [], {}, ["before any move"]
 
@@ -66,28 +68,31 @@ def moving(cause, state):
 
 def judge():
     wrong, reader = collections.defaultdict(set), Client(lab.url)
-    failed = {what: {kind: set() for kind in CLIENTS} for what in ("write", "scan")}
+    counted = {what: {kind: set() for kind in CLIENTS} for what in ("failed write", "failed scan", "repeated key")}
     for mishap in mishaps.copy():
         calls, move = mishap["calls"], (mishap["name"], mishap["hand_over"])
         values = reader.insist([("GET", key) for key in calls], time.monotonic() + 10)
         is_doubled = any(int(value or 0) > calls[key] for key, value in zip(calls, values))
         if mishap.get("error"):
-            failed["write" if calls else "scan"][mishap["kind"]].add(move)
+            counted["failed write" if calls else "failed scan"][mishap["kind"]].add(move)
+        elif mishap["kind"].split("/")[0] in MAY_REPEAT and not calls and mishap["got"][0] == SCANNED:
+            counted["repeated key"][mishap["kind"]].add(move)
+            continue
         if is_doubled or mishap.get("fell") or not mishap.get("error"):
             outcome = "doubled" if is_doubled else "reordered" if calls else "miscounted"
             wrong[mishap["kind"], mishap["worker"].split(".")[0], outcome, hand_overs[move[1]]].add(move)
     for what, moves in sorted(wrong.items()):
         lab.say(f"{', '.join(what)}: {len(moves)}")
     count = (len(hand_overs) - 1) * COPIES
-    for what, kinds in failed.items():
-        lab.say(f"moves with a failed {what}, of {count} each: { {kind: len(moves) for kind, moves in kinds.items()} }")
+    for what, kinds in counted.items():
+        lab.say(f"moves with a {what}, of {count} each: { {kind: len(moves) for kind, moves in kinds.items()} }")
     scans, writes = (
         set().union(*(moves for what, moves in wrong.items() if (what[1] == "scan") == is_scan))
         for is_scan in (True, False)
     )
     lab.figure = (
         f"of {count * len(CLIENTS)} moves of a client, {len(writes)} doubled or reordered a write, {len(scans)} had a wrong scan, "
-        f"and {sum(map(len, failed['write'].values()))} a failed write"
+        f"and {sum(map(len, counted['failed write'].values()))} a failed write"
     )
     lab.expect(not wrong, "each write counts once and in its order, and each scan is whole")
 

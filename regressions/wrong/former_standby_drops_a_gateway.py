@@ -28,12 +28,17 @@ with Lab() as lab:
         named = [node[1] for node in streams.ask("SLOTS")[0][2:]]
         lab.expect(former not in named, "a new map has another standby")
         time.sleep(4)
-    lab.ebb("maintenance", streams.host, "--for", "10m")
-    lab.ebb("wait", "--hosts", streams.host, "--timeout", "20s")
     asker = Client(re.sub(r":\d+$", f":{former}", streams.url))
     asker.link(asker.seed).call("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
-    named = [node[1] for node in asker.link(asker.seed).call("CLUSTER", "SLOTS")[0][3:]]
-    lab.expect(streams.ports[streams.host] in named, "the former standby's map keeps the old gateway")
+    spares = lambda: [node[1] for node in asker.link(asker.seed).call("CLUSTER", "SLOTS")[0][3:]]
+    is_kept = lambda: streams.ports[streams.host] in spares()
+    lab.ebb("maintenance", streams.host, "--for", "10m")
+    # Its requests may run for 3.25 s.
+    lab.expect(
+        lab.until(is_kept, 5, 0.01) and not lab.until(lambda: not is_kept(), 2),
+        "the former standby's map keeps the old gateway through the hand-over",
+    )
+    lab.ebb("wait", "--hosts", streams.host, "--timeout", "20s")
     time.sleep(8)
     reports = [json.loads(line) for line in streams.output.read_text().splitlines()]
     # A scan that begins just as its client moves is refused (docs/clients.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A client that changes its gateway keeps each key's order (docs/guarantees.md), and a scan finds each key or fails (docs/clients.md).
 
 Default ioredis 5 and 6 clients are moved by a maintenance, and back by `ebb rebalance`. A redis-py at their address has an idle
@@ -12,12 +11,13 @@ from streams import *
 
 CLIENT = """
 const { setTimeout: sleep } = require("node:timers/promises"), { once } = require("node:events");
-const { hostname: host, port, password } = new URL(process.argv[1]), outcome = { paid: 0, pending: 0, failed: 0, emptyScans: 0 };
+const { password } = new URL(process.argv[1]), outcome = { paid: 0, pending: 0, failed: 0, emptyScans: 0 };
+const seeds = process.argv.slice(1).map(url => new URL(url)).map(({ hostname: host, port }) => ({ host, port: +port }));
 let isBusy = true;
 const woken = once(process.stdin.on("data", () => (isBusy = false)), "end");
 async function work(number) {
   const { Cluster } = require(number % 2 ? "ioredis" : "ioredis-5"), key = `order:${number}`;
-  const client = new Cluster([{ host, port: +port }], { redisOptions: { password } }).on("error", () => {});
+  const client = new Cluster(seeds, { redisOptions: { password } }).on("error", () => {});
   while (isBusy) await sleep(50, await client.set(`other:${number}`, 1).catch(() => {}));
   await woken;
   await sleep(number * 700);
@@ -35,9 +35,19 @@ def maintain():
     lab.ebb("wait", "--hosts", streams.host, "--timeout", "30s")
 
 
+def stray():
+    port = next(port for host, port in streams.ports.items() if host not in (streams.host, streams.standby))
+    link = Link(("127.0.0.1", port), Client(streams.url).password, 30)
+    link.call("CLIENT", "SETINFO", "LIB-NAME", "redis-rs")
+    for _ in range(120):
+        link.call("GET", "stray")
+        time.sleep(0.1)
+
+
 with Lab() as lab:
     streams, pipe = Streams(lab), subprocess.PIPE
-    node = subprocess.Popen(["node", "-e", CLIENT, streams.url], stdin=pipe, stdout=pipe, text=True)
+    urls = lab.json("endpoint", "db", "--all")["urls"][1:] if "GATEWAYS" in os.environ else [streams.url]
+    node = subprocess.Popen(["node", "-e", CLIENT, *urls], stdin=pipe, stdout=pipe, text=True)
     lab.children.append(node)
     time.sleep(3)
     maintain()
@@ -49,9 +59,17 @@ with Lab() as lab:
     lab.ebb("rebalance", "db")
     time.sleep(4)
     print("rest", file=node.stdin, flush=True)
+    if "STRAY" in os.environ:
+        threading.Thread(target=stray, daemon=True).start()
     time.sleep(4)
     maintain()
     time.sleep(6)
+    if "GATEWAYS" in os.environ and "--control" not in sys.argv:
+        lab.ebb("maintenance", streams.host, "--for", "0s")
+        time.sleep(4)
+        streams.host = streams.standby
+        maintain()
+        time.sleep(6)
     outcome = json.loads(node.communicate(timeout=60)[0])
     lab.figure = f"12 clients ended with {outcome}"
     lab.expect(not outcome["pending"], "each key has the later of its two acknowledged values")

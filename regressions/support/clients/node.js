@@ -87,7 +87,7 @@ async function work({ client, batch, once, scan }, way, number) {
         : await together(keys.map(key => client.incr(key)));
       const wrong = wanted.flatMap((number, place) => got[place] == number ? [] : [[place, number, got[place]]]);
       const error = got.find(reply => reply instanceof Error);
-      mishap = error ? { ...describe(error), fell: hasFall(keys, got) } : wrong.length && { count: wrong.length, wrong: wrong.slice(0, 8) };
+      mishap = error ? { ...describe(error), fell: hasFall(keys, got) } : wrong.length && { got: got.slice(0, 8), count: wrong.length, wrong: wrong.slice(0, 8) };
     } catch (error) {
       mishap = describe(error);
     }

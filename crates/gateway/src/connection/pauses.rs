@@ -14,14 +14,16 @@ const PAUSES_OF_A_STREAM: u8 = 4;
 pub struct Pauses {
     /// How many in a row have been between two requests.
     between_requests: u8,
+    /// It carries one pipeline at a time, however that is paced.
+    is_pooled: bool,
     /// The longest inside a request, since the last such run.
     longest_inside: Duration,
 }
 
 impl Pauses {
-    pub fn note_between_requests(&mut self) {
-        self.between_requests = self.between_requests.saturating_add(1);
-        if self.show_a_stream() {
+    pub fn note_between_requests(&mut self, is_pooled: bool) {
+        (self.between_requests, self.is_pooled) = (self.between_requests.saturating_add(1), is_pooled);
+        if self.between_requests >= PAUSES_OF_A_STREAM {
             self.longest_inside = Duration::ZERO;
         }
     }
@@ -31,7 +33,7 @@ impl Pauses {
     }
 
     pub fn show_a_stream(&self) -> bool {
-        self.between_requests >= PAUSES_OF_A_STREAM
+        self.between_requests >= PAUSES_OF_A_STREAM && !self.is_pooled
     }
 
     /// A silence between two requests that lasts this long is the client's, and not its link's.

@@ -24,6 +24,8 @@ pub const RELOAD: &[u8] = b"-READONLY not run: another gateway is to serve this 
 /// For a ticket, out of the time that is kept for a reply to reach its client.
 pub(super) const LEAST_WAIT: Duration = Duration::from_millis(200);
 const MOST_HELD_KEYS: usize = 1 << 16;
+/// Applications whose redirects leave together. A stream always has another.
+const MOST_TOGETHER: usize = 8;
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// A client that sends here this long after a refusal has read that, and no notice has moved it.
 const STAYS_AFTER: Duration = Duration::from_millis(500);
@@ -52,6 +54,8 @@ pub(super) struct Redirects {
     unasked: VecDeque<(Held, Redirected)>,
     /// One application is open at a time, so that tickets are issued in order.
     asked: Option<(Vec<Held>, Answer)>,
+    /// These wait for the rest. valkey-glide can hang for good if it gets a second `MOVED` just as it has loaded a map.
+    answered: Vec<(Vec<Held>, Answer)>,
     first_refused_at: Option<Time>,
 }
 
@@ -147,11 +151,23 @@ impl<S> Connection<S> {
 
     /// Returns when to look again.
     pub(super) fn review_redirects(&mut self, now: Time) -> Option<Time> {
-        let asked = &mut self.redirects.as_mut()?.asked;
+        let Redirects { unasked, asked, answered, .. } = &mut **self.redirects.as_mut()?;
         let Some((held, answer)) = asked.take_if(|(held, it)| it.get().is_some() || now >= held[0].deadline)
         else {
             return asked.as_ref().map(|_| now + LOOK_EVERY);
         };
+        let awaits_more = answer.get().is_some() && !unasked.is_empty() && answered.len() < MOST_TOGETHER;
+        if let Some((next, _)) = unasked.front_mut().filter(|_| awaits_more) {
+            next.deadline = next.deadline.min(held[0].deadline);
+        }
+        answered.push((held, answer));
+        if !awaits_more {
+            std::mem::take(answered).into_iter().for_each(|(held, it)| self.send_redirects(held, &it, now));
+        }
+        None
+    }
+
+    fn send_redirects(&mut self, held: Vec<Held>, answer: &Answer, now: Time) {
         for (place, Held { tag, slot, target, is_write, is_watch, .. }) in held.into_iter().enumerate() {
             let may_go = match answer.get() {
                 Some(issued) => issued.get(place) == Some(&true),
@@ -174,6 +190,5 @@ impl<S> Connection<S> {
             self.replies
                 .fill(tag, if may_go { moved(slot, target.node, must_reload) } else { OVERTAKEN.into() });
         }
-        None
     }
 }

@@ -48,8 +48,13 @@ impl<S> Connection<S> {
         let entrant = Entrant { may_wait, ..self.entrant(request, caller, &run, now) };
         let admission = backend.moves(|moves, now| {
             let admission = moves.tickets.admit(&entrant, now);
-            if admission == Admission::Free {
-                moves.tickets.recent.note(request, caller, now);
+            match admission {
+                // A doubtful one may be a new call.
+                Admission::Ticketed if entrant.way != Way::Doubtful => {
+                    moves.tickets.recent.note_caller(caller, now)
+                }
+                Admission::Ticketed | Admission::Free => moves.tickets.recent.note(request, caller, now),
+                Admission::Wait | Admission::Overtaken => {}
             }
             admission
         });

@@ -62,7 +62,7 @@ impl<S: Socket> Connection<S> {
     /// Due when bytes come. It learns nothing while earlier ones are still to be parsed.
     fn note_pause(&mut self, now: Time) {
         if self.input.is_empty() && self.session.is_between_requests() {
-            self.pauses.note_between_requests();
+            self.pauses.note_between_requests(self.library.is_pooled);
         } else if self.needs_bytes {
             self.pauses.note_inside_a_request(now - self.last_read);
         }

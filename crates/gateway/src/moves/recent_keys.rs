@@ -117,14 +117,22 @@ impl RecentKeys {
         Tick(self.least_tick.fetch_add(1, SeqCst) + 1)
     }
 
+    fn tick(&self, now: Time) -> Tick {
+        Tick(Tick::of(now).0.max(self.least_tick.load(SeqCst)))
+    }
+
     pub fn note(&self, request: &Request, caller: u64, now: Time) {
-        let (is_write, now) = (counts_as_a_write(request), Tick::of(now).0.max(self.least_tick.load(SeqCst)));
+        let (is_write, tick) = (counts_as_a_write(request), self.tick(now));
         for (set, fingerprint) in hashes(request, caller).map(|key| self.place(key, is_write)) {
-            set.note(fingerprint, Tick(now));
+            set.note(fingerprint, tick);
         }
-        let last = &self.callers[caller as usize % CALLERS];
-        if last.load(SeqCst) < now {
-            last.fetch_max(now, SeqCst);
+        self.note_caller(caller, now);
+    }
+
+    pub fn note_caller(&self, caller: u64, now: Time) {
+        let (last, Tick(tick)) = (&self.callers[caller as usize % CALLERS], self.tick(now));
+        if last.load(SeqCst) < tick {
+            last.fetch_max(tick, SeqCst);
         }
     }
 

@@ -27,6 +27,7 @@ use super::{Entrance, Role, counting};
 use crate::block::SidePort;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
+use crate::moves::Tie;
 use crate::ranking::Source;
 use crate::traffic::Recorder;
 
@@ -213,21 +214,23 @@ impl Server for Front<'_> {
         let (Service { contacts, map, .. }, viewer) = (self.service, self.viewer);
         map.gateway_for(viewer.source).inspect(|gateway| contacts.sightings.note_named(*gateway));
         // ioredis asks the endpoint only as it starts, and keeps a node for good if it has no connection there to lose.
-        let is_starting = viewer.stops_over && contacts.role == Role::Endpoint && format::is_finalized();
-        if is_starting || !viewer.may_know_spare_nodes() {
+        let keeps_spares = viewer.stops_over && format::is_finalized();
+        if keeps_spares && contacts.role == Role::Endpoint || !viewer.may_know_spare_nodes() {
             return map.topology(viewer, &[]);
         }
         let (spares, successors) = contacts.post.moves(|moves, now| {
-            let mut spares = Vec::from_iter(moves.predecessors(viewer.source, now).into_keys());
+            let mut spares = moves.predecessors(viewer.source, now);
             let origins = moves.pilots.origins_of_stopovers(viewer.source, moves.myself);
             if viewer.stops_over && !origins.is_empty() {
-                spares.retain(|it| {
+                spares.retain(|it, _| {
                     origins
                         .iter()
                         .any(|&(caller, origin)| origin == *it || moves.barriers.is_open(caller, *it))
                 });
+            } else if keeps_spares {
+                spares.retain(|_, tie| *tie != Tie::Done);
             }
-            (spares, moves.stopovers.gateways(viewer.source, now))
+            (Vec::from_iter(spares.into_keys()), moves.stopovers.gateways(viewer.source, now))
         });
         let mut topology = map.topology(viewer, &spares);
         if viewer.stops_over {
