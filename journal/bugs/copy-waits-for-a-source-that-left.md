@@ -1,6 +1,6 @@
-# A copy waits for a source that has left the shard
+# A copy waited for a source that has left the shard
 
-Open. **Found by** seed 9000143 of `--slow-survivor`, one of 200, on 5c456df58.
+**Found by** seed 9000143 of `--slow-survivor`, one of 200, on 5c456df58.
 
 **How it showed.** A shrink was still waiting when Ebb began to empty a sidelined member, which that run forbids. The slow member looked like the cause, but the wait was for a copy between two sound ones.
 
@@ -19,7 +19,8 @@ Open. **Found by** seed 9000143 of `--slow-survivor`, one of 200, on 5c456df58.
 **What it costs.** Only time: no acknowledged write is lost, and no answer is wrong. The shard takes writes meanwhile, with two full copies and three logs. One slow disk is within the fault model, and the simulator's expectation is right.
 The 10 s are from the code, as the run stops sooner. This would look like the [last copy that stood still](three-untraced-stalls.md), but nothing shows that it is the same.
 
-**Likely fix.** Drop the test of `record.former` from `is_source_dropped`. In a trial, the order changed to member 2 at 6.06 s, the slow member was recalled at 6.43 s, the shrink ended at 7.32 s, and every check passed.
-Only this seed was run with it. The first 2 s could go too, if a source that is behind and outside the epoch refused at once (`consider` in `replication/src/sending.rs`).
+**Fix.** A former replica is given up as soon as it refuses for being behind. Giving up at any failure also passed this seed, but would throw a copy away whenever its source restarts.
 
-**Test.** `a_copy_soon_gives_up_on_a_source_that_has_left_the_shard` in `crates/sim/tests/quick.rs`, which is ignored.
+**Cost.** The copy starts again from another source, as it did 10 s later. The source's own wait of 2 s stays.
+
+**Test.** `a_copy_soon_gives_up_on_a_source_that_has_left_the_shard` in `crates/sim/tests/quick.rs`.

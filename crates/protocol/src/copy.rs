@@ -59,6 +59,8 @@ pub struct CopyFailure {
 }
 
 impl CopyFailure {
+    pub const SOURCE_IS_BEHIND: &str = "the source is behind the primary";
+
     pub fn at_source(cause: impl ToString) -> Self {
         Self { end: End::Source, cause: cause.to_string() }
     }

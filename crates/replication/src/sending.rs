@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use ebb_protocol::MemberId;
-use ebb_protocol::copy::FilesWanted;
+use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{CopyOrder, ShardRecord};
 use ebb_protocol::store::Store;
@@ -51,7 +51,7 @@ pub(crate) fn consider<S: Store, R>(
         // Holes are passed on only for want of a sound replica, which would have been given the lead.
         wait_or_refuse("the source's files are damaged")
     } else if state.committed < wanted.min_index {
-        wait_or_refuse("the source is behind the primary")
+        wait_or_refuse(CopyFailure::SOURCE_IS_BEHIND)
     } else if (is_patient || local.store.is_flushing(wanted.shard)) && !local.store.flush_for_copy(wanted) {
         // Rows can't be resumed, so they are sent only if the disk takes no flush, and not if it is merely crowded.
         Verdict::Wait

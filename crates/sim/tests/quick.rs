@@ -81,7 +81,6 @@ fn a_shard_is_mended_from_a_verified_leaver_whose_pod_was_deleted() {
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
 fn a_copy_soon_gives_up_on_a_source_that_has_left_the_shard() {
     assert_eq!(ebb_sim::slow_survivor(9000143).err(), None);
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::copy::{CopyReport, CopyStage, End};
+use ebb_protocol::copy::{CopyFailure, CopyReport, CopyStage, End};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
@@ -152,8 +152,10 @@ impl Running {
         let failure = report.and_then(|report| report.failure.as_ref());
         let held_bytes = report.map(|report| report.held_bytes);
         // Nothing keeps its log up to date any more, so it can finish a stream but can't begin another.
-        let is_source_dropped =
-            situation.replica(self.from).is_none() && !situation.record.former.contains(&self.from);
+        // A former replica may be about to return, unless it is up and has stayed behind.
+        let is_behind = failure.is_some_and(|(it, _)| it.cause.contains(CopyFailure::SOURCE_IS_BEHIND));
+        let is_source_dropped = situation.replica(self.from).is_none()
+            && (is_behind || !situation.record.former.contains(&self.from));
         let patience = match held_bytes {
             _ if is_source_dropped && failure.is_some() => Duration::ZERO,
             _ if is_source_away && situation.live_copies() <= 1 => WAIT_WITH_ONE_COPY,
