@@ -105,6 +105,13 @@ mod tests {
         assert_eq!(epochs.map(|it| map.is_unheard_of(it)), [false; 2]);
     }
 
+    /// An open bug. Only the lost logs said that the parent's recovery went on from this one.
+    #[test]
+    #[should_panic = "an ancestor passes for a rival"]
+    fn a_recovery_from_no_log_takes_no_earlier_recovery_for_a_rival() {
+        assert!(!restarted().is_unheard_of(PARENT / 2), "an ancestor passes for a rival");
+    }
+
     #[test]
     fn data_that_a_recovery_was_shown_is_no_rival() {
         let mut map = restarted();
