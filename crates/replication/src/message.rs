@@ -108,6 +108,8 @@ pub(crate) enum Ask {
         exclusion: Exclusion,
     },
     Digest(Marker),
+    /// A seal that is answered only once the replica has read its files back. It is sent from format 2.
+    ReadBack,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

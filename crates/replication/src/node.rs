@@ -375,6 +375,10 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
     }
 
+    pub fn has_copy_to_free(&self, shard: ShardId) -> bool {
+        self.shards.all.get(&shard).is_some_and(|it| it.has_copy_to_free(&self.local))
+    }
+
     fn pong(&self, round: u64) -> Pong {
         let full = self.local.store.shards().into_iter().filter(|shard| self.local.is_sound(*shard));
         let leaders = self.shards.all.values().filter_map(|shard| shard.serving_leader());

@@ -60,6 +60,8 @@ pub(crate) struct Shard<O: Operation> {
     was_damaged: bool,
     awaits_backup_since: Option<Time>,
     roll_call: Option<Box<RollCall>>,
+    /// The last member for which this process was ordered to be the source of a copy.
+    copied_to: Option<MemberId>,
     /// Requests that haven't run, in arrival order.
     held: VecDeque<Request<O>>,
     /// True of the first held request. It may be a long scan, so it runs again at a flush, and not at each arrival.
@@ -92,6 +94,7 @@ impl<O: Operation> Shard<O> {
             was_damaged: false,
             awaits_backup_since: None,
             roll_call: None,
+            copied_to: None,
             held: VecDeque::new(),
             awaits_clocks: false,
             waiters: Waiters::new(),
@@ -206,6 +209,8 @@ impl<O: Operation> Shard<O> {
         if record.proposed.is_none() {
             self.helping.logged = Default::default();
         }
+        self.copied_to =
+            record.copies.iter().find(|it| it.from == local.me).map(|it| it.to).or(self.copied_to);
         self.record = record;
         self.drop_if_unneeded(local);
         self.routing_changed(local);
@@ -300,8 +305,10 @@ impl<O: Operation> Shard<O> {
         if (is_for_another_boot && Guard::BootIds.holds()) || !self.promise(local, term.epoch) {
             return;
         }
-        let needs_disk =
-            matches!(ask, Ask::Fetch { .. } | Ask::Rows(_) | Ask::Committed { .. } | Ask::Vouch { .. });
+        let needs_disk = matches!(
+            ask,
+            Ask::Fetch { .. } | Ask::Rows(_) | Ask::Committed { .. } | Ask::Vouch { .. } | Ask::ReadBack
+        );
         let again = needs_disk.then(|| ask.clone());
         self.answer(local, from, term, ask);
         if local.await_reads(self.id)
@@ -339,6 +346,11 @@ impl<O: Operation> Shard<O> {
             Ask::Seal { old_boot, log } => {
                 let testimony = local.testimony(self.id, old_boot, &log);
                 local.answer(from, term, Answer::Sealed(testimony))
+            }
+            Ask::ReadBack => {
+                if local.is_full(self.id) && local.store.is_on_disk(self.id, Default::default()) {
+                    self.answer(local, from, term, Ask::Seal { old_boot: None, log: Default::default() })
+                }
             }
             Ask::SealOther { member, old_boot, log } => local.ask(member, term, Ask::Seal { old_boot, log }),
             Ask::FetchOther { member, .. } if member != local.me => local.ask(member, term, ask),

@@ -229,7 +229,7 @@ fn a_recovery_takes_nothing_past_an_entry_that_no_log_has() {
 
 #[test]
 fn a_returning_member_keeps_its_copy_until_all_three_replicas_say_that_theirs_are_sound() {
-    for fault in ["dead", "empty", "damaged"] {
+    for fault in ["dead", "empty", "damaged", "unread"] {
         let mut cluster = Cluster::new();
         cluster.ask(1, Increment);
         cluster.wait_seconds(1);
@@ -240,6 +240,7 @@ fn a_returning_member_keeps_its_copy_until_all_three_replicas_say_that_theirs_ar
         match fault {
             "dead" => cluster.cut_links.extend([(3, 4)]),
             "empty" => cluster.restart_empty(4),
+            "unread" => cluster.store(4).damage_ranks(SHARD, ranks_of(b"counter")),
             _ => damage(&mut cluster, 4, b"counter"),
         }
         cluster.reconnect_all();

@@ -348,6 +348,12 @@ impl Director {
                 self.facts.known_mut(size.shard).holders.entry(member).or_default().backlog_bytes =
                     size.backlog_bytes;
                 self.note_size(map, member, size.shard, size.bytes);
+            } else if map.shard(size.shard).record.is_settled()
+                && self.facts.roster.is(member, |it| !it.is_leaving())
+            {
+                // It was released, but needs the latest record to free its copy. That releases it again.
+                self.facts.watch(member, size.shard);
+                self.publisher.note_record(size.shard);
             }
         }
     }

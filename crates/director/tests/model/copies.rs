@@ -1,8 +1,10 @@
 //! Faults in the middle of one long copy.
 
-use ebb_protocol::MemberId;
 use ebb_protocol::admin::Policy;
+use ebb_protocol::control::Report;
 use ebb_protocol::map::{CopyOrder, ShardRecord};
+use ebb_protocol::store::Store;
+use ebb_protocol::{MemberId, ShardId};
 
 use crate::support::{Cluster, GIB, MIB, millis, seconds};
 
@@ -41,6 +43,24 @@ fn a_pause_or_restart_of_any_replica_costs_a_copy_nothing_and_keeps_its_receiver
         cluster.settle();
         assert_eq!(cluster.totals.copied_bytes, cluster.sizes[0], "replica {place}");
     }
+}
+
+#[test]
+fn a_spare_copy_is_freed_though_its_shard_has_changed_its_epoch_since_it_moved() {
+    let (mut cluster, CopyOrder { from: leaver, to }) = in_mid_copy();
+    cluster.settle();
+    cluster.kill(to);
+    cluster.start(to);
+    cluster.run_for(seconds(5));
+    let has_copy = |cluster: &mut Cluster| cluster.store(leaver).state(ShardId(0)).log.last().index > 0;
+    assert!(has_copy(&mut cluster));
+    cluster.exclude(&[].into());
+    cluster.run_for(seconds(10));
+    let with_sizes = cluster.measure(leaver, Default::default());
+    cluster.report(leaver, Report::Heartbeat(with_sizes));
+    cluster.run_for(seconds(2));
+    assert!(!replicas(&cluster).contains(&leaver), "the shard has moved back");
+    assert!(!has_copy(&mut cluster));
 }
 
 #[test]

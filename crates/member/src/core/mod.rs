@@ -260,7 +260,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
                     || differs(old.bytes, size.bytes)
                     || differs(old.backlog_bytes, size.backlog_bytes)
             };
-            if self.reported_sizes.get(&shard).is_none_or(is_news) {
+            // The leader answers a spare copy's size with the shard's latest record.
+            if self.reported_sizes.get(&shard).is_none_or(is_news) || self.node.has_copy_to_free(shard) {
                 self.reported_sizes.insert(shard, size);
                 sizes.push(size);
             }

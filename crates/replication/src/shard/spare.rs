@@ -2,6 +2,7 @@
 //!
 //! A record describes the last epoch, however old: after a restart it lists three full replicas until the dead are
 //! noticed. So each of them must say, after the question, that it is still that process and still has a sound copy.
+//! Nobody knows of damage in a file that nobody reads. So they first read theirs back, unless one was made from this copy.
 
 use std::collections::BTreeMap;
 
@@ -10,12 +11,12 @@ use ebb_protocol::log::Position;
 use ebb_protocol::map::{ActiveEpoch, Replica};
 use ebb_protocol::operation::Operation;
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, MemberId, Time};
+use ebb_protocol::{BootId, MemberId, Time, format};
 
 use super::{Role, Shard};
 use crate::copying::Copying;
 use crate::local::{Local, Term};
-use crate::message::Testimony;
+use crate::message::{Ask, Testimony};
 
 /// The answers must all come within this, which is a few rounds of questions.
 const FRESH: Time = Time::from_secs(3);
@@ -31,7 +32,9 @@ impl<O: Operation> Shard<O> {
         let term = Term { shard: self.id, epoch: active.epoch.number };
         let mut roll_call =
             earlier.filter(|it| it.term == term).unwrap_or_else(|| Box::new(RollCall::new(term)));
-        if Guard::FencedDrop.holds() && !roll_call.is_complete(local, active) {
+        let was_copied = self.copied_to.is_some_and(|to| active.epoch.replica(to).is_some());
+        let reads_back = has_copy && local.is_full(self.id) && !was_copied && format::is_finalized();
+        if Guard::FencedDrop.holds() && !roll_call.is_complete(local, active, reads_back) {
             self.roll_call = Some(roll_call);
             return;
         }
@@ -42,6 +45,15 @@ impl<O: Operation> Shard<O> {
             local.store.discard(self.id);
             (self.role, self.copying) = (Role::Bystander, Copying::new(self.id));
         }
+    }
+
+    /// The leader then sends no more records unasked, and replicas ignore a roll call from an earlier epoch.
+    pub fn has_copy_to_free<S: Store>(&self, local: &Local<S, O::Reply>) -> bool {
+        self.record.is_settled()
+            && !self.record.names(local.me)
+            && !self.awaits_backup()
+            && local.log(self.id).last() != Position::default()
+            && local.routing.peer(local.me).is_some_and(|me| !me.leaving)
     }
 
     /// It is spare once 3 others are full, unless a later epoch has asked for it meanwhile. A leaver keeps all.
@@ -99,7 +111,12 @@ impl RollCall {
     }
 
     /// Whether all have answered. If not, they are asked again in time.
-    fn is_complete<S: Store, R>(&mut self, local: &mut Local<S, R>, active: &ActiveEpoch) -> bool {
+    fn is_complete<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        active: &ActiveEpoch,
+        reads_back: bool,
+    ) -> bool {
         let is_sound = |it: &Replica| match self.sound.get(&it.member) {
             _ if it.member == local.me => it.boot == local.boot && local.is_sound(self.term.shard),
             answer => answer.is_some_and(|&(boot, at)| boot == it.boot && local.since(at) <= FRESH),
@@ -111,7 +128,12 @@ impl RollCall {
         if self.asked.is_none_or(|asked| local.since(asked) >= ASKING_GAP) {
             self.asked = Some(local.now);
             let me = local.me;
-            replicas().filter(|it| it.member != me).for_each(|it| local.seal(it.member, self.term, None));
+            for member in replicas().map(|it| it.member).filter(|member| *member != me) {
+                match reads_back {
+                    true => local.ask(member, self.term, Ask::ReadBack),
+                    false => local.seal(member, self.term, None),
+                }
+            }
         }
         false
     }

@@ -86,7 +86,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         }
     }
     for &number in &segments {
-        if contents.missing > 0 && sharding.has_split() {
+        if (contents.missing > 0 || !fragments.is_empty()) && sharding.has_split() {
             contents.note_epochs(reader.read(number)?)?;
         }
     }
@@ -95,6 +95,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
             contents.inherit(number, reader.read(number)?, sharding)?;
         }
     }
+    let halves = contents.halves(sharding);
     for ((shard, replica), wanted) in replicas.iter_mut().zip(contents.wanted) {
         if !fill(replica, wanted, &mut fragments) {
             tracing::error!(%shard, "entries are missing from the log, so the shard's log is cut before them");
@@ -105,6 +106,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
             replica.commit(replica.state.committed);
         }
     }
+    share_fragments(&mut fragments, &halves, sharding);
     // One that wasn't read may have failed under the last process.
     let newest_unread = segments.into_iter().rfind(|number| *number < reader.oldest_read);
     Ok(Recovered {
@@ -123,6 +125,18 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         fragments,
         to_repeat: contents.to_repeat,
     })
+}
+
+/// Each shard's descendants, with the last epoch that each is known to share with it.
+type Halves = BTreeMap<ShardId, Vec<(ShardId, EpochNumber)>>;
+
+/// A half whose manifest is lost wants no entries, but another member's copy of it may.
+fn share_fragments(fragments: &mut Fragments, halves: &Halves, sharding: Sharding) {
+    for (shard, previous, entry) in fragments.clone().all() {
+        for &(half, _) in halves.get(&shard).into_iter().flatten().filter(|it| entry.position.epoch <= it.1) {
+            fragments.add(half, previous, entry.within(&first_ranks(sharding, half)));
+        }
+    }
 }
 
 /// The index of the last entry that the log doesn't have to supply.
@@ -184,22 +198,18 @@ impl Contents {
         for frame in &segment.frames.sound {
             let may_be_lacking = segment.may_lack(frame);
             for record in record::decode(segment.records(frame)) {
-                match record.map_err(unreadable)? {
-                    Record::Append(shard, entry) | Record::Repeat(shard, entry) => {
-                        let Head { position, cost } = Head::of(entry).map_err(unreadable)?;
-                        let is_replaced = |found: &StoredEntry, segment| {
-                            segment == number && found.0 != entry && has_other_checksum(found, entry)
-                        };
-                        if let Some(vacancy) = self.vacancy(shard, position, is_replaced) {
-                            validate::check_entry(entry)?;
-                            self.take(vacancy, entry, Stamp { segment: number, clock }, may_be_lacking);
-                        }
-                        clock += cost;
+                if let Record::Append(shard, entry) | Record::Repeat(shard, entry) =
+                    record.map_err(unreadable)?
+                {
+                    let Head { position, cost } = Head::of(entry).map_err(unreadable)?;
+                    let is_replaced = |found: &StoredEntry, segment| {
+                        segment == number && found.0 != entry && has_other_checksum(found, entry)
+                    };
+                    if let Some(vacancy) = self.vacancy(shard, position, is_replaced) {
+                        validate::check_entry(entry)?;
+                        self.take(vacancy, entry, Stamp { segment: number, clock }, may_be_lacking);
                     }
-                    Record::Fork { half, parent, last_shared } if parent < half => {
-                        self.forks.insert(half, (parent, last_shared));
-                    }
-                    _ => {}
+                    clock += cost;
                 }
             }
         }
@@ -225,6 +235,9 @@ impl Contents {
                         let last = self.epochs.entry((shard, shards)).or_default();
                         *last = Head::of(entry).map_err(unreadable)?.position.epoch.max(*last);
                     }
+                    (Record::Fork { half, parent, last_shared }, _) if parent < half => {
+                        self.forks.insert(half, (parent, last_shared));
+                    }
                     _ => {}
                 }
             }
@@ -232,9 +245,8 @@ impl Contents {
         Ok(())
     }
 
-    /// Gives new halves their parts of their ancestors' entries, as the split did.
-    fn inherit(&mut self, number: u64, segment: &Segment, sharding: Sharding) -> io::Result<()> {
-        let mut halves = BTreeMap::<_, Vec<_>>::new();
+    fn halves(&self, sharding: Sharding) -> Halves {
+        let mut halves = Halves::new();
         for (&half, &fork) in &self.forks {
             let earlier = |(shard, _): &(ShardId, EpochNumber)| self.forks.get(shard).copied();
             for (ancestor, last_shared) in std::iter::successors(Some(fork), earlier) {
@@ -247,6 +259,12 @@ impl Contents {
                 .or_default()
                 .extend(sharding.descendants(ancestor, shards).map(|half| (half, epoch)));
         }
+        halves
+    }
+
+    /// Gives new halves their parts of their ancestors' entries, as the split did.
+    fn inherit(&mut self, number: u64, segment: &Segment, sharding: Sharding) -> io::Result<()> {
+        let halves = self.halves(sharding);
         for record in segment.frames.sound.iter().flat_map(|frame| record::decode(segment.records(frame))) {
             let (Record::Append(shard, entry) | Record::Repeat(shard, entry)) = record.map_err(unreadable)?
             else {

@@ -11,7 +11,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_storage::Limits;
 
-use crate::support::{Home, at, flip_two_bits, numbered, put};
+use crate::support::{Home, at, flip_two_bits, frames_in, numbered, put};
 
 fn spoil(home: &Home, index: u64) {
     spoil_frame_with(home, numbered(index).encoded());
@@ -208,6 +208,16 @@ fn an_idle_shard_is_recovered_past_gaps_that_follow_its_last_commit() {
 #[test]
 fn an_idle_shard_is_recovered_past_gaps_though_no_log_has_its_last_commit() {
     assert_eq!(idle_shard_is_recovered_to(2), 5);
+}
+
+#[test]
+fn a_member_that_has_lost_every_manifest_gives_the_new_half_its_parents_entries() {
+    let homes = [10, 20].map(|index| member_with_a_hidden_split(&[numbered(index)]));
+    for file in [homes[1].files("log"), homes[1].files("mirror")].concat() {
+        flip_two_bits(&file, frames_in(&fs::read(&file).unwrap())[0].end - 3);
+    }
+    homes[1].lose_manifest_files();
+    assert_eq!(halves_are_recovered_to(&homes), [40, 40]);
 }
 
 #[test]
