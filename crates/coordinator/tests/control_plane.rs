@@ -12,6 +12,7 @@ use ebb_coordinator::{ControlPlane, LinkEvent};
 use ebb_net::admin::{AdminClient, AdminError, DirectCall, DirectReply};
 use ebb_net::cuts::{Cuts, Partition};
 use ebb_net::leader::Greeting;
+use ebb_net::search::Whereabouts;
 use ebb_net::{Channel, Endpoint, FrameReader, Handshake, OPERATOR, Socket, Stream};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Observation};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Registration, Report};
@@ -227,6 +228,62 @@ fn members_that_are_cut_from_the_leader_alone_have_sessions() {
     std::fs::remove_file(path).unwrap();
     cluster.move_voters(ids(1..=5));
     cluster.wait_for_sessions();
+}
+
+#[test]
+fn a_leader_hangs_up_on_a_session_that_brings_nothing() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.wait_for_sessions().quorum.leader;
+    let endpoint = Endpoint::new(CLUSTER, MemberId(MEMBERS), BootId(1), KEY, &KEYRING);
+    cluster.runtime.block_on(async {
+        let (_, mut stream) =
+            endpoint.dial(leader, cluster.directory.members[&leader], Channel::Session).await.unwrap();
+        assert!(
+            tokio::time::timeout(Duration::from_secs(30), stream.read_to_end(&mut Vec::new())).await.is_ok()
+        );
+    });
+}
+
+/// The leader and its follower are mocks. Only the follower reads what it is sent.
+#[tokio::test]
+async fn a_member_registers_through_another_if_it_is_greeted_and_never_heard() {
+    let (folder, leader, follower) = (tempfile::tempdir().unwrap(), MemberId(1), MemberId(2));
+    let mut directory =
+        Directory { format: 1, coordinators: [leader, follower].into(), ..Directory::default() };
+    let (relayed, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    for mock in [leader, follower] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        directory.members.insert(mock, listener.local_addr().unwrap());
+        let known =
+            Whereabouts { leader: Some((leader, directory.members[&leader])), ..Whereabouts::default() };
+        let (endpoint, relayed) = (Endpoint::new(CLUSTER, mock, BootId(1), KEY, &KEYRING), relayed.clone());
+        tokio::spawn(async move {
+            let mut held = Vec::new();
+            while let Ok((stream, _)) = listener.accept().await {
+                let Ok((peer, stream)) = endpoint.accept(stream).await else { continue };
+                let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
+                let _ = match peer.channel {
+                    Channel::Direct => Ok(()),
+                    Channel::Session if mock == follower => {
+                        writer.send(&Greeting::Elsewhere(known.clone())).await
+                    }
+                    _ => writer.send(&Greeting::Leading { term: 1, known: known.clone() }).await,
+                };
+                if peer.channel == Channel::SessionRelay
+                    && let Ok(report) = reader.next().await
+                {
+                    relayed.send(report).unwrap();
+                }
+                held.push(writer);
+            }
+        });
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
+    let launch = launch(folder.path(), MemberId(3), listener.local_addr().unwrap());
+    std::fs::write(&launch.directory, serde_json::to_vec(&directory).unwrap()).unwrap();
+    tokio::spawn(run_member(launch, listener, Arc::default()));
+    let report = tokio::time::timeout(Duration::from_secs(30), reports.recv()).await;
+    assert!(matches!(report, Ok(Some(Report::Register(_)))));
 }
 
 /// A stand-in for a voter keeps talking to the leader, and takes the leader's bytes as a proxy that drops them would.

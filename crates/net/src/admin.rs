@@ -165,7 +165,7 @@ impl AdminClient {
         highest.raise(directory.lineage);
         let find = |known: Whereabouts, least_term| async move {
             let mut unread = Some(directory.clone());
-            find_leader(endpoint, Channel::Admin, highest, &known, least_term, || {
+            find_leader(endpoint, Channel::Admin, highest, &known, least_term, false, || {
                 unread.take().or_else(latest)
             })
             .await

@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::admin::DirectCall;
 use crate::error::NetError;
 use crate::lineage::Highest;
 use crate::relay_choice::RelayChoice;
@@ -52,13 +53,14 @@ type Hint = (Contact, Whereabouts, oneshot::Sender<bool>);
 
 /// Searches until a member says that it leads in the `highest` lineage, which rises with all that the search hears. If
 /// that is the lineage of `known`, it must lead in `least_term` or later. `new_directory` is polled for the directory,
-/// and returns it at least the first time.
+/// and returns it at least the first time. If `must_answer`, a greeting by the direct way isn't enough.
 pub async fn find_leader(
     endpoint: &Endpoint,
     channel: Channel,
     highest: &Highest,
     known: &Whereabouts,
     least_term: u64,
+    must_answer: bool,
     mut new_directory: impl FnMut() -> Option<Directory>,
 ) -> LeaderLine {
     let start = Instant::now();
@@ -74,7 +76,11 @@ pub async fn find_leader(
         }
         for contact in search.due(start.elapsed()) {
             let (endpoint, hints) = (endpoint.clone(), hint_sender.clone());
-            lines.spawn(async move { (contact, ask(&endpoint, contact, channel, &hints).await) });
+            lines.spawn(async move {
+                let line = ask(&endpoint, contact, channel, &hints).await;
+                let is_one_way = must_answer && line.is_ok() && !answers(&endpoint, contact).await;
+                (contact, if is_one_way { Err(NetError::TimedOut) } else { line })
+            });
         }
         if channel == Channel::Session
             && format::is_finalized()
@@ -121,11 +127,17 @@ pub async fn reach_directly(endpoint: &Endpoint, leader: Option<Contact>) -> Lea
     loop {
         sleep(DIRECT_RETRY).await;
         if let Some(leader) = leader
+            && answers(endpoint, leader).await
             && let Some(line) = ask_once(endpoint.clone(), leader, Channel::Session).await
         {
             return line;
         }
     }
+}
+
+/// A greeting comes unasked, so it doesn't show that anything but a handshake gets there.
+async fn answers(endpoint: &Endpoint, (member, address): Contact) -> bool {
+    matches!(timeout(LONGEST_SILENCE, endpoint.call(member, address, &DirectCall::Inspect)).await, Ok(Ok(_)))
 }
 
 /// Hangs up unless a leader answers.

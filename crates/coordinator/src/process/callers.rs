@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ebb_net::leader::{FromLeader, Greeting, PULSE_INTERVAL};
+use ebb_net::leader::{FromLeader, Greeting, LONGEST_SILENCE, PULSE_INTERVAL};
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Gate, Handshake, NetError, Stream, frame};
 use serde::Serialize;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
 use super::service::{Event, Events};
 use super::shared::Task;
@@ -116,6 +116,10 @@ async fn receive(
     events: &Events,
 ) -> Result<(), NetError> {
     let member = if peer.channel == Channel::RelayedSession { reader.next().await? } else { peer.member };
+    if peer.channel != Channel::Admin {
+        // The director knows of a session only once it has registered.
+        timeout(2 * LONGEST_SILENCE, reader.next_length()).await.map_err(|_| NetError::TimedOut)??;
+    }
     loop {
         if peer.channel != Channel::Admin {
             events.send(Event::Input(Input::Report { session: id, member, report: reader.next().await? }));

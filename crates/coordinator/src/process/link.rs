@@ -16,6 +16,8 @@ use super::shared::{LinkEvent, Shared};
 struct Link {
     shared: Arc<Shared>,
     events: UnboundedSender<LinkEvent>,
+    /// The last session was long, and brought no order. Its path may carry only the leader's side.
+    was_unheard: bool,
 }
 
 pub(super) async fn run(
@@ -24,7 +26,7 @@ pub(super) async fn run(
     mut reports: UnboundedReceiver<Report>,
     events: UnboundedSender<LinkEvent>,
 ) {
-    let link = Link { shared, events };
+    let mut link = Link { shared, events, was_unheard: false };
     let (mut successor, mut backoff, mut pause) = (None, Backoff::default(), Duration::ZERO);
     let mut lineage = 0;
     loop {
@@ -52,9 +54,10 @@ pub(super) async fn run(
             successor = Some(line).filter(|line| line.known.lineage > lineage);
             continue;
         }
-        let mut was_served = false;
+        let (mut was_served, began) = (false, Instant::now());
         successor = link.hold_session(line, &mut reports, &mut backoff, &mut was_served).await;
         pause = backoff.session_ended(was_served);
+        link.was_unheard = !was_served && began.elapsed() >= LONGEST_SILENCE;
     }
 }
 
@@ -63,7 +66,8 @@ impl Link {
         let mut directory = DirectoryFile::new(&self.shared.launch);
         let new_directory = || directory.read_if_changed();
         let Shared { endpoint, highest, .. } = &*self.shared;
-        find_leader(endpoint, Channel::Session, highest, &known, least_term, new_directory).await
+        find_leader(endpoint, Channel::Session, highest, &known, least_term, self.was_unheard, new_directory)
+            .await
     }
 
     /// Returns the line to a newer leader, if that is what ended the session.
