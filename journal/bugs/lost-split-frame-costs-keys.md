@@ -15,3 +15,12 @@ and the start went back to the parent's tables, which the halves had long replac
 And if the parent's segments have gone, the new half's unflushed entries were only in the lost frame.
 
 **Tests.** `a_split_that_no_file_has_costs_no_entry` and `trimmed_halves_keep_their_tables_though_...`. A test in `mirrors.rs` expected a half that was removed after the split to come back. It now stays removed, as it does with a manifest file.
+
+**A second look.** `three_disks.rs` asked only for no wrong value once the manifest files were gone. Asked for every sound entry, it failed on 1 of 900 seeds, of which a sixth lose those files.
+Two members had lost their checkpoints too, so the new half had no log there, and wanted none of its parent's entries. Those were sound, as the parent's fragments.
+
+A start now gives each half its part of its ancestors' fragments, for the epochs that they are known to share. That costs one more reading of a damaged log, in a cluster that has split.
+`a_member_that_has_lost_every_manifest_gives_the_new_half_its_parents_entries` is its test.
+
+**Still open.** That seed now passes, but 2 others of 1,200 fail, and weren't traced. One concerns a shard that is no new half. Each has up to six bad places in every member's log, most in its mirror too, and no manifest file anywhere.
+`every_sound_entry_is_recovered_with_no_manifest_file` runs them, and is expected to fail.

@@ -36,12 +36,24 @@ const MOST_SHARDS: usize = 8;
 #[test]
 fn every_entry_that_is_sound_on_any_disk_is_recovered() {
     let seeds = std::env::var("EBB_STORAGE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
-    let failures = (0..seeds).filter_map(|seed| Some(format!("seed {seed}: {}", run(seed).err()?)));
+    holds(0..seeds, false);
+}
+
+/// See journal/bugs/lost-split-frame-costs-keys.md.
+#[test]
+#[ignore = "an open bug: README.md"]
+fn every_sound_entry_is_recovered_with_no_manifest_file() {
+    holds(950..1000, true);
+}
+
+fn holds(seeds: Range<u64>, needs_no_manifests: bool) {
+    let failures =
+        seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, needs_no_manifests).err()?)));
     let failures = Vec::from_iter(failures);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-fn run(seed: u64) -> Result<(), String> {
+fn run(seed: u64, needs_no_manifests: bool) -> Result<(), String> {
     let random = &mut StdRng::seed_from_u64(seed);
     let segment_bytes = *[8 << 10, 32 << 10, 1 << 20].choose(random).unwrap();
     let limits = Limits { segment_bytes, window_bytes: 8 << 20, ..TINY };
@@ -97,6 +109,7 @@ fn run(seed: u64) -> Result<(), String> {
             homes.each_ref().map(|home| open_and_repair(home, limits, start == 1 && !tables.is_empty()));
         let checked = history.check_witnesses(&stores, disks, is_damaged);
         let checked = checked.and_then(|()| match loses_manifests {
+            true if needs_no_manifests => history.check_recovery(&mut stores, &sound, false),
             true => stores.iter_mut().try_for_each(|running| history.check_alone(&mut running.store)),
             false => history.check_recovery(&mut stores, &sound, start == 2),
         });
