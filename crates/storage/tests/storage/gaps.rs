@@ -11,7 +11,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_storage::Limits;
 
-use crate::support::{Home, at, flip_two_bits, frames_in, numbered, put};
+use crate::support::{Home, at, flip_two_bits, numbered, put};
 
 fn spoil(home: &Home, index: u64) {
     spoil_frame_with(home, numbered(index).encoded());
@@ -212,12 +212,21 @@ fn an_idle_shard_is_recovered_past_gaps_though_no_log_has_its_last_commit() {
 
 #[test]
 fn a_member_that_has_lost_every_manifest_gives_the_new_half_its_parents_entries() {
-    let homes = [10, 20].map(|index| member_with_a_hidden_split(&[numbered(index)]));
-    for file in [homes[1].files("log"), homes[1].files("mirror")].concat() {
-        flip_two_bits(&file, frames_in(&fs::read(&file).unwrap())[0].end - 3);
-    }
-    homes[1].lose_manifest_files();
-    assert_eq!(halves_are_recovered_to(&homes), [40, 40]);
+    let (home, other) = (Home::new(), put(at(1, 2), "beside the split", None));
+    let mut running = home.open(Limits::default());
+    running.write(HALVES[0], 1..=1);
+    // It opens an epoch, so its frame shows the sharding.
+    running.store.append(ShardId(1), &[put(at(1, 1), "key", None)]);
+    (2..=30).for_each(|index| running.write(HALVES[0], index..=index));
+    running.store.append(ShardId(1), std::slice::from_ref(&other));
+    running.store.split(Sharding::even(2).with_count(3));
+    running.sync();
+    running.store.append(HALVES[0], &[entry_of(HALVES[0], 31)]);
+    running.sync();
+    drop(running);
+    [numbered(1), other].iter().for_each(|entry| spoil_frame_with(&home, entry.encoded()));
+    home.lose_manifest_files();
+    assert_eq!(halves_are_recovered_to(&[member_with_a_hidden_split(&[numbered(10)]), home]), [40, 40]);
 }
 
 #[test]
