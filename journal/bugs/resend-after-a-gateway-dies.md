@@ -20,6 +20,19 @@ its connection. The first must count once and the second twice. The lost gateway
 | Let a successor take over the sockets | It covers the death of the process, but not a freeze or the machine's. It also needs each connection's place in both streams to be saved atomically with each read and write |
 | Commit only once the client has the reply | A reply must not come before the commit |
 
-So the rest takes the client's help: the settings in `docs/clients.md`, or a write that is safe to resend.
+**A second look, by another model, on paper.** The two histories rule out counting rightly in both. They don't rule out `UNCERTAIN` in both, which a [living gateway](../missed-replies.md) now gives. So this is unfixed, and not impossible.
+The survivors would need the dead gateway's digests.
 
-**Tests.** `crates/cli/tests/clients/dead_machine.rs` shows the resend, and that those settings stop it. `regressions/wrong/gateway_dies.py` is expected to fail.
+| Where they could be | Verdict |
+| --- | --- |
+| In a mapped file | A client resends to its standby before the gateway has restarted, and a dead machine's file is out of reach |
+| At the standby, before each write is forwarded | It adds a round trip to every write, and a client behind a load balancer resends elsewhere |
+| In the primary's memory | It is lost for the shards that the dead machine led |
+| In each write's receipt, with its caller | It covers all of those. The gateway must then keep receipts until its client has the replies to a whole pipeline, and a shard must judge which gateways are gone. It changes the stored and wire formats of every write |
+| Nowhere: refuse each connection's first pipeline after a death | It fails every client at every death, and nothing marks where a stream's resends end |
+
+None was built. The fourth is the one to try. Even it would stop only the resends that come within its window, and would give errors for the `SET`s that now get through a death unnoticed.
+
+Until then it takes the client's help: the settings in `docs/clients.md`, or a write that is safe to resend.
+
+**Tests.** `crates/cli/tests/clients/dead_machine.rs` shows the resend, and that those settings stop it. `regressions/wrong/plain_gateway_dies.py` is expected to fail.
