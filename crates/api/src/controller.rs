@@ -13,6 +13,8 @@ pub const PEER_PATH: &str = "/rpc/v1/peer";
 /// On each answer of a replicated orchestrator: the addresses of all controllers, the sender's first. A client that
 /// knows of any repeats them in its requests.
 pub const CONTROLLERS_HEADER: &str = "ebb-controllers";
+/// The caller's version. Release 0.4.0 sends none.
+pub const VERSION_HEADER: &str = "ebb-version";
 /// For a controller that is given no port. They are below those of members and of outgoing connections, so that none
 /// of those takes it during a restart.
 pub const CHOSEN_PORTS: std::ops::Range<u16> = 10_000..12_000;

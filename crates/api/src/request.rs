@@ -84,6 +84,11 @@ pub enum Request {
         cluster: String,
         moved: crate::Moved,
     },
+    /// From the orchestrator itself, once every port has saved this version of a cluster's users.
+    NoteUsersSaved {
+        cluster: String,
+        version: u64,
+    },
     /// From the orchestrator itself, before it shows what a recovery would lose.
     NoteShown {
         cluster: String,

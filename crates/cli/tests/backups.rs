@@ -221,6 +221,25 @@ fn a_restore_holds_its_cut_until_it_ends_or_is_destroyed() {
 }
 
 #[test]
+fn a_later_operator_ends_the_hold_of_a_restore_that_was_destroyed() {
+    let (ebb, (folder, url)) = (Ebb::with_three_members(2), place());
+    set(&mut client(&ebb, "db"), 0..100, |key| noise(key, 1000));
+    ebb.ok(&format!("backup create db --to {url}"));
+    let [holds, aside] = ["holds", "aside"].map(|name| folder.path().join(name));
+    let largest = files(folder.path()).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    std::fs::remove_file(largest).unwrap();
+    ebb.ok(&format!("restore copy --from {url}"));
+    // The first operator's try has no effect.
+    std::fs::rename(&holds, &aside).unwrap();
+    ebb.ok("delete cluster copy --destroy-data copy");
+    ebb.ok("down");
+    std::fs::rename(&aside, &holds).unwrap();
+    assert_eq!(files(&holds).len(), 1);
+    ebb.ok("up");
+    eventually("the release", || files(&holds).is_empty().then_some(()));
+}
+
+#[test]
 fn a_restore_has_the_spec_of_its_instant() {
     let (ebb, (_folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
     let instants = ["1GiB", "2GiB"].map(|size| {

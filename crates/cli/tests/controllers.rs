@@ -411,7 +411,7 @@ fn a_home_of_another_installation_cannot_join() {
 }
 
 #[test]
-fn a_request_whose_sync_fails_is_not_acknowledged_by_a_lone_controller_and_one_of_three_just_stops() {
+fn a_request_whose_sync_fails_is_not_acknowledged_by_a_lone_controller_and_one_of_three_gives_way() {
     let ebb = Ebb::new();
     let library = ebb.home().join("interpose.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/interpose.c");
@@ -427,20 +427,22 @@ fn a_request_whose_sync_fails_is_not_acknowledged_by_a_lone_controller_and_one_o
         fs::write(ebb.home().join(format!("{pid}.sync")), "").unwrap();
         pid
     };
-    let await_end = |pid| eventually("it to stop", || (!ebb.processes().contains(&pid)).then_some(()));
+    let mend = |pid| fs::remove_file(ebb.home().join(format!("{pid}.sync"))).unwrap();
     up("--hosts a=1,b=1,c=1");
     ebb.create("db", SMALL);
     let pid = fail_syncs();
     ebb.fails(1, "pause db");
-    await_end(pid);
+    mend(pid);
+    eventually("it to go on by itself", || (ebb.run("resume db").code == Some(0)).then_some(()));
 
     up("--controllers 3");
     ebb.ok("resume db");
     let pid = fail_syncs();
     ebb.run("pause db");
-    await_end(pid);
+    eventually("another to lead", || (leader(&ebb)["pid"] != pid).then_some(()));
     ebb.ok("pause db");
-    up("");
+    mend(pid);
+    assert!(await_ready(&ebb, 3).iter().any(|row| row["pid"] == pid));
     assert!(is_paused(&ebb));
 }
 

@@ -175,7 +175,9 @@ fn a_rotation_waits_for_every_host_fails_no_request_and_then_shuts_the_old_key_o
     laptop.ok(&format!("connect {} --token-file {}/token", url(&ebb), ebb.home().display()));
     let (endpoint, load, old_certificate) = (ebb.endpoint("db"), ebb.load("db", 1), ebb.ok("ca"));
     let authority = |home: &str| Authority::read(&ebb.home().join(home).join("recovery")).unwrap();
-    let by_old_key = authority("").keyring("c-1");
+    let by_old_key = authority("").keyring("d-1");
+    let superseded = [authority("").keyring("c-1"), copy_of_identity(ebb.home())];
+    assert!(superseded.iter().all(|it| call_api(&ebb, it).is_ok()));
 
     ebb.ok("chaos down d-1");
     ebb.ok("ca --rotate --dry-run");
@@ -184,6 +186,9 @@ fn a_rotation_waits_for_every_host_fails_no_request_and_then_shuts_the_old_key_o
     let warnings = || ebb.status("db")["warnings"].to_string();
     eventually("only that host to be awaited", || warnings().contains("heard from d-1;").then_some(()));
     assert!(ebb.fails(3, "ca --rotate").contains("not finished"));
+    eventually("the old key to speak for no machine that has renewed", || {
+        superseded.iter().all(|it| call_api(&ebb, it).is_err()).then_some(())
+    });
     assert_eq!((call_api(&ebb, &by_old_key), opens(&ebb, &by_old_key)[0]), (Ok(()), true));
 
     ebb.ok("chaos revive d-1");

@@ -13,7 +13,7 @@ pub use bad_sectors::{SECOND_TRY_AFTER, is_device_error, read_past_bad_sectors};
 pub use block::{BlockFormat, Broken};
 pub use found::{sync_found, sync_found_or_disk};
 pub use readers::Readers;
-pub use replace::{open_private, replace, replace_unsynced, sync_folder_of, unshare};
+pub use replace::{open_private, replace, replace_even_if_full, replace_unsynced, sync_folder_of, unshare};
 pub use unproved::read_from_device;
 
 /// What the kernel reads and writes as one, and a loss of power may spoil as one.

@@ -7,6 +7,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 /// Replaces a file atomically and durably with one that only its owner can read.
 pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
     through_draft(path, contents, File::sync_all)?;
@@ -16,6 +18,30 @@ pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
 /// Like [`replace`], for what can be written again after a power cut.
 pub fn replace_unsynced(path: &Path, contents: &[u8]) -> io::Result<()> {
     through_draft(path, contents, |_| Ok(()))
+}
+
+/// Like [`replace`], for a small file of JSON. It keeps room for the next version in a blank file, and on a full disk the two
+/// change places. So each is padded with spaces.
+pub fn replace_even_if_full(path: &Path, json: &[u8]) -> io::Result<()> {
+    const PADDING: usize = 16 << 10;
+    let (mut padded, room) = (json.to_vec(), path.with_added_extension("room"));
+    padded.resize(json.len().next_multiple_of(PADDING), b' ');
+    let overwrite_room = |bytes: &[u8]| {
+        unshare(&room)?;
+        let mut file = open_private(&room)?;
+        file.write_all(bytes)?;
+        file.set_len(bytes.len() as u64).map(|()| file)
+    };
+    match replace(path, &padded) {
+        Err(error) if crate::is_full(&error) => {
+            overwrite_room(&padded)?.sync_all()?;
+            renameat_with(CWD, &room, CWD, path, RenameFlags::EXCHANGE).map_err(|_| error)?;
+            sync_folder_of(path)?;
+        }
+        outcome => outcome?,
+    }
+    let _ = overwrite_room(&vec![b' '; padded.len()]);
+    Ok(())
 }
 
 fn through_draft(path: &Path, contents: &[u8], finish: fn(&File) -> io::Result<()>) -> io::Result<()> {

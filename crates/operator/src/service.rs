@@ -33,7 +33,8 @@ async fn serve(launch_file: &Path) -> anyhow::Result<()> {
     let session = Arc::new(take_the_lease(launch_file).await?);
     tokio::spawn(metrics::report(session.clone()));
     let mut watch = session.client.watch(Filter::All);
-    let mut fleet = Fleet { session, clusters: BTreeMap::new(), tasks: JoinSet::new() };
+    let mut fleet =
+        Fleet { session, clusters: BTreeMap::new(), tasks: JoinSet::new(), abandoned: Default::default() };
     loop {
         tokio::select! {
             touched = watch.next() => match touched {
@@ -87,6 +88,7 @@ struct Fleet {
     clusters: BTreeMap<String, Tended>,
     /// A task ends only when the lease is lost.
     tasks: JoinSet<Failure>,
+    abandoned: crate::backups::holds::Abandoned,
 }
 
 struct Tended {
@@ -119,6 +121,9 @@ impl Fleet {
                 Some(tended) => drop(tended.snapshots.send_replace(Arc::new(snapshot))),
                 None => self.tend(snapshot, &secret.peer_key),
             }
+        }
+        if touched.records || touched.everything {
+            self.abandoned.release(&self.session, objects);
         }
         self.session.version.send_replace(objects.version);
     }

@@ -4,6 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use rustix::io::Errno;
 
 use crate::{
     replica::{Edits, Rows},
@@ -25,6 +26,13 @@ pub fn is_full(error: &anyhow::Error) -> bool {
     format!("{error:#}").contains("No space left")
 }
 
+/// Unlike damage, a failure of the disk may pass.
+pub fn is_of_the_disk(error: &anyhow::Error) -> bool {
+    let text = format!("{error:#}");
+    let codes = [Errno::NOSPC, Errno::DQUOT, Errno::IO, Errno::ROFS];
+    codes.iter().any(|code| text.contains(&code.to_string()))
+}
+
 pub fn has_room(path: &Path) -> Result<bool> {
     let space = rustix::fs::statvfs(path)?;
     Ok(space.f_bavail * space.f_frsize >= ROOM_TO_GO_ON)
@@ -40,11 +48,11 @@ impl Store {
         Self::load(path).map_err(|error| Self::explain(path, error))
     }
 
-    pub async fn open_once_there_is_room(path: &Path) -> Result<(Store, Rows)> {
+    pub async fn open_once_the_disk_works(path: &Path) -> Result<(Store, Rows)> {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             match has_room(path)?.then(|| Self::open(path)) {
-                Some(Err(error)) if is_full(&error) => {}
+                Some(Err(error)) if is_of_the_disk(&error) => {}
                 Some(opened) => return opened,
                 None => {}
             }

@@ -55,6 +55,9 @@ pub struct Authority {
     pub steps: u32,
     /// Differs after each of them. It is 0 before the first.
     pub id: u64,
+    /// The lineage and term of the last leader that proposed its key. Of two keys of one step, the later leader's stands.
+    #[serde(default)]
+    pub ballot: (u64, u64),
     name: String,
     key: String,
     pub certificate: String,
@@ -76,6 +79,7 @@ impl Authority {
             first_format: 0,
             steps: 0,
             id: 0,
+            ballot: (0, 0),
             certificate: of_authority(&name).self_signed(&key).expect("the key is new").pem(),
             name,
             key: key.serialize_pem(),
@@ -90,6 +94,10 @@ impl Authority {
 
     pub fn write(&self, file: &Path) -> io::Result<()> {
         ebb_files::replace(file, &serde_json::to_vec_pretty(self)?)
+    }
+
+    pub fn outranks(&self, other: &Self) -> bool {
+        (self.steps, self.ballot, self.id) > (other.steps, other.ballot, other.id)
     }
 
     pub fn is_rotating(&self) -> bool {

@@ -165,7 +165,7 @@ impl Identity {
     }
 
     pub fn write(&self, folder: &Path) -> io::Result<()> {
-        ebb_files::replace(&Self::file_in(folder), &serde_json::to_vec_pretty(self)?)
+        ebb_files::replace_even_if_full(&Self::file_in(folder), &serde_json::to_vec_pretty(self)?)
     }
 
     /// `clock` is the orchestrator's, and may have gone back.

@@ -93,6 +93,7 @@ impl Request {
             | Request::NoteState { .. }
             | Request::NoteMoved { .. }
             | Request::NoteShown { .. }
+            | Request::NoteUsersSaved { .. }
             | Request::Audit { .. }
             | Request::CheckRecords => Need::new(Controller, "control"),
         }

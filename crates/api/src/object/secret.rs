@@ -21,12 +21,29 @@ pub struct Secret {
     /// What earlier releases stored in place of those two.
     #[serde(default, rename = "password", skip_serializing_if = "Option::is_none")]
     plain_password: Option<String>,
+    /// Some port has yet to be seen with the latest users, so a silent one may have earlier ones. Only the store keeps this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_users_awaited: bool,
+    /// The same, for their need of TLS.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_tls_awaited: bool,
 }
 
 impl Secret {
     pub fn new(password: &str, peer_key: String, key: &RootKey) -> Secret {
         let (users, encrypted_password) = (Users::only_default(password), key.encrypt(password));
-        Secret { peer_key, users, encrypted_password, plain_password: None }
+        Secret {
+            peer_key,
+            users,
+            encrypted_password,
+            plain_password: None,
+            are_users_awaited: false,
+            is_tls_awaited: false,
+        }
+    }
+
+    pub fn awaiting_nothing(&self) -> Secret {
+        Secret { are_users_awaited: false, is_tls_awaited: false, ..self.clone() }
     }
 
     /// For one that an earlier release may have stored.

@@ -189,7 +189,7 @@ impl ClusterRecord {
         ClusterRecord {
             id: cluster.id,
             metadata: Metadata { resource_version: 0, ..cluster.metadata.clone() },
-            secret: secret.clone(),
+            secret: secret.awaiting_nothing(),
             spec: cluster.spec.clone(),
             layout: cluster.layout.clone(),
             requests: Requests { adopted: false, claims: Default::default(), ..cluster.requests.clone() },
@@ -213,6 +213,9 @@ pub struct Grave {
     /// Its last [`Requests::number`].
     #[serde(default)]
     pub last_request: u64,
+    /// One that it didn't finish, whose hold an operator must end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<crate::Restore>,
 }
 
 /// A cluster's volumes. It is saved before a new one gets its folder.

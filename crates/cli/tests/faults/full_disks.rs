@@ -239,6 +239,37 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
 }
 
 #[test]
+fn an_orchestrator_whose_syncs_fail_goes_on_once_they_work() {
+    let trial = Trial::start_interposed(TEN_MEMBERS);
+    let pid = number(&trial.ebb.list("get controllers")[0]["pid"]);
+    let switch = trial.switch(&format!("{pid}.sync"));
+    File::create(&switch).unwrap();
+    trial.ebb.fails(1, "pause db");
+    eventually("the cause", || {
+        trial.ebb.run("get hosts").stderr.contains("can't write its store").then_some(())
+    });
+    fs::remove_file(switch).unwrap();
+    eventually("it to go on by itself", || (trial.ebb.run("resume db").code == Some(0)).then_some(()));
+    trial.finish(10);
+}
+
+#[test]
+fn a_host_renews_its_certificate_on_a_full_disk() {
+    in_namespace(|| {
+        let ebb = Ebb::new();
+        let disk = Disk::mount(&ebb, "hosts/c-1", 32);
+        ebb.ok("up --hosts a=1,b=1,c=1");
+        disk.fill();
+        ebb.ok("ca --rotate");
+        eventually("both steps of the rotation", || {
+            let authority = ebb_tls::Authority::read(&ebb.home().join("recovery")).unwrap();
+            let identity = ebb_tls::Identity::read(&ebb.home().join("hosts/c-1")).ok()?;
+            (authority.steps == 2 && identity.certificates.issuer == authority.id).then_some(())
+        });
+    });
+}
+
+#[test]
 fn controllers_whose_disks_fill_up_go_on_once_there_is_room() {
     in_namespace(|| {
         let ebb = Ebb::new();

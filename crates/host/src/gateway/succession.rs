@@ -2,7 +2,8 @@
 //!
 //! 1. It starts the successor with one end of a Unix socket, and sends its lock, what it serves and its listeners.
 //! 2. The successor serves beside it, and says when it has the maps. If it fails by then, the gateway just goes on.
-//! 3. The gateway accepts no more, passes each connection on once no request of it is under way, and ends.
+//! 3. The gateway accepts no more, passes each connection on once no request of it is under way, and ends. It says when a
+//!    cluster's last has gone, so that one whose requests wait holds up no other's moves of clients.
 //!
 //! Meanwhile both only follow the members' addresses. So no seal is obeyed, or vouched for, by one that lacks some of
 //! the connections.
@@ -15,7 +16,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Client, Filter};
-use ebb_gateway::server::{Meter, Passed};
+use ebb_gateway::server::{Meter, Passed, Service};
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,8 @@ use crate::runtime::off_thread;
 use crate::upgrade::Follower;
 use crate::upgrade::unit::Unit;
 
+/// Follows a cluster's name in that message. Release 0.4.0 takes it for a cluster that it doesn't serve.
+const ALL_PASSED: &str = " has passed";
 const POLL: Duration = Duration::from_millis(10);
 /// A cluster that is down has no map to give.
 const MAPS_WITHIN: Duration = Duration::from_secs(2);
@@ -70,6 +74,42 @@ impl Predecessor {
     }
 }
 
+/// Tells the predecessor to begin, and returns a queue for each cluster, which ends with its last connection.
+fn sort_arrivals<'a>(
+    channel: Channel,
+    clusters: impl Iterator<Item = &'a String>,
+) -> Vec<mpsc::UnboundedReceiver<Passed>> {
+    let queue = |cluster: &String| {
+        let (sender, arrivals) = mpsc::unbounded_channel();
+        ((cluster.clone(), sender), arrivals)
+    };
+    let (mut senders, arrivals): (BTreeMap<_, _>, _) = clusters.map(queue).unzip();
+    tokio::task::spawn_blocking(move || {
+        channel.say_ready()?;
+        while let Some((socket, cluster, state)) = channel.receive()? {
+            if let Some(cluster) = cluster.strip_suffix(ALL_PASSED) {
+                senders.remove(cluster);
+            } else if let Some(sender) = senders.get(&cluster) {
+                sender.send(Passed { socket, state })?;
+            }
+        }
+        anyhow::Ok(())
+    });
+    arrivals
+}
+
+async fn inherit_all(service: &Service, mut arrivals: mpsc::UnboundedReceiver<Passed>) {
+    let inherit = async |passed| {
+        if let Err(error) = service.inherit(passed).await {
+            warn!("cannot take over a connection: {error}");
+        }
+    };
+    stream::poll_fn(|context| arrivals.poll_recv(context)).for_each_concurrent(None, inherit).await;
+    // Its event loops answer once they have taken every connection in.
+    service.meter().read().await;
+    service.set_divided(false);
+}
+
 impl Front {
     /// Returns once the predecessor has ended.
     pub(super) async fn succeed(&mut self, predecessor: Predecessor, client: &Client) -> Result<()> {
@@ -92,27 +132,9 @@ impl Front {
             while Instant::now() < deadline && !self.services.values().all(|service| service.has_a_map()) {
                 sleep(POLL).await;
             }
-            let (sender, mut arrivals) = mpsc::unbounded_channel();
-            tokio::task::spawn_blocking(move || {
-                channel.say_ready()?;
-                while let Some(arrival) = channel.receive()? {
-                    sender.send(arrival)?;
-                }
-                anyhow::Ok(())
-            });
-            let inherit = async |(socket, cluster, state)| {
-                if let Some(service) = self.services.get(&cluster)
-                    && let Err(error) = service.inherit(Passed { socket, state }).await
-                {
-                    warn!("cannot take over a connection: {error}");
-                }
-            };
-            stream::poll_fn(|context| arrivals.poll_recv(context)).for_each_concurrent(None, inherit).await;
-            for service in self.services.values() {
-                // Its event loops answer once they have taken every connection in.
-                service.meter().read().await;
-                service.set_divided(false);
-            }
+            let arrivals = sort_arrivals(channel, self.services.keys());
+            join_all(self.services.values().zip(arrivals).map(|(service, it)| inherit_all(service, it)))
+                .await;
         };
         tokio::select! {
             () = inherit => Ok(()),
@@ -215,7 +237,8 @@ impl Front {
         let (sender, mut leaving) = mpsc::unbounded_channel();
         for (cluster, service) in &self.services {
             let (cluster, sender) = (cluster.clone(), sender.clone());
-            service.pass_on(move |passed, turn| drop(sender.send(Some((cluster.clone(), passed, turn)))));
+            service
+                .pass_on(move |passed, turn| drop(sender.send(Some((cluster.clone(), passed, Some(turn))))));
         }
         let send = off_thread(move || {
             let mut count = 0;
@@ -227,7 +250,8 @@ impl Front {
         });
         let began = Instant::now();
         let empty = async {
-            for service in self.services.values() {
+            let sender = &sender;
+            let each = self.services.iter().map(|(cluster, service)| async move {
                 while !(service.is_empty().await && service.has_saved_its_watches()) {
                     ensure!(
                         began.elapsed() < PASSED_WITHIN,
@@ -235,7 +259,14 @@ impl Front {
                     );
                     sleep(POLL).await;
                 }
-            }
+                // Every message has a descriptor. Without this one, the successor waits for the end.
+                if let Ok(lock) = self.lock.try_clone() {
+                    let nothing = Passed { socket: lock.into(), state: Vec::new() };
+                    sender.send(Some((format!("{cluster}{ALL_PASSED}"), nothing, None)))?;
+                }
+                Ok(())
+            });
+            try_join_all(each).await?;
             Ok(sender.send(None)?)
         };
         let passing = timeout(2 * PASSED_WITHIN, async { tokio::try_join!(send, empty) });
@@ -243,6 +274,17 @@ impl Front {
         info!("passed {count} connections on in {:.1?}", began.elapsed());
         Ok(())
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn one_clusters_succession_ends_while_anothers_goes_on() {
+    let ((own, other_end), socket) = (Channel::pair().unwrap(), tempfile::tempfile().unwrap().into());
+    let mut arrivals = sort_arrivals(other_end.into(), ["down".to_owned(), "up".into()].iter());
+    own.await_ready().unwrap();
+    ["up", &format!("up{ALL_PASSED}"), "down"].iter().for_each(|name| own.send(&socket, name, b"").unwrap());
+    assert!(arrivals[0].recv().await.is_some() && arrivals[1].recv().await.is_some());
+    assert_eq!([arrivals[0].is_closed(), arrivals[1].is_closed()], [false, true]);
 }
 
 #[cfg(test)]

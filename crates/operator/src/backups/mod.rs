@@ -1,6 +1,7 @@
 //! Runs a cluster's backups, one job for each place, and its restore.
 
 mod announcer;
+pub mod holds;
 mod job;
 mod restore;
 mod work;

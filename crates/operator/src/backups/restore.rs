@@ -2,21 +2,20 @@
 
 use std::time::Duration;
 
-use ebb_api::{ErrorKind, Restore, RestoreStatus, Write};
+use ebb_api::{Restore, RestoreStatus, Write};
 use ebb_backup::wire::{Answer, Ask, Source};
-use ebb_backup::{Archive, Error, Members};
+use ebb_backup::{Error, Members};
 use ebb_protocol::backup::cover_all;
 use ebb_protocol::format::is_finalized;
 use ebb_protocol::slots::SLOTS;
 use tokio::time::sleep;
 
-use super::work::{Work, event, wanted, write, write_once};
+use super::work::{Work, event, wanted, write};
 use crate::links::OrchestratorLink;
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn run(mut link: OrchestratorLink, members: Members) {
-    tokio::spawn(release_if_destroyed(link.clone()));
     let mut percents = vec![0; SLOTS];
     loop {
         let snapshot = link.snapshots.borrow().clone();
@@ -52,35 +51,10 @@ pub async fn run(mut link: OrchestratorLink, members: Members) {
         };
         link.session.meter.note_backup(snapshot.cluster.name(), |it| it.restore = Some(status));
         if cover_all(&done) {
-            release(&from, step, hold).await;
+            super::holds::release(from.clone(), step, hold).await;
             let event = event(false, "Restored", format!("restored from {from} as of {at}"));
             write(&mut link, vec![Write::FinishRestore, event]).await;
         }
         sleep(ASK_EVERY).await;
-    }
-}
-
-/// It outlives the cluster's own tasks. A cluster that is only stopped may go on with its restore.
-async fn release_if_destroyed(mut link: OrchestratorLink) {
-    let cluster = link.snapshots.borrow().cluster.clone();
-    let Some(Restore { from, step, hold, .. }) = &cluster.requests.restore else { return };
-    let is_gone = link.snapshots.wait_for(|it| it.cluster.requests.restore.is_none()).await.is_err();
-    if !is_gone {
-        return;
-    }
-    loop {
-        match write_once(&mut link, &cluster, vec![Write::AbandonRestore]).await {
-            Ok(()) => return release(from, *step, *hold).await,
-            Err(error) if error.kind == ErrorKind::Refused => return,
-            Err(_) => sleep(5 * ASK_EVERY).await,
-        }
-    }
-}
-
-/// A hold that stays only keeps old backups, and their writer warns of it.
-async fn release(from: &str, step: u64, hold: Option<u64>) {
-    let Some(hold) = hold else { return };
-    if let Err(error) = async { Archive::open(from).await?.release(step, hold).await }.await {
-        tracing::warn!("cannot end the restore's hold: {error}");
     }
 }

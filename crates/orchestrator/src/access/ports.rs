@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::{GatewayName, State, Status, member_name, words};
+use ebb_api::{GatewayName, Request, State, Status, member_name, words};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -12,6 +12,9 @@ use crate::service::Service;
 /// Two gaps between a gateway's reports.
 const GATEWAY_PATIENCE: Duration = Duration::from_millis(4500);
 const GATEWAY_POLL: Duration = Duration::from_millis(20);
+const LATECOMERS_POLL: Duration = Duration::from_millis(500);
+/// Stands for whatever earlier version a silent port has.
+const EARLIEST: u64 = 1;
 
 impl Service {
     /// Silent ones too. A host's gateway serves on after its last member has left.
@@ -39,14 +42,38 @@ impl Service {
         let reported = BTreeMap::from_iter(self.collector.users_versions(cluster));
         let gateways = self.gateways_of(cluster).into_iter().chain(reported.keys().cloned());
         let objects = &self.feed.read().objects;
+        let if_silent = objects.secrets.get(cluster).filter(|it| it.are_users_awaited).map(|_| EARLIEST);
         let saved = |gateway: &GatewayName| {
             let reported = reported.get(gateway).copied();
-            let GatewayName::Host(host) = gateway else { return reported };
+            let GatewayName::Host(host) = gateway else { return reported.or(if_silent) };
             let stored = objects.hosts.get(host)?.gateway.held(cluster).map(|it| it.users);
             let by_agent = self.relay.saved_users(host, objects.clusters.get(cluster)?.id);
+            let has_members = |_: &u64| objects.volumes_of(cluster).any(|(_, it)| it.host == *host);
+            let by_agent = by_agent.or_else(|| if_silent.filter(has_members));
             Some(reported.max(stored)?.min(by_agent.unwrap_or(u64::MAX)))
         };
         gateways.map(|gateway| (gateway.clone(), saved(&gateway))).collect()
+    }
+
+    /// What ports report is lost with a leader, so the store is told once none is behind.
+    async fn note_if_saved(&self, cluster: &str) {
+        let secret = self.feed.read().objects.secrets.get(cluster).filter(|it| it.are_users_awaited).cloned();
+        if let Some(version) = secret.map(|it| it.users.version)
+            && behind(&self.saved_users(cluster), version).is_empty()
+        {
+            let _ = self
+                .writer
+                .submit(Request::NoteUsersSaved { cluster: cluster.into(), version }, Default::default())
+                .await;
+        }
+    }
+
+    pub async fn follow_ports(&self) -> ! {
+        loop {
+            sleep(LATECOMERS_POLL).await;
+            let clusters = Vec::from_iter(self.feed.read().objects.secrets.keys().cloned());
+            join_all(clusters.iter().map(|it| self.note_if_saved(it))).await;
+        }
     }
 
     /// Returns once every port that takes the cluster's clients has saved its latest users, or else with a warning.
@@ -66,6 +93,7 @@ impl Service {
             }
             sleep(GATEWAY_POLL).await;
         };
+        self.note_if_saved(cluster).await;
         // An agent of release 0.4.0 says only that it has told its members.
         let agent = async |host: &String| {
             timeout_at(deadline, self.relay.until_applied(host, version)).await.is_err().then(|| host.clone())
@@ -84,25 +112,32 @@ impl Service {
     pub fn add_ports_behind(&self, status: &mut Status) {
         let saved = self.saved_users(&status.name);
         let objects = &self.feed.read().objects;
-        let Some(users) = objects.secrets.get(&status.name).map(|it| &it.users) else { return };
-        // One that has saved nothing has no earlier users to go back to.
-        let lacking =
-            saved.iter().filter(|(_, saved)| saved.is_some_and(|it| (1..users.version).contains(&it)));
-        let behind = BTreeSet::from_iter(lacking.map(|(gateway, _)| gateway.to_string()));
+        let Some(secret) = objects.secrets.get(&status.name) else { return };
+        let behind = behind(&saved, secret.users.version);
         if behind.is_empty() {
             return;
         }
         let has_tls = |name: &String| {
-            let held = objects.hosts.get(name).and_then(|host| host.gateway.held(&status.name));
-            held.is_some_and(|it| it.needs_tls && Some(it.users) <= saved[&GatewayName::Host(name.clone())])
+            let Some(host) = objects.hosts.get(name) else {
+                return secret.are_users_awaited && !secret.is_tls_awaited;
+            };
+            host.gateway
+                .held(&status.name)
+                .is_some_and(|it| it.needs_tls && Some(it.users) <= saved[&GatewayName::Host(name.clone())])
         };
-        if users.need_tls && status.state == State::Converged && !behind.iter().all(has_tls) {
+        if secret.users.need_tls && status.state == State::Converged && !behind.iter().all(has_tls) {
             (status.converged, status.state) = (false, State::Converging);
             status.waiting_on.push(lag(&behind));
         } else {
             status.warnings.push(lag(&behind));
         }
     }
+}
+
+/// One that has saved nothing has no earlier users to go back to.
+fn behind(saved: &BTreeMap<GatewayName, Option<u64>>, version: u64) -> BTreeSet<String> {
+    let lacking = saved.iter().filter(|(_, saved)| saved.is_some_and(|it| (EARLIEST..version).contains(&it)));
+    lacking.map(|(gateway, _)| gateway.to_string()).collect()
 }
 
 fn lag(ports: &BTreeSet<String>) -> String {

@@ -16,7 +16,9 @@ use std::{
 };
 
 use anyhow::Context;
-use ebb_api::{ControllerLog, ControllerPlace, ControllerRow, Error, Home, Link, Login, Result};
+use ebb_api::{
+    ControllerLog, ControllerPlace, ControllerRow, Error, Home, Link, Login, Result, version_numbers,
+};
 use ebb_consensus::io::Disk;
 use ebb_protocol::{Lineage, lineage};
 use runner::{Job, Runner};
@@ -44,8 +46,8 @@ pub struct Standing {
     pub rows: Vec<ControllerRow>,
     /// Of the controllers that a leader hasn't given up on.
     pub endpoint_ips: BTreeSet<IpAddr>,
-    /// It is alone, and leads again once there is room for its store.
-    is_disk_full: bool,
+    /// It is alone, and leads again once this has passed.
+    disk_trouble: Option<String>,
 }
 
 pub struct Controller {
@@ -88,7 +90,7 @@ pub fn is_replicated(home: &Home) -> bool {
 }
 
 impl Controller {
-    /// `alone` is the store of one that isn't replicated. The future runs until a disk fails.
+    /// `alone` is the store of one that isn't replicated. The future runs until it meets damage.
     pub fn start(
         home: &Home,
         place: ControllerPlace,
@@ -127,13 +129,18 @@ impl Controller {
         mut company: oneshot::Receiver<Company>,
     ) -> anyhow::Result<Option<Rows>> {
         loop {
-            match self.lead_one_term_alone(store, rows, &mut company).await {
-                Err(error) if store::is_full(&error) => tracing::error!("{error:#}"),
+            let error = match self.lead_one_term_alone(store, rows, &mut company).await {
+                Err(error) if store::is_of_the_disk(&error) && !company.is_terminated() => error,
                 outcome => return outcome,
-            }
-            self.standing.send_modify(|standing| standing.is_disk_full = true);
-            (store, rows) = Store::open_once_there_is_room(&self.home.store_file()).await?;
-            self.standing.send_modify(|standing| standing.is_disk_full = false);
+            };
+            tracing::error!("{error:#}");
+            let trouble = match store::is_full(&error) {
+                true => "the disk is full; free some space".into(),
+                false => format!("{error:#}"),
+            };
+            self.standing.send_modify(|standing| standing.disk_trouble = Some(trouble));
+            (store, rows) = Store::open_once_the_disk_works(&self.home.store_file()).await?;
+            self.standing.send_modify(|standing| standing.disk_trouble = None);
         }
     }
 
@@ -264,7 +271,13 @@ impl Controller {
     pub async fn keep_certificates_current(&self) -> std::convert::Infallible {
         let others =
             || self.standing().addresses.into_iter().skip(1).map(|it| (it, self.link_to(it))).collect();
-        self.issuer.keep_current(others, || self.service()).await
+        self.issuer.keep_current(others, || Some((self.service()?, self.ballot()))).await
+    }
+
+    /// For [`ebb_tls::Authority::ballot`], which controllers of format 1 would drop.
+    pub fn ballot(&self) -> (Lineage, u64) {
+        let last = self.standing.borrow().log.last.filter(|_| ebb_protocol::format::is_finalized());
+        last.map_or((0, 0), |(lineage, term, _)| (lineage, term))
     }
 
     pub fn standing(&self) -> Standing {
@@ -278,10 +291,9 @@ impl Controller {
 
     /// Succeeds only if no other controller had been elected when this was called.
     pub async fn confirmed_term(&self) -> Result<Arc<Term>> {
-        self.until(|it| it.term.is_some() || !it.addresses.is_empty() || it.is_disk_full).await;
-        if self.standing.borrow().is_disk_full {
-            let message = "the orchestrator can't write its store: the disk is full; free some space";
-            return Err(Error::failed(message));
+        self.until(|it| it.term.is_some() || !it.addresses.is_empty() || it.disk_trouble.is_some()).await;
+        if let Some(trouble) = &self.standing.borrow().disk_trouble {
+            return Err(Error::failed(format!("the orchestrator can't write its store: {trouble}")));
         }
         let term = self.standing.borrow().term.clone().ok_or_else(not_leader)?;
         match term.number {
@@ -292,12 +304,24 @@ impl Controller {
         Ok(term)
     }
 
+    /// `version` is that of the `ebb` which adds it. Release 0.4.0 gives none, and doesn't listen until it has been added.
+    pub async fn check_newcomer(&self, place: ControllerPlace, version: Option<&str>) -> Result<()> {
+        crate::replica::check_reach(self.place, place)?;
+        let (own, given) = (&self.settings.release, version.unwrap_or("0.4.0"));
+        if version_numbers(given) < version_numbers(&own.version) {
+            let term = self.confirmed_term().await?;
+            crate::core::check_host_version(&term.service.feed.read().objects, own, given)?;
+        }
+        if self.is_alone() && version.is_some() && place.address != self.place.address {
+            call_back(place.address).await?;
+        }
+        Ok(())
+    }
+
     pub async fn change(&self, amendment: Amendment) -> Result<()> {
         if self.is_alone() {
             match &amendment {
                 Amendment::Add(place) if place.address != self.place.address => {
-                    crate::replica::check_reach(self.place, *place)?;
-                    call_back(place.address).await?;
                     self.leave_solitude(Company::Founding).await;
                 }
                 Amendment::Add(_) => return Ok(()),

@@ -56,29 +56,35 @@ impl Runner {
         let (runtime, (stopped, outcome)) = (Handle::current(), oneshot::channel());
         std::thread::Builder::new().spawn(move || {
             let _runtime = runtime.enter();
-            let _ = stopped.send(Runner::outlast_full_disks(&controller, founding, &queue));
+            let _ = stopped.send(Runner::outlast_failing_disks(&controller, founding, &queue));
         })?;
         outcome.await?
     }
 
-    /// After a full disk, it starts again from what is stored, as a new process would.
-    fn outlast_full_disks(
+    /// After its disk has failed or filled up, it starts again from what is stored, as a new process would.
+    fn outlast_failing_disks(
         controller: &Arc<Controller>,
-        mut founding: Option<Rows>,
+        founding: Option<Rows>,
         queue: &mpsc::Receiver<Job>,
     ) -> Result<()> {
+        let (mut runner, mut writer) = Runner::open(controller.clone(), founding)?;
         loop {
-            let (runner, writer) = Runner::open(controller.clone(), founding.take())?;
             match runner.serve(queue) {
-                Err(error) if store::is_full(&error) && is_replicated(&controller.home) => {
-                    tracing::error!("{error:#}; waiting until some space is freed");
+                Err(error) if store::is_of_the_disk(&error) && is_replicated(&controller.home) => {
+                    tracing::error!("{error:#}; waiting until the disk takes writes");
                 }
                 outcome => return outcome,
             }
             controller.end_term();
             controller.standing.send_modify(|it| (it.other_leader, it.log.has_leader) = (None, false));
             let _ = writer.join();
-            await_room(controller, queue)?;
+            (runner, writer) = loop {
+                await_room(controller, queue)?;
+                match Runner::open(controller.clone(), None) {
+                    Err(error) if store::is_of_the_disk(&error) => {}
+                    opened => break opened?,
+                }
+            };
         }
     }
 

@@ -55,6 +55,7 @@ impl Term {
                 never = service.record_state_changes() => never,
                 never = service.establish_currency(|| controllers.borrow().rows.iter().any(|it| !it.ready)) => never,
                 never = list_endpoints(&service, &controllers) => never,
+                never = service.follow_ports() => never,
                 never = service.drive_rollouts() => never,
                 never = service.drive_upgrades(|| controllers.borrow().rows.clone()) => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,

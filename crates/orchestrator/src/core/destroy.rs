@@ -375,6 +375,7 @@ impl Transaction<'_> {
                 name: name.into(),
                 next_member: cluster.state.next_member,
                 last_request: cluster.requests.number(),
+                restore: cluster.requests.restore.clone().filter(|it| it.hold.is_some()),
             },
         };
         self.set_record(Subject::Grave(grave.clone()));

@@ -129,6 +129,7 @@ impl Transaction<'_> {
                     name: name.clone(),
                     next_member: Default::default(),
                     last_request: 0,
+                    restore: None,
                 }));
             }
         }

@@ -321,6 +321,10 @@ impl Transaction<'_> {
             Request::CheckRecords => self.check_no_revocation_is_missed().map(|()| None)?,
             Request::NoteMoved { cluster, moved } => self.note_moved(cluster, moved).map(|()| None)?,
             Request::NoteShown { cluster, shown } => self.note_shown(cluster, shown).map(|()| None)?,
+            Request::NoteUsersSaved { cluster, version } => {
+                self.note_users_saved(cluster, version);
+                None
+            }
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
             Request::AdvanceUpgrade(controllers) => Some(Reply::Upgrade(self.advance_upgrade(&controllers)?)),
             Request::PublishTrust { authority, trust } => {

@@ -148,8 +148,20 @@ impl Transaction<'_> {
         Vec::from_iter(drafts).into_iter().for_each(|(cluster, secret)| self.put_users(cluster, secret));
     }
 
+    pub(super) fn note_users_saved(&mut self, cluster: String, version: u64) {
+        let secret = self.objects().secrets.get(&cluster);
+        if let Some(secret) = secret.filter(|it| (it.users.version, it.users.draft) == (version, 0)) {
+            self.change(Change::Secret(cluster, Some(secret.awaiting_nothing())));
+        }
+    }
+
     /// Terms are far apart, so starting from one passes whatever an earlier store has told the gateways.
     fn put_secret(&mut self, cluster: &str, mut secret: Secret) {
+        let objects = self.objects();
+        if objects.clusters.get(cluster).is_some_and(|it| it.endpoint.is_some()) {
+            secret.are_users_awaited = true;
+            secret.is_tls_awaited |= secret.users.need_tls && !objects.secrets[cluster].users.need_tls;
+        }
         let Users { version, draft, .. } = &mut secret.users;
         match self.core.term.number() {
             Some(term) => (*version, *draft) = (term.max(*version + 1), 0),

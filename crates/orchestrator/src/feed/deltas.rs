@@ -154,6 +154,18 @@ impl View {
         {
             changes.push(Change::Request(RecordKey::Upgrade, Some(record.clone().into())));
         }
+        if *filter == Filter::All {
+            let records = &self.objects.records;
+            let news = match &changed {
+                Some(keys) => Vec::from_iter(keys.iter().filter_map(|key| records.get(key))),
+                None => records.values().collect(),
+            };
+            // The operator ends their holds.
+            let abandoned = news
+                .into_iter()
+                .filter(|it| matches!(&it.subject, ebb_api::Subject::Grave(it) if it.restore.is_some()));
+            changes.extend(abandoned.map(|it| Change::Request(it.subject.key(), Some(it.clone().into()))));
+        }
         let (Filter::Host(host), objects) = (filter, &self.objects) else { return changes };
         let labels = |key: &RecordKey| {
             let RecordKey::Cluster(id) = key else { return false };

@@ -15,26 +15,27 @@ use crate::service::Service;
 
 const ROUND: Duration = Duration::from_secs(1);
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
+const ENDS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 impl Issuer {
-    /// `others` gives the other controllers, and `leading` this one's service while it leads.
+    /// `others` gives the other controllers, and `leading` this one's service and ballot while it leads.
     pub async fn keep_current(
         &self,
         others: impl Fn() -> Vec<(SocketAddr, Result<Link>)>,
-        leading: impl Fn() -> Option<std::sync::Arc<Service>>,
+        leading: impl Fn() -> Option<(std::sync::Arc<Service>, (u64, u64))>,
     ) -> Infallible {
         let (mut stepped, mut last_error) = (Instant::now(), None);
         loop {
             sleep(ROUND).await;
             let round = async {
                 let are_all_current = self.copy_from(others()).await?;
-                let Some(service) = leading() else { return Ok(()) };
+                let Some((service, ballot)) = leading() else { return Ok(()) };
                 let steps = stepped.elapsed().as_secs() >= Trust::STEP_EVERY;
                 if steps {
                     stepped = Instant::now();
                 }
-                self.lead(&service, steps, are_all_current).await
+                self.lead(&service, ballot, steps, are_all_current).await
             };
             let error = round.await.err();
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
@@ -60,7 +61,7 @@ impl Issuer {
                 *is_old_token_revoked |= other.is_old_token_revoked;
                 trust.merge(&other.trust);
                 let first_format = authority.first_format.max(other.authority.first_format);
-                if (other.authority.steps, other.authority.id) > (authority.steps, authority.id) {
+                if other.authority.outranks(authority) {
                     *authority = other.authority.clone();
                 }
                 authority.first_format = first_format;
@@ -73,10 +74,21 @@ impl Issuer {
         if 2 * (current + 1) > answers.len() + 1 {
             self.held_by_most.send_replace(own.id);
         }
+        if current == answers.len() {
+            self.note_renewed(own.id, None);
+        } else if current < answers.iter().flatten().count() {
+            lock(&self.renewed).remove(&(own.id, None));
+        }
         Ok(current == answers.len())
     }
 
-    async fn lead(&self, service: &Service, steps_time: bool, are_controllers_current: bool) -> Result<()> {
+    async fn lead(
+        &self,
+        service: &Service,
+        ballot: (u64, u64),
+        steps_time: bool,
+        are_controllers_current: bool,
+    ) -> Result<()> {
         let (published, id) = {
             let objects = &service.feed.read().objects;
             (objects.trust(), objects.authority().id)
@@ -91,6 +103,11 @@ impl Issuer {
             if steps_time {
                 trust.time = trust.time.max(authority.created);
                 trust.time = trust.next_time(service.clock());
+            }
+            // An earlier leader's key must be saved again before hosts hear of it, or another's could still turn up and win.
+            if authority.is_rotating() && id != authority.id && authority.ballot < ballot {
+                authority.ballot = ballot;
+                self.held_by_most.send_replace(id);
             }
             let is_known = are_controllers_current && id == authority.id;
             if authority.is_rotating()
@@ -119,15 +136,28 @@ impl Issuer {
     fn laggards(&self, objects: &Objects) -> Vec<String> {
         let (id, renewed) = (self.shared().authority.id, lock(&self.renewed));
         let hosts = objects.hosts.iter().filter(|(_, host)| !host.forgotten).map(|(name, _)| name.clone());
-        hosts.filter(|name| !renewed.contains(&(id, name.clone()))).collect()
+        hosts.filter(|name| !renewed.contains_key(&(id, Some(name.clone())))).collect()
     }
 
-    pub async fn rotate(&self, dry_run: bool) -> Result<Outcome> {
+    pub async fn rotate(&self, service: &Service, ballot: (u64, u64), dry_run: bool) -> Result<Outcome> {
+        // A new leader may have yet to copy a key that hosts have heard of.
+        let deadline = Instant::now() + SAVED_WITHIN;
+        while !self.shared().authority.is_rotating()
+            && self.shared().authority.id != service.feed.read().objects.authority().id
+        {
+            if Instant::now() >= deadline {
+                return Err(Error::conflict(
+                    "the controllers have yet to agree on the authority's key; try again",
+                ));
+            }
+            sleep(ROUND / 10).await;
+        }
         let mut was_rotating = false;
         self.update(|SharedIdentity { authority, .. }| {
             was_rotating = authority.is_rotating();
             if !was_rotating && !dry_run {
                 *authority = authority.with_new_key()?;
+                authority.ballot = authority.ballot.max(ballot);
             }
             Ok(())
         })
@@ -149,6 +179,16 @@ impl Issuer {
         let unsaved = timeout(SAVED_WITHIN, held.wait_for(is_held)).await.is_err().then(|| {
             "the request has taken effect, but is not saved: most controllers have yet to copy the new key".into()
         });
+        // With every machine up it ends in a moment, and a person then has only one `recovery` file to copy.
+        let deadline = Instant::now() + ENDS_WITHIN;
+        let is_nobody_away = || service.feed.read().objects.hosts.values().all(|it| it.ready || it.forgotten);
+        while unsaved.is_none()
+            && self.shared().authority.is_rotating()
+            && is_nobody_away()
+            && Instant::now() < deadline
+        {
+            sleep(ROUND / 10).await;
+        }
         Ok(Outcome { messages: vec![message.into()], unsaved, ..Outcome::default() })
     }
 

@@ -6,7 +6,7 @@
 mod duties;
 mod founding;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,6 +21,9 @@ const HAD_HOSTS: &str = "had-hosts";
 /// A refused machine tries again and again.
 const AUDIT_A_HOST_EVERY: Duration = Duration::from_secs(60);
 
+/// A request that a machine sent just before it renewed has arrived by then.
+const OLD_KEY_LASTS: Duration = Duration::from_secs(2);
+
 pub struct Issuer {
     home: Home,
     /// Where this machine serves the clusters' endpoints.
@@ -29,8 +32,9 @@ pub struct Issuer {
     shared: Mutex<Arc<SharedIdentity>>,
     /// Held while files are written.
     saving: tokio::sync::Mutex<()>,
-    /// The hosts that have shown a certificate of the newest key, each with the authority's id at the time.
-    renewed: Mutex<BTreeSet<(u64, String)>>,
+    /// Since when each host has had a certificate of the newest key, by the authority's id at the time. `None` stands for all
+    /// the controllers, whose certificates have no names.
+    renewed: Mutex<BTreeMap<(u64, Option<String>), Instant>>,
     /// The provisional certificate with which each host has joined, if it had no other.
     pub admitted: Mutex<BTreeMap<String, Verifier>>,
     pub last_revocation: crate::access::LastRevocation,
@@ -76,8 +80,14 @@ impl Issuer {
         Ok(Issued { certificates, trust })
     }
 
-    pub fn note_renewed(&self, authority: u64, host: &str) {
-        lock(&self.renewed).insert((authority, host.into()));
+    pub fn note_renewed(&self, authority: u64, host: Option<&str>) {
+        lock(&self.renewed).entry((authority, host.map(Into::into))).or_insert_with(Instant::now);
+    }
+
+    /// While a rotation waits for some machine, the old key speaks for no other.
+    pub fn has_renewed(&self, authority: u64, holder: &Holder) -> bool {
+        let host = if let Holder::Host { name, .. } = holder { Some(name.clone()) } else { None };
+        lock(&self.renewed).get(&(authority, host)).is_some_and(|since| since.elapsed() > OLD_KEY_LASTS)
     }
 
     /// From now on, a blank store waits for the keepers.

@@ -82,10 +82,14 @@ impl Shown {
                 && self.sponsor.is_none()
                 && configs.is_by_newest_key(&self.chain)
             {
-                issuer.note_renewed(configs.identity.certificates.issuer, name);
+                issuer.note_renewed(configs.identity.certificates.issuer, Some(name));
             }
         }
-        last.1.clone()
+        let holder = last.1.clone()?;
+        let is_superseded = issuer.shared().authority.is_rotating()
+            && issuer.has_renewed(configs.identity.certificates.issuer, &holder)
+            && !configs.is_by_newest_key(&self.chain);
+        if is_superseded { Err(Refusal::Unknown) } else { Ok(holder) }
     }
 }
 

@@ -6,10 +6,13 @@ use axum::{
     Extension, Json,
     body::Bytes,
     extract::{DefaultBodyLimit, State, rejection::JsonRejection},
+    http::HeaderMap,
     response::Response,
     routing::post,
 };
-use ebb_api::{CONTROLLER_PATH, Caller, ControllerCall, LONG_POLL, Need, PEER_PATH, Result, Right};
+use ebb_api::{
+    CONTROLLER_PATH, Caller, ControllerCall, LONG_POLL, Need, PEER_PATH, Result, Right, VERSION_HEADER,
+};
 use tokio::time::timeout;
 
 use super::app::Front;
@@ -37,12 +40,21 @@ async fn peer(State(front): State<Arc<Front>>, body: Bytes) -> Response {
 async fn call(
     State(front): State<Arc<Front>>,
     Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
     body: Result<Json<ControllerCall>, JsonRejection>,
 ) -> Response {
-    async { answer(&front, &caller, body.map_err(unreadable)?.0).await }.await.unwrap_or_else(failure)
+    let version = headers.get(VERSION_HEADER).and_then(|it| it.to_str().ok());
+    async { answer(&front, &caller, version, body.map_err(unreadable)?.0).await }
+        .await
+        .unwrap_or_else(failure)
 }
 
-async fn answer(front: &Front, caller: &Caller, call: ControllerCall) -> Result<Response> {
+async fn answer(
+    front: &Front,
+    caller: &Caller,
+    version: Option<&str>,
+    call: ControllerCall,
+) -> Result<Response> {
     let (controller, need) = (&front.controller, call.need());
     if need.is_audited {
         // A follower would record a call that it then turns away.
@@ -63,7 +75,10 @@ async fn answer(front: &Front, caller: &Caller, call: ControllerCall) -> Result<
         }
         ControllerCall::List => json(controller.confirmed_term().await.map(|_| controller.rows())?),
         ControllerCall::Identity | ControllerCall::Share => json(&*controller.issuer.shared()),
-        ControllerCall::Add(place) => json(controller.change(Amendment::Add(place)).await?),
+        ControllerCall::Add(place) => {
+            controller.check_newcomer(place, version).await?;
+            json(controller.change(Amendment::Add(place)).await?)
+        }
         ControllerCall::Forget(name) => json(controller.change(Amendment::Forget(name)).await?),
         ControllerCall::Inspect => json(controller.log().await?),
         ControllerCall::Recover { highest } => {

@@ -44,7 +44,9 @@ async fn answer(app: &App, call: IdentityCall, source: IpAddr, is_expired: bool)
     let sponsor = if let Caller::Bearer(token) = &app.caller { Some(token) } else { None };
     let (host, application, must_be_silent) = match call {
         IdentityCall::Authority => return Ok(json(issuer.shared().authority.trusted())),
-        IdentityCall::Rotate { dry_run } => return issuer.rotate(dry_run).await.map(json),
+        IdentityCall::Rotate { dry_run } => {
+            return issuer.rotate(service, app.controller.ballot(), dry_run).await.map(json);
+        }
         // A host that was away comes back with an expired certificate. While it is here, that is an old copy of its files.
         IdentityCall::Renew { host, application } => (host, application, is_expired),
         IdentityCall::Enrol { host, application } => (host, application, app.grant.role == CallerRole::Join),

@@ -275,3 +275,21 @@ fn a_shrink_is_refused_if_some_member_would_need_a_third_outsized_shard() {
         assert_eq!(fleet.scale("x", 6).is_ok(), fits);
     }
 }
+
+#[test]
+fn a_restore_may_fill_only_disks_that_no_other_cluster_uses() {
+    for (is_shared, gibibytes, fits) in
+        [(false, 90, true), (false, 110, false), (true, 90, false), (true, 70, true)]
+    {
+        let mut fleet = Fleet::new(&[100]);
+        if is_shared {
+            fleet.add_cluster("other", 1, 1);
+        }
+        let spec = ClusterSpec { coordinators: 3, volume_size: Size(200 * GIB), ..ClusterSpec::new(3) };
+        let (cluster, at, bytes) = (Default::default(), fleet.story.now.wall, gibibytes * GIB);
+        let restore = Restore { from: "file:///backups".into(), cluster, step: 1, at, hold: None, bytes };
+        let outcome =
+            fleet.story.command(Command::Restore { manifest: Manifest::new("db", spec).into(), restore });
+        assert_eq!(outcome.is_ok(), fits, "{gibibytes} GiB: {outcome:?}");
+    }
+}

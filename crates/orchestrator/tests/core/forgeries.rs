@@ -134,6 +134,18 @@ fn one_hosts_unsigned_records_do_not_count_where_all_should_be_signed() {
 }
 
 #[test]
+#[ignore = "an open bug: README.md"]
+fn two_hosts_forge_nothing_before_an_upgrade_is_finalized() {
+    let (disks, mut story) = (Story::with_cluster().objects().clone(), doubting_store());
+    for zone in ZONES {
+        let mut join = join_with(zone, &disks);
+        (join.volumes[0].serial.sequence, join.volumes[0].cluster.requests.paused) = (5000, true);
+        story.send(Request::Join(if zone < "d" { join } else { stripped(join) })).unwrap();
+    }
+    assert!(!story.cluster().requests.paused);
+}
+
+#[test]
 fn two_hosts_show_that_an_earlier_release_wrote_last() {
     let (disks, mut story) = (Story::with_cluster().objects().clone(), doubting_store());
     let join = |story: &mut Story, zone| {
