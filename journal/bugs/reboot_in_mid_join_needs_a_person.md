@@ -1,0 +1,16 @@
+# A join that broke off needs a person at the next reboot
+
+**Found by** a review of the [fix of failed joins](failed-join-stops-the-next-boot.md), by a model.
+
+**How it showed.** The second controller answered the call and never caught up. After the first one's next reboot, `ebb up` waited for `--recover-controllers`.
+
+**Cause.** The first is a sole replica by then. Its disk is the same if nobody joined afterwards, and if it is a snapshot from before two others did, which now lead out of its reach.
+
+**Fix.** None. It waits in both, and the command loses nothing in the first.
+
+Letting it lead is what the guard `LoneReplicaWaits` forbids, and the simulator's controllers break without that. Two other ways were only reasoned about. Going back to a lone store fails once the dropped newcomer calls with its part of the log.
+A forced restart by itself would outrank the two that lead, unless every growth from one controller first took a lineage that no number of reboots could reach, and that would outrank a person's later recovery.
+
+**Cost.** It is open.
+
+**Tests.** The script `reboot_in_mid_join_needs_a_person`.
