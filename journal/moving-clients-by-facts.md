@@ -30,7 +30,7 @@ Rules 1 to 3 need new letters, so they wait for format 2.
 
 ## Counts
 
-These are moves of one client in `generators/hand_overs`, with debug builds at a load of 70 to 190 on 32 cores. **The goal of 1,000 with no wrong order isn't met.**
+These are moves of one client in `generators/hand_overs`, with debug builds at a load of 70 to 190 on 32 cores. The first attempt missed the goal of 1,000 with no wrong order.
 
 | Run | Moves | With a wrong order | With a failed write |
 | --- | --- | --- | --- |
@@ -42,9 +42,12 @@ All four were streams that began after an idle move: three of node-redis with RE
 Those runs made no final check for doubled writes. Seed 1 ended when a maintenance was refused, seed 2 when three scans took over 20 s, and seed 3 when valkey-glide timed out for 20 s after an idle move.
 The run before tickets had no such stall, so they may still be its cause.
 
+[The reorders](bugs/waking-stream-swaps-equal-writes.md) and [the stall](bugs/second-redirect-hangs-glide.md) were then mended. Seeds 1 to 3 made 1,092 moves at a load of up to 280. None doubled a write, and [one reordered a pipeline](bugs/split-pipeline-takes-its-own-ticket.md).
+Eleven times some of the slowest workers took over 20 s to finish a batch, which also fails the generator.
+
 ## Cost
 
-- Neighbours cost each other errors. A client that wakes after a move is refused if another at its address, with its library, has used the key since. `retire_breaks_scans_and_transactions` and `watch_stays_at_the_old_gateway` demand no error there, and now fail.
+- Neighbours cost each other errors. A client that wakes after a move is refused if another at its address, with its library, has used the key since. Blocking redis-py [is spared](bugs/neighbours-cost-idle-redis-py-its-calls.md) after a seal.
   Both gateways get the same bytes from those two clients as from one whose pipeline was split.
 - ioredis's `ONCE` and `DELIFEQ` can be refused in a hand-over. So can calls of valkey-glide and redis-rs until they load a map, if their gateway was switched off.
 - ioredis depends on the addresses that it was given whenever its gateway dies. Before, that held only until its first move.
@@ -58,5 +61,6 @@ The run before tickets had no such stall, so they may still be its cause.
 - At a main port an equal call can use a ticket. The real one is then refused for 4 s, or for 500 ms from the first refusal. Those two timers can still decide an order. A client that gives no sign of being a library isn't doubted.
 - For a connection that is made after a seal, the move counts from 2.75 s before it. A successor that restarts forgets its tickets and keys.
 - An ioredis that is started at a gateway during a neighbour's move can keep a spare node.
-- valkey-glide and a nameless node-redis scan the successor again from cursor 0, which looks like a new scan.
-- A pipeline that is paced like a stream can still be redirected in part. That wasn't provoked.
+- valkey-glide [scans the successor again](bugs/hand-over-repeats-scans.md) from cursor 0, which looks like a new scan.
+- An unknown library's pipeline that is paced like a stream can still be [redirected in part](bugs/paced-pipeline-is-redirected-in-part.md).
+- Until an upgrade is finalized, ioredis's pilot goes to the main port, since any node of 0.4.0 would drop the unlisted one from its map. Its twins and followers are refused there. Running them, as 0.4.0 does, would bring its reorders back.

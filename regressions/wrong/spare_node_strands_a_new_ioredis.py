@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 # Expected to fail: the bug is open.
-"""The case of spare_node_strands_a_restarted_ioredis holds if a busy redis-rs at their address stays at another gateway."""
+"""The case of spare_node_strands_a_restarted_ioredis holds if the client at another gateway is an ioredis too."""
 
 import runpy
 
 from harness import *
 
-os.environ |= {"GATEWAYS": "1", "STRAY": "1"}
+os.environ |= {"GATEWAYS": "1", "STRAY": "ioredis"}
 runpy.run_path(pathlib.Path(__file__).with_name("spare_node_strands_idle_ioredis.py"))

@@ -38,7 +38,7 @@ def maintain():
 def stray():
     port = next(port for host, port in streams.ports.items() if host not in (streams.host, streams.standby))
     link = Link(("127.0.0.1", port), Client(streams.url).password, 30)
-    link.call("CLIENT", "SETINFO", "LIB-NAME", "redis-rs")
+    link.call("CLIENT", "SETINFO", "LIB-NAME", os.environ["STRAY"])
     for _ in range(120):
         link.call("GET", "stray")
         time.sleep(0.1)

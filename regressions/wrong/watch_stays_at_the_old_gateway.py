@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: a client is refused if a neighbour has used its keys since the move.
 """No client that is handed over leaves its watch behind, and runs its transaction at the next gateway (docs/clients.md).
 
 ioredis and redis-rs change the key that they watch, while their gateway's host enters maintenance, four times. Some begin with WATCH, so

@@ -291,7 +291,8 @@ impl HandOver {
         let current = known.filter(|&(at, was)| was == tie && now < at + INTRODUCE_EVERY);
         self.clients.insert(client, Progress { stage, next_map, introduced: current.unwrap_or((now, tie)) });
         let nodes = next_map.nodes().into_iter().chain([from]).filter(|_| current.is_none());
-        let message = Message::Introduction { client, tie, successor: next_map.gateway };
+        let message =
+            Message::Introduction { client, tie, successor: next_map.gateway, makes_no_stopovers: false };
         let letters = nodes.map(|to| Letter { from, to, message: message.clone() });
         letters.map(|letter| Introduction { letter, is_first: known.is_none() }).collect()
     }

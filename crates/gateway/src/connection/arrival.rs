@@ -83,8 +83,8 @@ impl<S> Connection<S> {
         match &mut self.arrival.in_use {
             Some((_, at)) if now < *at + MAY_HAVE_LEFT => *at = now,
             in_use => {
-                let source = backend.source();
-                *in_use = Some((backend.moves(|moves, now| moves.note_use(source, now)), now));
+                let (source, stops_over) = (backend.source(), super::stops_over(&self.session));
+                *in_use = Some((backend.moves(|moves, now| moves.note_use(source, stops_over, now)), now));
                 self.arrival.wait.get_or_insert_default().is_past_pilots = false;
                 self.stopover.series.take_if(|_| self.stopover.open.is_none());
             }

@@ -113,6 +113,10 @@ impl<S> Connection<S> {
     }
 
     pub(super) fn review_ticket_check(&mut self) {
+        // Only the rest of its pipeline can show that those were new requests.
+        if self.library.is_pooled && self.is_in_a_pipeline && !self.has_no_backlog() {
+            return;
+        }
         let Self { ticket_check, replies, last_run, .. } = self;
         ticket_check.run.take_if(|(_, last)| {
             *last = last.or(*last_run);

@@ -25,9 +25,13 @@ impl<S: Socket> Connection<S> {
             && self.follows_redirects()
             && !self.has_run_requests()
             && {
-                let viewer = backend.viewer(&self.session);
+                let (viewer, source) = (backend.viewer(&self.session), backend.source());
+                // Its own map may still have this gateway as the standby. After one refusal it has loaded another.
+                let may_have_an_old_map = !self.watching.is_elsewhere
+                    && self.input.is_empty()
+                    && backend.moves(|moves, now| !moves.predecessors(source, now).is_empty());
                 let map = backend.front(viewer).topology();
-                map.ranges.iter().all(|range| range.primary != map.myself)
+                may_have_an_old_map || map.ranges.iter().all(|range| range.primary != map.myself)
             }
     }
 

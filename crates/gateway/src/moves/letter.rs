@@ -63,6 +63,9 @@ pub enum Message {
         /// Where a hand-over redirects them.
         #[serde(skip)]
         successor: Option<SocketAddr>,
+        /// None of them is ioredis.
+        #[serde(skip)]
+        makes_no_stopovers: bool,
     },
     /// Asks for [`Message::Passed`] once the caller's requests that have arrived by now have ended.
     Barrier {
@@ -135,13 +138,16 @@ struct Postscript {
     successor: Option<SocketAddr>,
     series: Option<u64>,
     is_late: bool,
+    makes_no_stopovers: bool,
 }
 
 impl Letter {
     pub fn encode(&self) -> Vec<u8> {
         let postscript = match self.message {
-            Message::Introduction { successor, .. } => Postscript { successor, ..Postscript::default() },
-            Message::Pilot { series, is_late, .. } => Postscript { series, is_late, successor: None },
+            Message::Introduction { successor, makes_no_stopovers, .. } => {
+                Postscript { successor, makes_no_stopovers, ..Postscript::default() }
+            }
+            Message::Pilot { series, is_late, .. } => Postscript { series, is_late, ..Postscript::default() },
             Message::PilotLost { series, .. } => Postscript { series, ..Postscript::default() },
             _ => Postscript::default(),
         };
@@ -156,7 +162,9 @@ impl Letter {
         let (mut letter, length) = frame::decode::<Self>(text).ok()??;
         let (rest, _) = frame::decode::<Postscript>(&text[length..]).ok()?.unwrap_or_default();
         match &mut letter.message {
-            Message::Introduction { successor, .. } => *successor = rest.successor,
+            Message::Introduction { successor, makes_no_stopovers, .. } => {
+                (*successor, *makes_no_stopovers) = (rest.successor, rest.makes_no_stopovers)
+            }
             Message::Pilot { series, is_late, .. } => (*series, *is_late) = (rest.series, rest.is_late),
             Message::PilotLost { series, .. } => *series = rest.series,
             _ => {}

@@ -82,6 +82,8 @@ pub struct Moves {
     pub(crate) missed_replies: MissedReplies,
     /// The addresses with a connection in use, each with when it is next to be introduced.
     in_use: BTreeMap<Source, (InUse, Time)>,
+    /// Those of them from which ioredis has come.
+    may_stop_over: BTreeSet<Source>,
     introduce_at: Option<Time>,
     /// A hand-over makes its own introductions.
     is_handing_over: bool,
@@ -118,6 +120,7 @@ impl Moves {
             retries: Retries::default(),
             missed_replies: MissedReplies::default(),
             in_use: BTreeMap::new(),
+            may_stop_over: BTreeSet::new(),
             introduce_at: None,
             is_handing_over: false,
             is_divided: false,
@@ -154,12 +157,16 @@ impl Moves {
         self.introduce_at = (!self.in_use.is_empty()).then_some(now);
     }
 
-    pub(crate) fn note_use(&mut self, client: Source, now: Time) -> InUse {
+    pub(crate) fn note_use(&mut self, client: Source, stops_over: bool, now: Time) -> InUse {
         let new = || {
             self.introduce_at = Some(now);
             (InUse::default(), now)
         };
-        self.in_use.entry(client).or_insert_with(new).0.clone()
+        let (in_use, due) = self.in_use.entry(client).or_insert_with(new);
+        if stops_over && self.may_stop_over.insert(client) {
+            (*due, self.introduce_at) = (now, Some(now));
+        }
+        in_use.clone()
     }
 
     pub fn predecessors(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {
@@ -283,7 +290,7 @@ impl Moves {
 
     pub fn receive(&mut self, Letter { from, message, .. }: Letter, now: Time) {
         match message {
-            Message::Introduction { client, tie, successor } => {
+            Message::Introduction { client, tie, successor, makes_no_stopovers } => {
                 if successor == Some(self.myself) {
                     self.answers.push(Letter {
                         from: self.myself,
@@ -296,7 +303,8 @@ impl Moves {
                     Some(to) => self.stopovers.note_successor(client, from, to, now),
                     None => {}
                 }
-                self.predecessors.note_introduction(client, from, tie, now)
+                self.predecessors.note_introduction(client, from, tie, now);
+                self.predecessors.note_libraries(client, from, makes_no_stopovers)
             }
             Message::Barrier { .. } if self.is_divided => {}
             Message::Barrier { caller, number, skips_waiters } => {
@@ -368,6 +376,7 @@ impl Moves {
         );
         if self.introduce_at.is_some_and(|at| at <= now) {
             self.in_use.retain(|_, (in_use, _)| in_use.is_kept());
+            self.may_stop_over.retain(|client| self.in_use.contains_key(client));
             // Those that are nearly due go along, so that many addresses take few steps.
             for (&client, (_, due)) in
                 self.in_use.iter_mut().filter(|(_, it)| it.1 <= now + INTRODUCE_EVERY / 2)
@@ -376,8 +385,17 @@ impl Moves {
                 *due = now + INTRODUCE_EVERY;
                 if self.is_a_hosts && !self.is_handing_over && choice.gateway.is_some_and(|it| it != from) {
                     let nodes = choice.nodes().into_iter().chain([from]);
+                    let makes_no_stopovers = !self.may_stop_over.contains(&client);
                     nodes.for_each(|to| {
-                        send(to, Message::Introduction { client, tie: Tie::Serving, successor: None })
+                        send(
+                            to,
+                            Message::Introduction {
+                                client,
+                                tie: Tie::Serving,
+                                successor: None,
+                                makes_no_stopovers,
+                            },
+                        )
                     });
                 }
             }

@@ -29,6 +29,8 @@ pub struct Introduction {
 #[derive(Default)]
 pub struct Predecessors {
     introduced: BTreeMap<Source, BTreeMap<SocketAddr, (Tie, Time)>>,
+    /// Those of them that have no ioredis from the address.
+    without_stopovers: BTreeSet<(Source, SocketAddr)>,
     swept_at: Time,
     /// Each with when it was replaced.
     earlier: VecDeque<(Ranking, Time)>,
@@ -42,9 +44,22 @@ impl Predecessors {
                 known.retain(|_, (_, at)| now < *at + LASTS);
                 !known.is_empty()
             });
+            self.without_stopovers.retain(|(client, _)| self.introduced.contains_key(client));
             self.swept_at = now;
         }
         self.introduced.entry(client).or_default().insert(from, (tie, now));
+    }
+
+    pub fn note_libraries(&mut self, client: Source, from: SocketAddr, makes_no_stopovers: bool) {
+        match makes_no_stopovers {
+            true => self.without_stopovers.insert((client, from)),
+            false => self.without_stopovers.remove(&(client, from)),
+        };
+    }
+
+    pub fn may_have_ioredis(&self, client: Source, at: SocketAddr, now: Time) -> bool {
+        let heard = self.introduced.get(&client).and_then(|known| known.get(&at));
+        !(heard.is_some_and(|(_, at)| now < *at + LASTS) && self.without_stopovers.contains(&(client, at)))
     }
 
     pub fn introductions(&self, clients: impl RangeBounds<Source>, now: Time) -> Vec<Introduction> {

@@ -88,7 +88,12 @@ mod tests {
             (std::net::IpAddr::from([10, 0, 0, 1]), ([10, 0, 0, 2], 1).into(), ([10, 0, 0, 3], 1).into());
         let [post, other] = ["key", "password"].map(|key| Post::new(Moves::new(to, true, 0), key));
         let [text, other_text] = [Tie::Serving, Tie::Done].map(|tie| {
-            Letter { from, to, message: Message::Introduction { client, tie, successor: None } }.encode()
+            Letter {
+                from,
+                to,
+                message: Message::Introduction { client, tie, successor: None, makes_no_stopovers: false },
+            }
+            .encode()
         });
         let known = || post.moves(|moves, now| moves.predecessors(client, now));
         for wrong in

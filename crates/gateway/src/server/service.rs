@@ -228,7 +228,9 @@ impl Server for Front<'_> {
                         .any(|&(caller, origin)| origin == *it || moves.barriers.is_open(caller, *it))
                 });
             } else if keeps_spares {
-                spares.retain(|_, tie| *tie != Tie::Done);
+                spares.retain(|at, tie| {
+                    *tie != Tie::Done && moves.predecessors.may_have_ioredis(viewer.source, *at, now)
+                });
             }
             (Vec::from_iter(spares.into_keys()), moves.stopovers.gateways(viewer.source, now))
         });
