@@ -494,6 +494,64 @@ fn a_write_runs_only_if_there_is_room_for_its_reply() {
     }
 }
 
+/// A client sends 900 `GETDEL`s on one slot, of which the first `small` have small values. Once they have run, another
+/// client writes there. Returns the round trips that the other waits, and those that all take.
+fn round_trips_beside_a_pipeline(room: usize, small: u64) -> (usize, usize) {
+    let mut gateway = Gateway::new();
+    gateway.core.set_reply_room(ReplyRoom::new(room));
+    gateway.submit(1, [Op::GetDel(7); 900], &[]);
+    let (value, mut ran) = (Bytes::from(vec![0; 6000]), 0);
+    let (mut trips, mut began, mut ended) = (0, None, 0);
+    while gateway.outside.replies.len() < 901 {
+        if ran >= small && began.is_none() {
+            began = Some(trips);
+            gateway.submit(2, [Op::Set(7, 1)], &[]);
+        }
+        trips += usize::from(!gateway.outside.sent.is_empty());
+        for (member, forward) in std::mem::take(&mut gateway.outside.sent) {
+            let turn = forward.stamp.turn.unwrap();
+            let verdict = match turn.previewed {
+                _ if forward.stamp.after > ran => Verdict::Early,
+                _ if forward.operation == Some(Op::Set(7, 1)) => {
+                    ended = trips;
+                    Verdict::Done(OK)
+                }
+                _ if turn.number <= small => Verdict::Done(OK),
+                None if turn.wants_preview => Verdict::Preview { reply: value.clone(), digest: 1 },
+                _ => Verdict::Done(value.clone()),
+            };
+            ran = if matches!(verdict, Verdict::Done(_)) { turn.number } else { ran };
+            gateway.core.receive(member, answer_to(&forward, verdict, gateway.now));
+        }
+        gateway.now += Duration::from_millis(1);
+        gateway.core.set_time(gateway.now);
+        gateway.flush();
+    }
+    assert!(gateway.replies().iter().all(|reply| matches!(reply, Reply::Done(_))));
+    (ended - began.unwrap(), trips)
+}
+
+#[test]
+fn a_pipeline_of_writes_with_large_replies_does_not_hold_up_its_slot() {
+    // There is room for 20 values of any size, and then for none.
+    let (waited, all) = round_trips_beside_a_pipeline(480 << 20, 0);
+    assert!(waited <= 2 && all <= 50, "{waited} of {all}");
+    let (waited, _) = round_trips_beside_a_pipeline(1 << 20, 0);
+    assert!(waited <= 20, "{waited}");
+}
+
+#[test]
+fn room_for_replies_goes_to_a_slots_earliest_writes() {
+    let (_, all) = round_trips_beside_a_pipeline(480 << 20, 400);
+    assert!(all <= 60, "{all}");
+}
+
+#[test]
+fn a_pipeline_of_writes_with_small_replies_needs_no_room() {
+    let (_, all) = round_trips_beside_a_pipeline(1 << 20, 900);
+    assert!(all <= 7, "{all}");
+}
+
 #[test]
 fn event_loops_share_one_room_and_only_a_writes_reply_is_read_without_it() {
     let (room, mut loops) = (ReplyRoom::new(150_000), [(); 3].map(|()| Gateway::new()));

@@ -112,6 +112,14 @@ impl<O: Operation + Serialize> Forwarder<O> {
             if request.claim.is_held() {
                 return;
             }
+            let mut reserved = None;
+            if request.needs_reply_room() {
+                // Those that are to be sent again come first. The lane's next reply brings it here again.
+                reserved = (!stream.is_behind).then(|| self.reply_room.try_reserve_any_value()).flatten();
+                if reserved.is_none() && !lane.may_risk_preview() {
+                    return;
+                }
+            }
             if let Some(member) = member.filter(|_| parked.is_none()) {
                 let window = WindowId { member, is_for_writes: needs_number };
                 if has_turn == Some(id) {
@@ -131,7 +139,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 stream.add_read(id);
                 Stage::Read { follows: lane.last_number }
             };
-            request.admitted = Some(self.now);
+            (request.admitted, request.reserved) = (Some(self.now), reserved);
             self.fresh.push(id);
         }
     }

@@ -8,8 +8,12 @@
 use std::collections::VecDeque;
 
 use ebb_protocol::guard::Guard;
+use ebb_protocol::operation::SMALL_REPLY_BYTES;
 
 use super::RequestId;
+
+/// How many writes a lane may have open at the risk of previews, until replies show their size.
+const FIRST_RISKS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Lane {
@@ -19,6 +23,9 @@ pub(super) struct Lane {
     /// Admitted with no number, oldest first.
     reads: VecDeque<RequestId>,
     open: usize,
+    has_had_large_reply: bool,
+    /// Since the last large one.
+    small_replies: usize,
     /// The last number given to one of its requests.
     pub last_number: u64,
 }
@@ -55,6 +62,20 @@ impl Lane {
         }
         self.reads.iter().rev().for_each(|id| self.queued.push_front((*id, false)));
         std::mem::take(&mut self.reads)
+    }
+
+    /// Whether a write may be numbered with no room for a large reply. Each that then needs a preview holds up all the
+    /// slot's later writes, other clients' too, for a commit. Small replies double the allowance with each round trip.
+    pub fn may_risk_preview(&self) -> bool {
+        let numbered = self.open - self.queued.len() - self.reads.len();
+        numbered < self.small_replies + if self.has_had_large_reply { 1 } else { FIRST_RISKS }
+    }
+
+    pub fn note_reply(&mut self, bytes: usize) {
+        self.small_replies += 1;
+        if bytes > SMALL_REPLY_BYTES {
+            (self.has_had_large_reply, self.small_replies) = (true, 0);
+        }
     }
 
     /// Takes the next request out.

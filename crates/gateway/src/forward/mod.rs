@@ -284,6 +284,13 @@ impl<O: Operation> Request<O> {
         self.work.as_ref().is_some_and(|work| work.is_a_later_part)
     }
 
+    /// A read's reply may be dropped, and its preview would have the slot's later writes sent again.
+    fn needs_reply_room(&self) -> bool {
+        self.work
+            .as_ref()
+            .is_some_and(|work| work.operation.may_write() && work.operation.may_return_values())
+    }
+
     fn is_in_doubt(&self) -> bool {
         self.copies_in_doubt > 0 && self.work.as_ref().is_some_and(|work| work.operation.may_write())
     }
@@ -593,7 +600,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
         match verdict {
             Verdict::Done(reply) if let Some(number) = request.number() => {
                 stream.note_kept_reply(number, long_bytes.unwrap_or(reply.len()));
-                request.reserved = reservation.or(request.reserved.take());
+                // The rest of the room for any value is free for the writes that this flush admits.
+                let earlier = request.reserved.take();
+                request.reserved =
+                    reservation.or_else(|| earlier.map(|_| self.reply_room.reserve(reply.len())));
                 return self.finish(id, Reply::Done(reply));
             }
             _ if !is_latest => return,
@@ -644,6 +654,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 return self.finish(id, Reply::Overloaded);
             }
             Verdict::Late => stream.note_progress(),
+            // The write that it waits for may need the room.
+            Verdict::Early if request.copies_in_doubt == 0 && request.preview.is_none() => {
+                request.reserved = None
+            }
             Verdict::Early | Verdict::Uncertain | Verdict::AsPreviewed(_) => {}
         }
         (request.is_under_way, stream.is_behind) = (false, true);
@@ -824,14 +838,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 let previewed = request.preview.as_ref().map(|(digest, _)| *digest);
                 let arrival = request.arrival.filter(|(at, _)| *at == member).map(|(_, arrival)| arrival);
                 let serials = self.links[&member].serials(arrival);
-                // A read's reply may be dropped, and its preview would have the slot's later writes sent again.
-                let needs_room =
-                    |work: &Work<O>| work.operation.may_write() && work.operation.may_return_values();
-                let wants_preview =
-                    request.reserved.is_none() && request.work.as_ref().is_some_and(needs_room) && {
-                        request.reserved = self.reply_room.try_reserve_any_value();
-                        request.reserved.is_none()
-                    };
+                let wants_preview = request.reserved.is_none() && request.needs_reply_room() && {
+                    request.reserved = self.reply_room.try_reserve_any_value();
+                    request.reserved.is_none()
+                };
                 let turn = Turn {
                     number,
                     is_repeat,
@@ -985,8 +995,13 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 requests.shrink_to(KEPT_REQUESTS);
             }
         }
-        self.replies.push(Finished { request, reply });
         let lane = self.lanes.get_mut(&(client, slot)).expect("an open request has a lane");
+        if let Reply::Done(reply) = &reply
+            && request.needs_reply_room()
+        {
+            lane.note_reply(reply.len());
+        }
+        self.replies.push(Finished { request, reply });
         match lane.remove(id) {
             true => self.due_lanes.extend(lane.next().map(|_| (client, slot))),
             false => {

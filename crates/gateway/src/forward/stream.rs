@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ebb_protocol::operation::{MANY_RECEIPTS, Session, Stamp, Turn};
+use ebb_protocol::operation::{MANY_RECEIPTS, Session, Stamp, TOO_FEW_ZONES, Turn};
 use ebb_protocol::{MemberId, Time};
 
 use super::RequestId;
@@ -112,6 +112,8 @@ impl Stream {
         self.stray.take_if(|stray| *stray < number);
         self.has_bulky_receipts |= bytes > LARGE_REPLY_BYTES;
         self.failures = 0;
+        // A shard that lacks zones still answers from its receipts.
+        self.trouble.take_if(|trouble| trouble != TOO_FEW_ZONES);
     }
 
     /// The shard takes writes, so the next try needn't wait.
