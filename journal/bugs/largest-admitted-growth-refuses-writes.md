@@ -6,6 +6,10 @@
 
 **Likely cause,** from reading only. Each member lets garbage gather up to three quarters of its window before it merges. Seven on one disk gather seven times that, and no forecast counts it.
 
-**No fix was tried.** Counting that garbage would refuse layouts on small disks that are admitted today and work.
+**What was tried, and kept.** The garbage that may gather is now three quarters of the room for a log, where that is less than the window. That room shrinks as the disk fills, however many members share it.
+It costs more merging on disks with under 1.25 GiB to spare. In four runs each on a busy machine, the least free space rose from 221 to 236 MiB to 256 to 275 MiB. Writes are refused at about 130.
+None of the eight runs had a refusal, so they don't show that the bug is gone, and it stays open until a faster client has been tried.
 
-**Test.** `regressions/outage/largest_admitted_growth_refuses_writes.py`, which is expected to fail.
+Counting that garbage would refuse layouts on small disks that are admitted today and work.
+
+**Test.** `regressions/outage/largest_admitted_growth_refuses_writes.py`, which is expected to fail, and `garbage_does_not_gather_where_room_is_short` in `crates/storage/tests/storage/space.rs`.

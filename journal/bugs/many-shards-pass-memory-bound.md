@@ -12,7 +12,7 @@ Smaller arenas alone still left 426 MiB.
 
 **Cost.** A member with thousands of replicas flushes smaller tables, and so takes fewer writes a second. With 1,000 replicas the window is 5% smaller.
 
-**Still open.** One member peaks at 308 to 317 MiB, and once reached 341 MiB on an overloaded machine. It is probably the coordinators' leader, whose own state for each shard counts toward no
+**Still open.** One member peaks at 308 to 317 MiB, and reached 341 and 346 MiB on an overloaded machine. It is probably the coordinators' leader, whose own state for each shard counts toward no
 limit. No further fix was tried, and the script is marked as expected to fail.
 
 **Tests.** `a_member_with_many_replicas_keeps_less_unflushed` in `crates/storage/tests/storage/space.rs`, and `regressions/outage/many_shards_pass_memory_bound.py`.

@@ -62,6 +62,11 @@ impl DiskStore {
         self.flushes.log_room = Some(bytes).filter(|bytes| *bytes < self.limits.window_bytes);
     }
 
+    /// The garbage that is not worth a merge. Like the log it shrinks with the room left, however many share the disk.
+    pub(super) fn negligible_garbage(&self) -> u64 {
+        self.flushes.log_room.unwrap_or(self.limits.window_bytes) * 3 / 4
+    }
+
     pub(super) fn is_short_of_log_room(&self) -> bool {
         self.flushes.log_room.is_some()
     }

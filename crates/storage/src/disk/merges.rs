@@ -96,7 +96,7 @@ impl DiskStore {
             clears_garbage: (before.clears_garbage || before.is_deferring && !is_deferring)
                 && self.owes_a_proof(),
             lets_garbage_gather: self.housekeeping.activity == Activity::Writing
-                && self.summaries.space.garbage < window * 3 / 4,
+                && self.summaries.space.garbage < self.negligible_garbage(),
             is_idle: self.housekeeping.was_idle && self.housekeeping.activity != Activity::Writing,
             priced_percent: (space.price(window) > 0.0).then(|| (space.garbage_ratio() * 100.0) as u64),
         }

@@ -411,3 +411,23 @@ fn a_log_keeps_to_the_room_that_it_is_given() {
     }
     running.eventually(|| bytes_in(&home, "log") + bytes_in(&home, "spare") < 3 * ROOM);
 }
+
+#[test]
+fn garbage_does_not_gather_where_room_is_short() {
+    const ROOM: u64 = 1 << 20;
+    let home = Home::in_memory();
+    // No tick comes, so the store never takes the writes to have ended.
+    let tick = Duration::from_secs(3600);
+    let mut running = home.open(Limits { segment_bytes: ROOM / 4, tick, ..Limits::default() });
+    running.store.hold_log(SHARD, false);
+    running.store.set_log_room(ROOM);
+    for first in (1..=6000).step_by(50) {
+        let entry =
+            |index| put(at(1, index), format!("key {}", index % 500), Some(noise(index, 1000).into()));
+        running.store.append(SHARD, &Vec::from_iter((first..first + 50).map(entry)));
+        running.sync();
+        running.store.commit(SHARD, u64::MAX);
+        running.until(|store| store.usage(SHARD).backlog_bytes < ROOM);
+        running.eventually(|| bytes_in(&home, "table") < 3 * ROOM / 2);
+    }
+}
