@@ -551,6 +551,10 @@ impl Leader {
         !self.is_contradicted && (!needs_escort || escorts.any(has_spoken))
     }
 
+    pub fn streams_to(&self, member: MemberId) -> bool {
+        self.others.iter().any(|other| other.member == member)
+    }
+
     fn replicas(&self) -> impl Iterator<Item = &Progress> {
         self.others.iter().filter(|other| other.part == Part::Replica)
     }

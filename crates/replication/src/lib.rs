@@ -48,6 +48,7 @@ mod routing;
 mod salvage;
 mod sending;
 mod shard;
+mod shared_windows;
 mod split;
 mod stopwatch;
 mod timing;

@@ -24,6 +24,7 @@ use crate::neighbours::Neighbours;
 use crate::progress::WINDOW;
 use crate::round_trips::RoundTrips;
 use crate::routing::Routing;
+use crate::shared_windows::{Intake, SharedWindows};
 use crate::split;
 use crate::stopwatch::Stopwatch;
 use crate::watches::Watches;
@@ -86,6 +87,8 @@ pub(crate) struct Local<S, Reply> {
     pub value_bytes_read: usize,
     /// Unsynced bytes that may be in flight to one follower.
     pub window: usize,
+    pub shared_windows: SharedWindows,
+    pub intake: Intake,
     pub waits: Waits,
     pub rebuilds: Rebuilds,
     pub awaited: Awaited,
@@ -115,6 +118,8 @@ impl<S: Store, Reply> Local<S, Reply> {
             once_window: None,
             value_bytes_read: 0,
             window: WINDOW,
+            shared_windows: SharedWindows::default(),
+            intake: Intake::default(),
             waits: Waits::default(),
             rebuilds: Rebuilds::default(),
             awaited: Awaited::default(),

@@ -531,6 +531,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             while let Some(durable) = self.local.take_synced() {
                 self.shards.touch(durable.term.shard).synced(durable);
             }
+            self.local.shared_windows.take_due().into_iter().for_each(|id| _ = self.shards.touch(id));
             if self.shards.touched.is_empty() {
                 return self.local.outputs.drain(..);
             }

@@ -250,8 +250,13 @@ impl Progress {
     ) {
         let round = if self.is_learner() { 0 } else { round };
         let last = local.log(self.term.shard).last().index;
+        let had_backlog = local.shared_windows.has_backlog(self.term.shard, self.member);
+        let is_catching_up = had_backlog || self.caught_up_at.is_none();
+        let mut has_backlog = had_backlog;
         while let Stream::Flowing { sent, .. } = self.stream {
-            let has_entries = sent.index < last && self.in_flight_bytes < local.window;
+            has_backlog = sent.index < last && self.is_learner();
+            self.note_share(local, has_backlog && is_catching_up);
+            let has_entries = sent.index < last && self.has_room(local, sent);
             let has_commit = share_commit && self.sent_committed != local.committed(self.term.shard);
             if sent.index == last {
                 self.caught_up_at.get_or_insert(last);
@@ -274,8 +279,30 @@ impl Progress {
             let Ok(entries) = entries else { break };
             self.send(local, entries, checksums, round);
         }
+        self.note_share(local, has_backlog);
         let owes = self.ack.durable < last || self.ack.round < round;
         self.owing_since = owes.then(|| self.owing_since.unwrap_or(local.now));
+    }
+
+    /// A replica that lacks committed entries shares a window too, but it always has a batch, or it would seem to stall.
+    fn has_room<S: Store, R>(&self, local: &Local<S, R>, sent: Position) -> bool {
+        let shard = self.term.shard;
+        let is_exempt =
+            !self.is_learner() && (sent.index >= local.committed(shard) || self.in_flight.is_empty());
+        self.in_flight_bytes < local.window
+            && (is_exempt || local.shared_windows.has_room(shard, self.member, local.window))
+    }
+
+    fn note_share<S: Store, R>(&self, local: &mut Local<S, R>, has_backlog: bool) {
+        let is_alive = match self.stream {
+            Stream::Flowing { .. } => true,
+            // What keeps it from answering may concern this shard alone.
+            Stream::Probing => local.since(self.heard) < 2 * timing::SLOWEST_RESEND,
+            Stream::Unconnected(_) => false,
+        };
+        let shares = is_alive && (self.is_learner() || self.ack.durable < local.committed(self.term.shard));
+        let bytes = if shares { self.in_flight_bytes } else { 0 };
+        local.shared_windows.set(self.term.shard, self.member, bytes, shares && has_backlog);
     }
 
     fn send<S: Store, R>(
@@ -354,7 +381,11 @@ impl Progress {
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         let (last, committed) = (local.log(self.term.shard).last().index, local.committed(self.term.shard));
-        self.catch_up.tick(local.now, self.behind(), Indexes { last, committed, synced: self.ack.durable });
+        // One that waits for its turn isn't keeping up, and slower writes wouldn't help it yet.
+        let waits = local.shared_windows.waits_for_turn(self.term.shard, self.member);
+        self.caught_up_at.take_if(|_| waits);
+        let behind = self.behind().filter(|_| !waits);
+        self.catch_up.tick(local.now, behind, Indexes { last, committed, synced: self.ack.durable });
         self.tolerated_silence = local.round_trips.tolerated_silence(self.member);
         if let Some(since) = self.owing_since.filter(|_| !self.is_learner()) {
             local.round_trips.note_running_wait(local.now, self.member, local.since(since));

@@ -26,6 +26,7 @@ use crate::receipts::Budget;
 use crate::requests::{Deferred, Request, Waiters, take_from};
 use crate::salvage::Salvage;
 use crate::sending::{self, Verdict};
+use crate::shared_windows::Intake;
 use crate::timing;
 
 const NO_PRIMARY: &str = "the shard has no primary that can serve; `ebb status` says what it waits for";
@@ -305,6 +306,13 @@ impl<O: Operation> Shard<O> {
         if (is_for_another_boot && Guard::BootIds.holds()) || !self.promise(local, term.epoch) {
             return;
         }
+        // With no answer to its probes, the primary sends nothing more. It goes on from the first that is answered.
+        if matches!(ask, Ask::Append(_) | Ask::Seal { .. })
+            && self.is_learner_in(local, term)
+            && !local.intake.has_room(local.store.synced(), local.window)
+        {
+            return;
+        }
         let needs_disk = matches!(
             ask,
             Ask::Fetch { .. } | Ask::Rows(_) | Ask::Committed { .. } | Ask::Vouch { .. } | Ask::ReadBack
@@ -317,6 +325,11 @@ impl<O: Operation> Shard<O> {
             self.unanswered.truncate(MOST_UNANSWERED - 1);
             self.unanswered.push((from, term, ask));
         }
+    }
+
+    fn is_learner_in<S>(&self, local: &Local<S, O::Reply>, term: Term) -> bool {
+        let epoch = self.record.active.as_ref().map(|active| &active.epoch);
+        epoch.is_some_and(|it| it.number == term.epoch && it.replica(local.me).is_none())
     }
 
     /// The disk has given something that it waited for.
@@ -372,8 +385,13 @@ impl<O: Operation> Shard<O> {
                     }
                     self.role = Role::Follower(Follower::new(term, from));
                 }
+                let cost = if self.is_learner_in(local, term) { Intake::cost(&append.entries) } else { 0 };
+                let last = local.log(self.id).last();
                 if let Role::Follower(follower) = &mut self.role {
                     follower.append(local, &mut self.taken, append);
+                }
+                if cost > 0 && local.log(self.id).last() != last {
+                    local.intake.add(local.store.pending_sync(), cost);
                 }
             }
             Ask::Copy(call) => {
@@ -634,6 +652,9 @@ impl<O: Operation> Shard<O> {
             Role::Follower(follower) => follower.flush(local),
             Role::Bystander | Role::Candidate(_) => {}
         }
+        local
+            .shared_windows
+            .retain(self.id, |to| matches!(&self.role, Role::Leader(it) if it.streams_to(to)));
         self.helping.flush(local);
         self.report(local);
     }

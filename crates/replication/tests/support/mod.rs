@@ -153,7 +153,7 @@ impl Cluster {
         self.counter
     }
 
-    fn node(&mut self, member: u32) -> &mut Node<MemoryStore, Op> {
+    pub fn node(&mut self, member: u32) -> &mut Node<MemoryStore, Op> {
         &mut self.nodes.get_mut(&member).unwrap().1
     }
 
