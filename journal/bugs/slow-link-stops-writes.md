@@ -24,5 +24,8 @@ hold reads up that long behind a cut link.
 **What is left.** A link that turns slow at a stroke can cost some shards their writes for a few seconds, until its first answers are timed. Longer round trips
 [were dealt with later](../grey-failures.md), and do stretch the proof's time.
 
+`a_zones_only_member_keeps_its_place_until_a_link_that_has_just_slowed_can_be_timed` shows the first of these in the director's model, and is expected to fail.
+An untried fix: while the leader hears a member that nobody can replace, leave it out only after a stall of 3 s. Reads behind a cut link would wait 2 s longer.
+
 **Tests.** The script of this name, `slow_link_costs_shards_a_zone`, `answers_that_are_often_late_on_a_slow_link_cost_no_shard_its_third_zone` and
 `a_replica_vouches_while_the_nonce_is_being_committed_and_the_proof_waits_for_both`.

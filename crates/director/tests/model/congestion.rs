@@ -191,6 +191,21 @@ fn answers_that_are_often_late_on_a_slow_link_cost_no_shard_its_third_zone() {
 }
 
 #[test]
+#[ignore = "expected to fail"]
+fn a_zones_only_member_keeps_its_place_until_a_link_that_has_just_slowed_can_be_timed() {
+    for zones in [[1, 1, 1], [2, 2, 1]] {
+        let mut cluster = Cluster::new(&zones, 16, MIB);
+        cluster.timing = Some(Timing::default());
+        cluster.run_for(seconds(5));
+        let (slow, changes) = (cluster.in_zone('c')[0], cluster.epoch_changes());
+        complain(&mut cluster, millis(1600), |_, late| late == slow);
+        assert_eq!(cluster.epoch_changes(), changes, "{zones:?}");
+        complain(&mut cluster, seconds(1), |_, late| late == slow);
+        assert!(cluster.epoch_changes() > changes, "reads don't wait for a cut link for long");
+    }
+}
+
+#[test]
 fn a_slow_link_that_falls_silent_is_given_up_on_and_sooner_with_a_zone_to_spare() {
     let (mut cluster, slow) = with_a_slow_zone(&[2, 2, 1]);
     let changes = cluster.epoch_changes();
