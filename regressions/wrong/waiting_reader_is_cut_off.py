@@ -3,7 +3,7 @@
 
 The three members of one shard are down for 45 s. Eight default redis-py clients each send one pipeline: 5,000 SETs on that shard,
 and on a healthy one an INCR of a counter of their own and 8 GETs of an 8 MiB value. No gateway is disturbed. Each counter must end as 1,
-or as 0 if its INCR was answered with `UNCERTAIN not run`. An INCR at the pipeline's start always runs, and must count once.
+and so must that of an INCR at the pipeline's start.
 
 --control has the members down for 20 s.
 """
@@ -47,7 +47,7 @@ with Lab() as lab:
     [thread.join() for thread in threads]
     counters = [int(clients[0].get(f"{healthy}counter{n}") or 0) for n in range(len(clients))]
     lab.figure = f"one INCR each gave {[replies.get(n) for n in range(len(clients))]}, and the counters are {counters}"
-    told = [0 if "UNCERTAIN not run" in str(replies.get(n)) else replies.get(n) for n in range(len(clients))]
-    lab.expect(counters == told and max(counters) <= 1, "each INCR took effect once, or was said not to have run")
+    told = [replies.get(n) for n in range(len(clients))]
+    lab.expect(counters == told and set(counters) == {1}, "each INCR took effect once")
     firsts = [clients[0].get(f"{healthy}first{n}") for n in range(len(clients))]
     lab.expect(set(firsts) == {b"1"}, "no pipeline was sent again")

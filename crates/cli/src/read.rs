@@ -77,7 +77,11 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
             format.print(&records, |_| text.clone())
         }
         Read::Compare { name } => crate::compare::run(client, &name, format).await,
-        Read::Shards { name } => format.print(&client.shards(&name).await?[..], lists::shards),
+        Read::Shards { name } => {
+            let rows = client.shards(&name).await?;
+            let shown = rows.iter().map(|row| ShownShard { row, epoch_text: row.epoch.to_string() });
+            format.print(&Vec::from_iter(shown), |_| lists::shards(&rows))
+        }
         Read::Events { name, follow: true } => follow_events(client, name.as_deref(), format).await,
         Read::Events { name, .. } => {
             format.print(&client.events(name.as_deref(), 0).await?[..], lists::events)
@@ -226,4 +230,13 @@ async fn logs(client: &Client, pod: &str, follow: bool, tail: Option<usize>, for
 #[test]
 fn a_watch_counts_the_rows_that_long_lines_wrap_into() {
     assert_eq!(String::from_iter(top_of("123456789\n\n1234\nlast\n", (6, 4))), "123456789\n\n1234\n");
+}
+
+#[derive(serde::Serialize)]
+#[serde(rename_all = "camelCase")]
+struct ShownShard<'a> {
+    #[serde(flatten)]
+    row: &'a ebb_api::ShardRow,
+    /// After a recovery an epoch is near 2^60, which tools that read numbers as doubles round.
+    epoch_text: String,
 }

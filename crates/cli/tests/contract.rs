@@ -65,7 +65,7 @@ fn every_command_that_reads_prints_its_shape() {
             "drain": {"bytesMoved": "number", "bytesLeft": "number", "etaSeconds": "number|null"},
         },
         "shards payments": [{
-            "id": "number", "slots": ["number"], "epoch": "number", "primary": "text",
+            "id": "number", "slots": ["number"], "epoch": "number", "epochText": "text", "primary": "text",
             "replicas": [{"member": "text", "zone": "text", "full": "bool"}],
         }],
         "ledger payments": [{"operation": "number", "member": "text", "stage": "text", "at": "text"}],

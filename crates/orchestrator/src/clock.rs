@@ -1,25 +1,60 @@
 //! The time of day that objects are dated by. A controller that takes the lead counts on from the last leader's, so
 //! that no age or deadline jumps by the difference between their machines' clocks.
 
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 
 /// It runs faster or slower by this part, until it meets this machine's clock.
 const SLEW_ONE_IN: u32 = 10;
+/// More than a wrong time zone explains, and too much to slew.
+const WIDEST_GAP: Duration = Duration::from_secs(24 * 3600);
+/// Two clocks agree if they are this close.
+const AGREEMENT: Duration = Duration::from_secs(60);
 
-/// Another leader's last reading, and when that arrived. A clone is the same clock.
+/// A clone is the same clock.
 #[derive(Clone, Default)]
-pub struct WallClock(Arc<Mutex<Option<(Timestamp, Instant)>>>);
+pub struct WallClock(Arc<Mutex<Inherited>>);
+
+#[derive(Default)]
+struct Inherited {
+    /// Another leader's last reading, and when that arrived.
+    reading: Option<(Timestamp, Instant)>,
+    /// The controllers whose machines' clocks have since agreed with this one's.
+    agreeing: BTreeSet<SocketAddr>,
+}
 
 impl WallClock {
+    fn inherited(&self) -> MutexGuard<'_, Inherited> {
+        self.0.lock().expect("nothing panics under it")
+    }
+
     pub fn follow(&self, leaders: Timestamp) {
-        *self.0.lock().expect("nothing panics under it") = Some((leaders, Instant::now()));
+        *self.inherited() = Inherited { reading: Some((leaders, Instant::now())), ..Default::default() };
+    }
+
+    /// Takes the time of a follower's machine. Most of the `controllers` together overrule a last leader that was far off.
+    pub fn compare(&self, follower: SocketAddr, theirs: Option<Timestamp>, controllers: usize) {
+        let gap = |time: Timestamp| time.duration_since(Timestamp::now()).unsigned_abs();
+        let is_far_off = gap(self.now()) > WIDEST_GAP;
+        let mut inherited = self.inherited();
+        if !is_far_off {
+            inherited.agreeing.clear();
+        } else if theirs.is_some_and(|theirs| gap(theirs) < AGREEMENT) {
+            inherited.agreeing.insert(follower);
+            if inherited.agreeing.len() + 1 > controllers / 2 {
+                *inherited = Inherited::default();
+            }
+        } else {
+            inherited.agreeing.remove(&follower);
+        }
     }
 
     pub fn now(&self) -> Timestamp {
-        let (reading, own) = (*self.0.lock().expect("nothing panics under it"), Timestamp::now());
+        let (reading, own) = (self.inherited().reading, Timestamp::now());
         reading.and_then(|(then, arrived)| slewed(then, arrived.elapsed(), own)).unwrap_or(own)
     }
 }
@@ -32,6 +67,23 @@ fn slewed(then: Timestamp, elapsed: Duration, own: Timestamp) -> Option<Timestam
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_most_controllers_together_overrule_a_last_leader_and_only_if_it_was_far_off() {
+        let ahead = |hours: u64| Timestamp::now() + Duration::from_secs(3600 * hours);
+        let is_overruled = |leaders: u64, answers: &[(u16, u64)]| {
+            let clock = WallClock::default();
+            clock.follow(ahead(leaders));
+            for &(port, hours) in answers {
+                clock.compare(([127, 0, 0, 1], port).into(), Some(ahead(hours)), 5);
+            }
+            clock.now() < ahead(1)
+        };
+        assert!(is_overruled(10_000, &[(1, 0), (2, 10_000), (3, 0)]));
+        assert!(!is_overruled(10_000, &[(1, 0), (2, 10_000), (1, 0)]));
+        assert!(!is_overruled(10_000, &[(1, 0), (1, 10_000), (2, 0)]));
+        assert!(!is_overruled(8, &[(1, 0), (2, 0), (3, 0)]));
+    }
 
     #[test]
     fn it_starts_at_the_last_leaders_time_and_ends_at_its_own() {

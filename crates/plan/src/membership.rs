@@ -198,7 +198,14 @@ impl<'a> Membership<'a> {
             let tried = member.pod.map_or(!member.host_is_ready(), |pod| {
                 world.since(pod.metadata.creation_timestamp) > SHORT_OUTAGE
             });
-            is_dead(world, member) && tried && has_a_home && !self.leavers.contains_key(&member.id)
+            // One that has been in a crash loop may have been mended since. If not, it soon stops again.
+            let last_exit = member.pod.and_then(|pod| pod.status.last_exit.as_ref());
+            let runs_on = member.is_up() && last_exit.is_none_or(|exit| world.since(exit.at) > SHORT_OUTAGE);
+            is_dead(world, member)
+                && !runs_on
+                && tried
+                && has_a_home
+                && !self.leavers.contains_key(&member.id)
         };
         // New members take any dead one's shards, so those under way may need the room that the next would bring.
         let most = match world.lacks_room() {

@@ -719,3 +719,18 @@ fn disks_that_take_three_times_as_long_as_busy_others_are_sidelined_only_as_a_zo
         watch(&mut cluster, seconds(20), |cluster| slow.iter().all(|it| serves(cluster, *it) != is_a_zone));
     }
 }
+
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_zone_that_turns_slow_while_every_pod_restarts_is_sidelined() {
+    let mut cluster = loaded(&[6, 6, 6, 6, 3], MIB);
+    cluster.run_for(seconds(10));
+    let zone = cluster.in_zone('e');
+    cluster.ids().into_iter().for_each(|member| cluster.kill(member));
+    timing(&mut cluster).links.extend(zone.iter().map(|member| (*member, millis(150))));
+    cluster.change_leader();
+    cluster.ids().into_iter().for_each(|member| cluster.start(member));
+    cluster.run_until(Cluster::is_writable);
+    cluster.run_for(seconds(60));
+    assert_eq!(Vec::from_iter(named_as(&mut cluster, Hindrance::Sidelined)), zone);
+}

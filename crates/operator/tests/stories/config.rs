@@ -330,6 +330,24 @@ fn a_held_config_stays_held_through_lost_and_old_stores_until_it_is_accepted() {
 }
 
 #[test]
+fn a_slow_config_stays_accepted_in_a_lost_or_old_store_though_the_first_host_missed_that() {
+    for is_lost in [true, false] {
+        let mut model = with_a_config_on_trial(50_000);
+        model.run_for(30);
+        model.assert_waits_on("the new config goes no further");
+        let (backup, folders, records) =
+            (model.saved.len(), model.folders.clone(), model.records["a-1"].clone());
+        model.ask(pause(false));
+        model.step();
+        model.folders.extend(folders.into_iter().filter(|(_, label)| label.volume.host == "a-1"));
+        model.records.insert("a-1".into(), records);
+        model.restore_store(if is_lost { 0 } else { backup });
+        model.run_for(120);
+        assert_eq!(on_the_new_config(&model), model.members(), "lost: {is_lost}");
+    }
+}
+
+#[test]
 fn a_burst_of_kills_long_after_a_change_of_config_does_not_hold_up_convergence() {
     for kills in [3, 4, 6] {
         let mut model = Model::cluster("members: 5");

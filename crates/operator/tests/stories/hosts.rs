@@ -46,6 +46,31 @@ fn a_member_in_a_crash_loop_is_replaced_unless_the_loop_has_ended() {
 }
 
 #[test]
+fn a_member_that_stops_only_every_20_s_is_replaced() {
+    let mut model = Model::cluster("members: 10, replaceAfter: 20s");
+    for _ in 0..5 {
+        model.crash_member(MemberId(7));
+        model.run_for(20);
+    }
+    assert_eq!(model.reached(Stage::Marked), [MemberId(7)].into());
+}
+
+#[test]
+fn a_member_that_is_mended_just_before_a_long_pause_ends_stays() {
+    let mut model = Model::cluster("members: 10, replaceAfter: 20s");
+    model.ask(pause(true));
+    for _ in 0..30 {
+        model.crash_member(MemberId(7));
+        model.run_for(2);
+    }
+    model.run_for(3);
+    model.ask(pause(false));
+    model.run_for(60);
+    model.converge();
+    assert!(model.reached(Stage::Marked).is_empty());
+}
+
+#[test]
 fn no_request_is_accepted_that_needs_a_host_where_every_disk_has_failed() {
     let mut model = Model::cluster("members: 5");
     ["b-2", "b-3"].into_iter().for_each(|host| model.break_disk(host));

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::http::Method;
+use axum::http::{HeaderValue, Method, header::DATE};
 use ebb_api::{Error, PEER_PATH, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -62,16 +62,21 @@ async fn post(controller: &Controller, to: SocketAddr, messages: Vec<PeerMessage
     let limit = PATIENCE + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_SECOND);
     let link = controller.link_to(to)?;
     let send = async {
-        link.request(Method::POST, PEER_PATH)
-            .body(body)
-            .timeout(limit)
-            .send()
-            .await?
-            .error_for_status()?
-            .bytes()
-            .await
+        let request = link.request(Method::POST, PEER_PATH).body(body).timeout(limit);
+        let answer = request.send().await?.error_for_status()?;
+        let theirs = answer.headers().get(DATE).and_then(time_in);
+        answer.bytes().await.map(|_| theirs)
     };
-    send.await.map(drop).map_err(|error| link.explain(&error))
+    let answer = send.await.map_err(|error| link.explain(&error));
+    let standing = controller.standing.borrow();
+    if standing.term.is_some() {
+        controller.clock.compare(to, answer.as_ref().ok().copied().flatten(), standing.rows.len());
+    }
+    answer.map(drop)
+}
+
+fn time_in(date: &HeaderValue) -> Option<jiff::Timestamp> {
+    jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(date).ok()
 }
 
 #[cfg(test)]

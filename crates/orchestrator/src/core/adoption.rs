@@ -197,6 +197,8 @@ impl Transaction<'_> {
         if known.as_ref() == Some(&cluster) && self.objects().secrets.get(name) == Some(&secret) {
             return;
         }
+        // A person may have accepted the latency since this store noted it.
+        cluster.state.accept_latency();
         cluster.state.adopted_micros = record.usual_micros;
         cluster.requests.adopted |= cluster.state.initialised;
         self.change(Change::Secret(name.clone(), Some(secret)));

@@ -92,6 +92,18 @@ fn an_old_store_takes_the_newer_spec_and_members_from_the_disks() {
 }
 
 #[test]
+fn an_old_store_does_not_reuse_the_number_of_an_empty_volume_on_a_host_that_stays_away() {
+    let mut story = Story::with_cluster();
+    let old_copy = story.disk.clone();
+    story.add_member(11);
+    let disks = story.objects().clone();
+    story.disk = old_copy;
+    story.restart();
+    ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+    assert!(story.cluster().state.next_member > MemberId(11));
+}
+
+#[test]
 fn a_store_from_before_the_first_volume_does_not_create_the_cluster_twice() {
     let mut story = Story::with_hosts();
     story.apply("db", ClusterSpec::new(5)).unwrap();
@@ -227,6 +239,24 @@ fn a_restored_cluster_keeps_its_name_against_its_successor_and_its_folders_after
         .unwrap();
     rejoin(&mut rebuilt, story.objects());
     assert_eq!((rebuilt.cluster().id, rebuilt.objects().volumes.len()), (cluster.id, first.volumes.len()));
+}
+
+/// The zones that were not put back, and have only the successor's folders, rejoin first.
+fn is_restored_without(left_out: usize) -> bool {
+    let (mut story, first, second) = destroy_and_create_again(&mut Story::with_cluster());
+    let id = first.clusters["db"].id;
+    for (place, zone) in ZONES.into_iter().enumerate() {
+        let disks = if place < left_out { &second } else { &first };
+        story.send(Request::Join(Join { destroyed: [id].into(), ..join_with(zone, disks) })).unwrap();
+    }
+    story.cluster().id == id
+}
+
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_restored_cluster_runs_though_a_host_with_only_its_successor_rejoins_first() {
+    assert!(is_restored_without(0));
+    assert!(is_restored_without(1), "the successor has the name");
 }
 
 #[test]
@@ -443,13 +473,18 @@ fn a_store_from_before_a_lost_one_takes_the_later_request_about_an_empty_host() 
     };
     let join_empty = |story: &mut Story| drop(story.send(Request::Join(Join::new("a-2", "a"))).unwrap());
     let is_retiring = |story: &Story| story.objects().hosts["a-2"].retiring;
-    for later in [true, false] {
+    for (later, is_away) in [(true, false), (false, false), (true, true), (false, true)] {
         let mut story = Story::with_cluster();
         join_empty(&mut story);
         [true, !later].into_iter().for_each(|retiring| retire(&mut story, retiring));
         let (backup, disks) = (std::mem::take(&mut story.disk), story.objects().clone());
         story.restart();
         rejoin(&mut story, &disks);
+        if is_away {
+            story.pass(7, &["a-2"]);
+            story.apply("db", story.cluster().spec.clone()).unwrap();
+            story.command(Command::Cordon { host: "b-1".into() }).unwrap();
+        }
         join_empty(&mut story);
         story.pass(7, &[]);
         story.apply("db", story.cluster().spec.clone()).unwrap();

@@ -289,3 +289,26 @@ fn a_restarted_list_runs_no_request_again_and_takes_up_no_row_that_was_left() {
     assert_eq!(primary.recall(repeat(stamp(100, 8, 0))), Recall::Due);
     assert!(sessions.into_iter().all(|it| primary.recall(repeat(stamp(it, 1, 0))) == Recall::Unknown));
 }
+
+#[test]
+#[ignore = "an open bug: README.md"]
+fn long_after_its_restart_a_list_takes_a_first_write_that_a_failover_left_in_doubt() {
+    let mut primary = Primary::new();
+    let position = Position { epoch: 1, index: 1 };
+    primary.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &[restart(9000)])]);
+    primary.fail_over();
+    (1..10).for_each(|gateway| _ = primary.run(stamp(gateway * UNUSED_SECONDS, 1, 0), reply(OK)));
+    primary.fail_over();
+    assert_eq!(primary.recall(repeat(stamp(10 * UNUSED_SECONDS, 1, 0))), Recall::Due);
+}
+
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_gateway_whose_clock_is_far_ahead_evicts_no_live_ones_receipt() {
+    let (mut primary, live) = (Primary::new(), 1..=SESSIONS as u64);
+    live.clone().for_each(|gateway| _ = primary.run(stamp(gateway, 1, 0), reply(OK)));
+    primary.run(stamp(10 * UNUSED_SECONDS, 1, 0), reply(OK));
+    for gateway in live {
+        assert_eq!(primary.recall(repeat(stamp(gateway, 1, 0))), Recall::Ran(reply(OK).unwrap()));
+    }
+}

@@ -44,8 +44,8 @@ pub struct Model {
     /// `None` once the operator has died.
     pub(super) lease: Option<u64>,
     hosts: BTreeMap<String, String>,
-    folders: BTreeMap<Uid, VolumeLabel>,
-    records: BTreeMap<String, Vec<RequestRecord>>,
+    pub folders: BTreeMap<Uid, VolumeLabel>,
+    pub records: BTreeMap<String, Vec<RequestRecord>>,
     pub(super) elapsed: Duration,
     /// In the last step. It doesn't while hosts rejoin.
     pub(super) has_looked_at_rollouts: bool,

@@ -162,8 +162,8 @@ fn every_shard_is_full_at_the_start_however_much_was_unflushed() {
     shards.for_each(|shard| running.assert_holds(shard, 1..=200));
 }
 
-#[test]
-fn a_replica_that_was_still_applying_its_log_at_the_start_says_when_it_is_full() {
+/// A copy has just been installed, and a long log is still to be applied to it.
+fn home_with_a_spilled_log() -> Home {
     let (source_home, home) = (Home::in_memory(), Home::in_memory());
     let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
     source.write(SHARD, 1..=200);
@@ -176,6 +176,18 @@ fn a_replica_that_was_still_applying_its_log_at_the_start_says_when_it_is_full()
     target.store.install(SHARD, copy);
     target.sync();
     drop(target);
+    home
+}
+
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_replica_with_a_spilled_log_counts_as_a_copy_from_the_start() {
+    assert!(!home_with_a_spilled_log().open(TINY).store.state(SHARD).log_only);
+}
+
+#[test]
+fn a_replica_that_was_still_applying_its_log_at_the_start_says_when_it_is_full() {
+    let home = home_with_a_spilled_log();
     let mut target = home.open(TINY);
     assert!(target.store.state(SHARD).log_only);
     target.until(|store| !store.state(SHARD).log_only);
