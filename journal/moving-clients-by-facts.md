@@ -45,6 +45,25 @@ The run before tickets had no such stall, so they may still be its cause.
 [The reorders](bugs/waking-stream-swaps-equal-writes.md) and [the stall](bugs/second-redirect-hangs-glide.md) were then mended. Seeds 1 to 3 made 1,092 moves at a load of up to 280. None doubled a write, and [one reordered a pipeline](bugs/split-pipeline-takes-its-own-ticket.md).
 Eleven times some of the slowest workers took over 20 s to finish a batch, which also fails the generator.
 
+With that narrowed, seeds 4 to 10 made 1,027 moves at a load of 90 to 160. None doubled a write, and **one reordered a pipeline, so the goal still isn't met.**
+It was redis-py with RESP2, waking after a rebalance. It wasn't captured, and fits what is left of that bug. Four runs had a slow stream in Node.js, and one ended early when a maintenance was refused.
+
+| Client, of 79 moves each | With a failed write | With a failed scan | With repeated keys |
+| --- | --- | --- | --- |
+| redis-py | 20 | 1 | 0 |
+| asyncio | 0 | 1 | 0 |
+| ioredis | 29 | 1 | 0 |
+| node-redis | 0 | 45 | 0 |
+| redis-rs | 18 | 0 | 0 |
+| valkey-glide | 23 | 9 | 27 |
+| redis-py/nameless | 10 | 14 | 0 |
+| asyncio/nameless | 8 | 7 | 0 |
+| ioredis/nameless | 33 | 0 | 0 |
+| node-redis/nameless | 4 | 43 | 0 |
+| redis-py/resp2 | 2 | 3 | 0 |
+| node-redis/resp2 | 70 | 69 | 0 |
+| ioredis-5 | 24 | 2 | 0 |
+
 ## Cost
 
 - Neighbours cost each other errors. A client that wakes after a move is refused if another at its address, with its library, has used the key since. Blocking redis-py [is spared](bugs/neighbours-cost-idle-redis-py-its-calls.md) after a seal.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail: the bug is open, though it seldom shows.
 """A pipeline of equal writes keeps its order, or fails, when the threads of redis-py wake together after a rebalance.
 
 With --control they are never idle.
@@ -8,6 +9,11 @@ import runpy
 
 from harness import *
 
-os.environ |= {"CLIENTS": "redis-py,redis-py/nameless", "COPIES": "8", "WAYS": "lone" + ",pipeline" * 6, "ROUNDS": "5"}
+os.environ |= {
+    "CLIENTS": "redis-py,redis-py/nameless,redis-py/resp2",
+    "COPIES": "8",
+    "WAYS": "lone" + ",pipeline" * 6,
+    "ROUNDS": "5",
+}
 os.environ |= {"CAUSES": "rebalance", "STATES": "busy" if "--control" in sys.argv else "idle"}
 runpy.run_path(pathlib.Path(__file__).parents[1] / "generators/hand_overs.py")
