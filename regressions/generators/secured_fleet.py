@@ -118,6 +118,10 @@ with Lab() as lab:
     lab.expect(what_opens(lab.root / host) == {"the API"}, f"the files of {host} open only the API, as that host")
     lab.ebb("maintenance", host, "--for", "10m")
     lab.ebb("wait", "--hosts", host, "--timeout", "60s")
+    all_go_on()
+    # Known issues, which hand_over_fails_node_redis_scans.py and hand_overs.py show.
+    others = [it for it in mishaps if not it.endswith(("node-redis scan failed", "ioredis scan failed"))]
+    lab.expect(not others, f"nor the rotation or the hand-over {others or ''}")
     lab.ebb("down", home=lab.root / host)
     (machines.add(spare := f"{host[0]}-2") / "token").write_text(token)
     machines.agent(spare)
@@ -127,7 +131,7 @@ with Lab() as lab:
     all_go_on()
     # A scan stays at its gateway, so it fails if that is switched off. node-redis fails its own when it moves.
     others = [mishap for mishap in mishaps if not mishap.endswith("scan failed")]
-    lab.expect(not others, f"nor the rotation or the hand-over {others or ''}")
+    lab.expect(not others, f"nor that the host is switched off {others or ''}")
 
     lab.expect(not what_opens(lab.root / host), "once it is forgotten, they open nothing")
     machines.agent(host)
