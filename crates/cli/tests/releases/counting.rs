@@ -27,6 +27,8 @@ impl Counting {
                 (log_in_as_proxy(&format!("redis://:{password}@{address}")), is_over.clone());
             // A library's connection has more to it than a proxy's.
             if address != endpoint {
+                // Otherwise two of the gateways would send it to the third, if that had served its namesake first.
+                connection.call(&["EXISTS", "nothing"]).unwrap();
                 connection.call(&["AUTH", &password]).unwrap();
                 connection.call(&["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]).unwrap();
             }
