@@ -73,6 +73,15 @@ impl Installation {
         Ok(stamps)
     }
 
+    /// For a copy whose agent runs already, and sees to its own files.
+    pub(super) fn unshare_store(&self, stamps: &Stamps) -> Result<()> {
+        let store = self.home.store_file();
+        let folder = store.parent().filter(|_| stamps.is_home_copied);
+        folder
+            .map_or(Ok(()), |it| unshare(it, &BTreeSet::new()))
+            .context("cannot part the store from the original's")
+    }
+
     pub(super) fn refuse_a_copy(&self, stamps: &Stamps, from_copy: bool) -> Result<()> {
         if stamps.show_a_copy() && !from_copy {
             bail!(Error::refused(format!(

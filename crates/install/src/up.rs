@@ -114,8 +114,9 @@ impl Installation {
         };
         // An agent has a unit of its own, and may have started first.
         let starts_the_store = !running.iter().any(|found| found.role == Role::Orchestrator);
-        if starts_the_store {
+        if starts_the_store && !is_cold {
             self.refuse_a_copy(&stamps, options.from_copy)?;
+            self.unshare_store(&stamps)?;
         }
         let setup = self.record_setup(options, !running.is_empty())?;
         if let (Some(client), Some(listen)) = (joining, setup.listen) {

@@ -212,6 +212,8 @@ impl<O: Operation> Shard<O> {
         }
         self.copied_to =
             record.copies.iter().find(|it| it.from == local.me).map(|it| it.to).or(self.copied_to);
+        // That copy replaced another, and says nothing once this one is spare.
+        self.copied_to.take_if(|_| record.is_settled() && record.copies.is_empty() && record.names(local.me));
         self.record = record;
         self.drop_if_unneeded(local);
         self.routing_changed(local);

@@ -25,7 +25,10 @@ impl Host {
         // Whoever has overrun theirs has yet to end it, and must not then be taken to mean somebody else's.
         let may_be_overrun = self.in_maintenance(now) || self.is_overdue(now);
         self.edit_maintenances(|all| {
-            all.retain(|it| (&it.by, &it.run) != (&new.by, &new.run) && (it.until > now || may_be_overrun));
+            all.retain(|it| {
+                (&it.by, &it.run) != (&new.by, &new.run)
+                    && (it.until > now || may_be_overrun || it.run.is_none())
+            });
             all.push(new);
         });
     }

@@ -65,6 +65,7 @@ fn save(host: &HostDir, records: Vec<RequestRecord>) -> Result<()> {
     let needed = bytes.len();
     for path in &paths {
         let mut write = || {
+            ebb_files::unshare(path)?;
             let file = ebb_files::open_private(path)?;
             let length = file.metadata()?.len() as usize;
             bytes
