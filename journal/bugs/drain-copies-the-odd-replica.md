@@ -17,7 +17,10 @@ kept the lead, served reads, and could be copied or mend others.
 **Attempts that failed.** Always insisting on the replaced replica made a drain with one slow leaver take 39 s, where its test allows 32 s. So did forbidding a third copy of one origin, in a growth from slow members.
 Another source is now taken if the replaced one is sidelined, fails, or is measured to be three times as slow. Comparing each shard before its move wasn't built: it reads three replicas for each one copied.
 
-**What is left.** In those cases a right copy can still be destroyed. If that happens to both right replicas between two comparisons, nothing shows it.
+**Later.** In those cases a right copy could still be destroyed, and if both were, nothing showed it. So a shard with twins is now compared as soon as it has three live copies. Until then its leavers pass no proof,
+and a planned move copies only from the replica that it replaces, if that is fit to send. Each repair then costs a reading of all three replicas, for which a removal waits. That wasn't timed on large shards.
+
+**What is left.** If both right replicas fail before that comparison ends, all three copies come from the odd one, and agree.
 
 **Cost.** A lone leaver sends all of its own data. A shard with no replica beyond doubt refuses requests until a person chooses. The origins and the members' part begin at `--finalize`.
 

@@ -1,13 +1,13 @@
-# An odd leaver stands in after the alarm
+# An odd replica served again once the alarm was cleared
 
-**Found by** an independent test of the fixes of recovery, by a model.
+**Found by** two independent tests of the fixes of recovery, by models.
 
-**How it showed.** 25 of 100 keys read wrong, after a paused replacement of an odd replica and the loss of its successor's disk.
+**How it showed.** 25 of 100 keys read wrong, after a paused replacement of an odd replica and the loss of its successor's disk. So did 180 of 1,500 reads after an odd member was switched off and came back.
 
-**Cause.** By reading, a round that doesn't compare the leaver drops its verdict, though it keeps its rows.
+**Cause.** A round dropped the verdict on a member that it hadn't compared, though that member kept its rows.
 
-**Fix.** None yet. The verdict should last until the member takes a new copy or is destroyed.
+**Fix.** The map keeps the verdict on a former replica apart from the alarm, until it installs a sound copy or is forgotten. It answers no client and is no source. If it is a full replica again, the alarm returns.
 
-**Cost.** It is open.
+**Cost.** If the report of its new copy is lost with a leader, the alarm returns needlessly, and `ebb compare` clears it.
 
-**Test.** The script `odd_leaver_stands_in_after_the_alarm`.
+**Tests.** `a_verdict_outlasts_the_alarm_for_a_leaver_that_keeps_its_rows`, and the scripts `odd_leaver_stands_in_after_the_alarm` and `odd_replica_returns_after_the_alarm`.

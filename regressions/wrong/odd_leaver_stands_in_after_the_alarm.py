@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A replica that `ebb compare` has named "answers none from then on" (docs/runbook.md, Replicas differ).
 
 The runbook is followed: `ebb replace`, and `ebb compare`, which clears the alarm. A pause keeps the odd leaver's volume for now.

@@ -105,6 +105,8 @@ pub(crate) enum Step {
     },
     /// A member is to take another's rows, and not only the log that it missed. From format 2.
     Sourced(ShardId, CopyOrder),
+    /// A member whose rows differed has put a sound replica's in their place. From format 2.
+    Refilled(ShardId, MemberId),
 }
 
 /// A shard that goes on without witnesses.

@@ -1,4 +1,5 @@
-//! Has each shard's replicas compared in turn: one shard on a member at a time, and none while data is being copied.
+//! Has each shard's replicas compared in turn: one shard on a member at a time. A round waits while data is being copied.
+//! A shard in which one replica's rows were doubled waits for no round.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,18 +21,16 @@ pub(crate) struct Comparer {
 impl Comparer {
     pub fn review(&mut self, view: View, actions: &mut Vec<Action>) {
         let (state, before) = (&view.map.comparisons, std::mem::take(&mut self.ordered));
-        if !state.is_under_way() || view.map.records().any(|record| !record.copies.is_empty()) {
-            return;
-        }
+        let is_round = state.is_under_way() && view.map.records().all(|record| record.copies.is_empty());
+        let is_due = |shard: &ShardId| {
+            is_round && !state.compared.contains(shard) || view.situation(*shard).has_uncompared_twins()
+        };
+        let all = view.map.records().map(|record| record.id).take_while(|_| is_round);
         let mut busy = BTreeSet::new();
-        for record in before.keys().map(|shard| &view.map.shard(*shard).record).chain(view.map.records()) {
-            let (shard, Some(epoch)) = (record.id, record.active.as_ref().map(|it| &it.epoch)) else {
-                continue;
-            };
+        for shard in before.keys().copied().chain(view.map.copied_shards()).chain(all).filter(is_due) {
+            let Some(epoch) = view.situation(shard).active() else { continue };
             let members = || epoch.replicas.iter().map(|replica| replica.member);
-            if members().any(|member| busy.contains(&member))
-                || state.compared.contains(&shard)
-                || !view.situation(shard).is_fully_replicated()
+            if members().any(|member| busy.contains(&member)) || !view.situation(shard).is_fully_replicated()
             {
                 continue;
             }

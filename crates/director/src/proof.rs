@@ -85,7 +85,9 @@ impl Proofs {
         retires: bool,
     ) -> Result<(), Refusal> {
         view.map.check_fence(fence)?;
-        let mut leavers = sift(view.map, leavers, |shard| is_provable(view, shard), TOO_FEW_REPLICAS)?;
+        let leavers = sift(view.map, leavers, |shard| is_provable(view, shard), TOO_FEW_REPLICAS)?;
+        let is_compared = |shard| !view.situation(shard).has_uncompared_twins();
+        let mut leavers = sift(view.map, leavers, is_compared, "the replicas are still being compared")?;
         // A sole voter that restarts must hear from every member, and a retired one's pod is stopped.
         if view.map.voters.len() == 1 || (view.quorum_changing && view.map.shards.is_empty()) {
             let may_be_running = |member: &Presence| member.is_up() || view.now < member.since + SURELY_DOWN;

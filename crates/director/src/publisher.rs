@@ -202,7 +202,7 @@ impl Publisher {
             update.commits.extend(committed.map(|committed| (shard, committed)));
             let may_lag = record.proposed.is_some() && !view.roster.has_heard_enough;
             let is_unnoted = view.roster.noted_by_most < view.known(shard).version_to_note;
-            let odd = view.map.comparisons.mismatches.get(&shard).into_iter().flatten().copied();
+            let odd = view.map.odd_holders(shard);
             let ended = view.map.is_unrecovered(shard).then(|| view.situation(shard).ended_below());
             let of_format_2 = odd.map(Caveat::Odd).chain(ended.map(Caveat::EndedBelow));
             let caveats = (view.map.passed_over(shard).map(Caveat::PassedOver))

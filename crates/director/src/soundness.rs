@@ -1,5 +1,6 @@
 //! Which replicas' rows may be passed on. Checksums don't show rows that bad memory has changed, and replicas are compared
 //! only now and then. So a move keeps each replica's own rows, and one that is known to differ gives its rows to nobody.
+//! Where one replica's rows had to be doubled, the shard is compared before it gives up any others.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +11,7 @@ use crate::situation::Situation;
 impl Situation<'_> {
     /// The one verdict: a comparison found that no independent replica has its rows, or those that it has copied since.
     pub fn is_odd(&self, member: MemberId) -> bool {
-        self.map.comparisons.mismatches.get(&self.record.id).is_some_and(|odd| odd.contains(&member))
+        self.map.odd_holders(self.record.id).any(|odd| odd == member)
     }
 
     /// The sources, or else a primary with holes, so that its sound blocks don't stay on one disk.
@@ -19,7 +20,9 @@ impl Situation<'_> {
         // Among odd ones, a person chooses by replacing the others.
         let doubt = |member| self.is_odd(member).then(|| self.is_leaving(member));
         let least = self.sources().chain(primary).map(doubt).min();
-        let least = least.filter(|doubt| doubt.is_none() || self.sound_holders().next().is_none());
+        let must_copy = || self.live_copies() < COPIES || self.full_replicas().any(|it| self.is_leaving(it));
+        let least =
+            least.filter(|doubt| doubt.is_none() || self.sound_holders().next().is_none() && must_copy());
         self.sources().chain(primary).filter(move |member| Some(doubt(*member)) == least)
     }
 
@@ -59,6 +62,14 @@ impl Situation<'_> {
         let origin = |member| self.map.origin(self.record.id, member);
         let mut holders = self.full_replicas().chain(self.record.copies.iter().map(|copy| copy.to));
         holders.any(|other| other != member && origin(other) == origin(member))
+    }
+
+    /// Whether two full replicas have their rows from one, and no comparison has been made since.
+    pub fn has_uncompared_twins(&self) -> bool {
+        let origin = |member| self.map.origin(self.record.id, member);
+        self.full_replicas()
+            .any(|it| self.full_replicas().any(|other| other < it && origin(other) == origin(it)))
+            && !self.map.comparisons.mismatches.contains_key(&self.record.id)
     }
 
     /// Whom a comparison puts in doubt, if these agreed with no other. A copy and its source don't outvote the third.

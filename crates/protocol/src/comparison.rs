@@ -64,6 +64,12 @@ impl Comparisons {
         }
     }
 
+    pub fn raise(&mut self, shard: ShardId, odd: MemberId) {
+        for mismatches in [&mut self.found, &mut self.mismatches] {
+            mismatches.entry(shard).or_default().insert(odd);
+        }
+    }
+
     pub fn note(&mut self, round: i64, shard: ShardId, odd: BTreeSet<MemberId>, shards: usize) {
         if !odd.is_empty() {
             self.found.insert(shard, odd.clone());

@@ -37,7 +37,7 @@ pub struct ClockRecord {
     pub confirmed: Micros,
     /// As in [`Now`], but leaving out a jump that is in doubt.
     pub unix_offset_millis: i64,
-    /// The shard's time at which such a jump was found.
+    /// The shard's time at which such a jump was found, or 0 if it is what some clock denies of an outage.
     pub jumped_at: Option<Micros>,
     pub uptimes: Vec<Uptime>,
 }

@@ -181,7 +181,12 @@ impl Copies {
             let cost = if situation.has_twin(from) { cost * FAR_QUICKER } else { cost };
             if situation.is_leaving(from) { cost } else { cost * COST_OF_STAYING }
         };
-        let costs = situation.senders().filter(|from| may_send(*from)).map(|from| (cost(from), from));
+        // The one that is replaced may have the only other opinion, and the comparison is on its way.
+        let only = (situation.has_uncompared_twins() && situation.is_fully_replicated())
+            .then(|| situation.replaced_by(to))
+            .flatten();
+        let may_send = |from: &MemberId| may_send(*from) && only.is_none_or(|it| it == *from);
+        let costs = situation.senders().filter(may_send).map(|from| (cost(from), from));
         costs.min_by_key(|&(cost, from)| (situation.is_sidelined(from), (cost * 1e3) as u64, from == primary))
     }
 

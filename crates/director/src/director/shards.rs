@@ -217,12 +217,17 @@ impl Director {
                 known.damaged.remove(&from);
                 let holder = known.holders.entry(from).or_default();
                 (holder.has_installed, holder.last) = (true, last);
-                // A former replica may have needed the files after all.
                 if let Some(order) = record.copies.iter().find(|it| it.to == from)
-                    && record.former.contains(&from)
                     && format::is_finalized()
                 {
-                    self.proposer.push(Step::Sourced(shard, *order));
+                    // A former replica may have needed the files after all.
+                    if record.former.contains(&from) {
+                        self.proposer.push(Step::Sourced(shard, *order));
+                    }
+                    let is_odd = |member| map.odd_holders(shard).any(|odd| odd == member);
+                    if is_odd(from) && !is_odd(order.from) {
+                        self.proposer.push(Step::Refilled(shard, from));
+                    }
                 }
             }
             ShardNews::Compared { round, odd } if active.is_some() => {

@@ -285,6 +285,7 @@ impl ClusterMap {
             self.members.remove(&member);
             self.proved.remove(&member);
             self.forgets.remove(member);
+            self.odd_bystanders.retain(|_, odd| !(odd.remove(&member) && odd.is_empty()));
             self.clear_passed_over(member, Vec::from_iter(self.passed_over.keys().copied()), outcome);
             self.forgotten.insert(member);
             outcome.members.insert(member);

@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
-use ebb_protocol::comparison::Comparisons;
+use ebb_protocol::comparison::{Comparisons, Mismatches};
 use ebb_protocol::lease::Weights;
 use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{Checksum, Position};
@@ -98,6 +98,8 @@ pub struct ClusterMap {
     pub(crate) comparisons: Comparisons,
     pub(crate) forgets: forgets::Forgets,
     origins: BTreeMap<ShardId, BTreeMap<MemberId, MemberId>>,
+    /// Those that were found to differ and are replicas no longer, but may still have those rows. They raise no alarm.
+    odd_bystanders: Mismatches,
 }
 
 /// A recovered shard that has yet to take a write.
@@ -252,6 +254,7 @@ impl ClusterMap {
             }
             Step::Shard(shard, step) => {
                 self.apply_to_shard(shard, step)?;
+                self.follow_odd_holders(shard);
                 outcome.records.insert(shard);
             }
             Step::Split { count } => self.split(count as usize, outcome)?,
@@ -288,6 +291,10 @@ impl ClusterMap {
             }
             Step::Compared { round, shard, odd } => self.note_comparison(round, shard, odd, outcome),
             Step::Sourced(shard, order) => self.note_source(shard, order),
+            Step::Refilled(shard, member) => {
+                self.drop_odd_bystander(shard, member);
+                outcome.records.insert(shard);
+            }
             Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::CommittedPositions(commits) => {
                 self.note_commits(commits.into_iter().map(|(id, it)| (id, it.into())))

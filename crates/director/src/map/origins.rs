@@ -1,7 +1,7 @@
 //! Whose rows each replica took since its shard's replicas were last found equal. A copy agrees with its source whether or
-//! not that was right, so the two are one opinion.
+//! not that was right, so the two are one opinion. A verdict on a member's rows lasts as long as the rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId};
@@ -12,6 +12,36 @@ use crate::command::Outcome;
 impl ClusterMap {
     pub(crate) fn origin(&self, shard: ShardId, member: MemberId) -> MemberId {
         self.origins.get(&shard).and_then(|origins| origins.get(&member)).copied().unwrap_or(member)
+    }
+
+    /// Those that have been copied since their replicas were last found equal.
+    pub(crate) fn copied_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.origins.keys().copied()
+    }
+
+    /// Those whose rows are known to differ, whether or not they are replicas now.
+    pub(crate) fn odd_holders(&self, shard: ShardId) -> impl Iterator<Item = MemberId> {
+        let lists = [&self.comparisons.mismatches, &self.odd_bystanders];
+        lists.into_iter().filter_map(move |it| it.get(&shard)).flatten().copied()
+    }
+
+    /// A round clears the alarm without comparing those who have left, so it is raised again if they return.
+    pub(super) fn follow_odd_holders(&mut self, shard: ShardId) {
+        for member in Vec::from_iter(self.odd_holders(shard)) {
+            let active = self.shard(shard).record.active.as_ref();
+            if !active.and_then(|it| it.epoch.replica(member)).is_some_and(|it| it.full) {
+                self.odd_bystanders.entry(shard).or_default().insert(member);
+            } else if self.odd_bystanders.get(&shard).is_some_and(|odd| odd.contains(&member)) {
+                self.comparisons.raise(shard, member);
+                self.drop_odd_bystander(shard, member);
+            }
+        }
+    }
+
+    pub(super) fn drop_odd_bystander(&mut self, shard: ShardId, member: MemberId) {
+        if self.odd_bystanders.get_mut(&shard).is_some_and(|odd| odd.remove(&member) && odd.is_empty()) {
+            self.odd_bystanders.remove(&shard);
+        }
     }
 
     pub(super) fn note_source(&mut self, shard: ShardId, CopyOrder { to, from }: CopyOrder) {
@@ -28,9 +58,11 @@ impl ClusterMap {
         outcome: &mut Outcome,
     ) {
         if odd.is_empty()
-            && self.shards.get(usize::from(shard.0)).is_some_and(|it| it.record.copies.is_empty())
+            && let Some(origins) = self.origins.remove(&shard)
         {
-            self.origins.remove(&shard);
+            let copies = self.shard(shard).record.copies.iter().filter(|it| origins.contains_key(&it.to));
+            let running = BTreeMap::from_iter(copies.map(|it| (it.to, it.from)));
+            self.origins.extend((!running.is_empty()).then_some((shard, running)));
         }
         let before = self.comparisons.mismatches.clone();
         self.comparisons.note(round, shard, odd, self.shards.len());

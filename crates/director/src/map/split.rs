@@ -56,7 +56,7 @@ impl ClusterMap {
         #[rustfmt::skip]
         let Self {
             shards, splits, members, recovering, commits, commit_checksums, unwritten, given_up_ranks, passed_over,
-            must_reach, continued, comparisons, origins,
+            must_reach, continued, comparisons, origins, odd_bystanders,
             version: _, fence: _, exclusion_version: _, forgotten: _, policy: _, voters: _, learners: _,
             voter_target: _, epoch_floor: _, plan_basis: _, calm_micros: _, copied_bytes: _, unused_leads: _,
             rest_limits: _, given_up: _, request: _, proved: _, once_window: _, switched_off: _, exclusions: _,
@@ -76,6 +76,7 @@ impl ClusterMap {
         inherit(must_reach, parent, child);
         inherit(continued, parent, child);
         inherit(origins, parent, child);
+        inherit(odd_bystanders, parent, child);
         comparisons.hand_on(parent, child);
         // A member may leave only on proof of every shard that it ever had rows of.
         for member in members.values_mut().filter(|member| member.held.contains(&parent)) {

@@ -60,7 +60,7 @@ fn run(seed: u64) {
     cluster.run_until(|cluster| cluster.is_whole() && cluster.bytes_on(&leavers) == 0);
     assert!(cluster.now <= healed + seconds(200));
     cluster.settle();
-    let reply = cluster.try_change(Change::ProveAndRetire(leavers));
+    let reply = cluster.prove_and_retire(&leavers);
     assert!(matches!(reply, AdminReply::Proved(_)), "{reply:?}, {:?}", cluster.observe().blocked);
     for (record, epoch) in cluster.map.records().zip(cluster.epochs()) {
         assert!(epoch.replicas.iter().all(|replica| cluster.members[&replica.member].is_full(record.id)));

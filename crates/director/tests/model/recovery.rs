@@ -492,7 +492,7 @@ fn a_retired_or_forgotten_members_copy_is_used_and_then_needs_a_new_proof() {
     for is_forgotten in [false, true] {
         let (mut cluster, _) = moved_cluster();
         let leavers = BTreeSet::from([MemberId(1)]);
-        let prove = |cluster: &mut Cluster| cluster.try_change(Change::ProveAndRetire(leavers.clone()));
+        let prove = |cluster: &mut Cluster| cluster.prove_and_retire(&leavers);
         assert!(matches!(prove(&mut cluster), AdminReply::Proved(_)));
         if is_forgotten {
             assert_eq!(cluster.try_change(Change::Forget(leavers.clone())), AdminReply::Done);

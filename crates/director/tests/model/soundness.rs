@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_protocol::admin::Change;
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
@@ -69,6 +69,61 @@ fn a_repaired_copy_and_its_source_do_not_outvote_the_third() {
         }
     }
     assert_eq!(doubled, 1);
+}
+
+fn is_proved(cluster: &mut Cluster, leaver: MemberId) -> bool {
+    let prove = AdminRequest::Prove { fence: cluster.observe().fence, leavers: [leaver].into() };
+    matches!(cluster.request_and(prove, |_| {}), AdminReply::Proved(_))
+}
+
+#[test]
+fn no_right_replica_is_destroyed_after_a_wrong_one_was_copied_in_its_place() {
+    let mut doubled = 0;
+    for odd in 0..2 {
+        let (mut cluster, members) = with_odd_replica(&[3; 3], odd);
+        cluster.kill(members[2]);
+        cluster.exclude(&[members[2]].into());
+        cluster.settle();
+        doubled += wrong_replicas(&mut cluster) - 1;
+        for _ in 0..100 {
+            assert!(!is_proved(&mut cluster, members[2]));
+            cluster.step();
+        }
+        assert!(!cluster.observe().comparisons.mismatches.is_empty(), "nobody had to ask");
+    }
+    assert_eq!(doubled, 1);
+}
+
+#[test]
+fn a_verdict_outlasts_the_alarm_for_a_leaver_that_keeps_its_rows() {
+    let (mut cluster, members) = with_odd_replica(&[2; 3], 0);
+    compare(&mut cluster);
+    cluster.exclude(&[members[0]].into());
+    cluster.settle();
+    assert!(compare(&mut cluster).is_empty());
+    let successor = replicas(&cluster).into_iter().find(|it| !members.contains(it)).unwrap();
+    cluster.wipe(successor);
+    cluster.run_until(Cluster::is_whole);
+    assert_eq!(cluster.observe().comparisons.mismatches[&SHARD], [members[0]].into());
+    cluster.start(successor);
+    cluster.run_until(|cluster| !replicas(cluster).contains(&members[0]) && cluster.is_whole());
+    assert_eq!((wrong_replicas(&mut cluster), compare(&mut cluster).len()), (0, 0));
+    assert!(is_proved(&mut cluster, members[0]));
+}
+
+#[test]
+fn a_growth_moves_no_shard_whose_replicas_are_all_in_doubt() {
+    let mut cluster = Cluster::new(&[1; 3], 8, MIB);
+    for (member, shard) in (1..3).flat_map(|member| (0..8).map(move |shard| (member, shard))) {
+        let slots = cluster.map.sharding().slots(ShardId(shard));
+        let mut keys = (0..1000).map(|number| format!("{member} {number}"));
+        let key = keys.find(|key| slots.contains(&ebb_protocol::slots::slot_of(key.as_bytes()))).unwrap();
+        cluster.store(MemberId(member)).add_stray_row(ShardId(shard), key.leak().as_bytes());
+    }
+    assert_eq!(compare(&mut cluster).len(), 3);
+    cluster.grow(&[1; 3]);
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.totals.copied_bytes, 0);
 }
 
 #[test]

@@ -95,6 +95,14 @@ fn after_a_power_cut_the_earliest_clock_that_could_be_right_counts() {
 }
 
 #[test]
+fn a_clock_that_boots_slow_counts_only_until_it_is_set() {
+    let mut primary = Primary::new();
+    assert_eq!(primary.log(100, &[(90, 0), (90, 0), (90, -60)]), (0, 40, true));
+    let offset = primary.read(110, &[0, 1, 2], &[(90, 0); 3]).offset;
+    assert!(offset.millis.abs_diff(100_000) <= 1 && offset.jump.is_none());
+}
+
+#[test]
 fn a_first_deadline_goes_by_most_of_the_cluster() {
     for errors in [[7200, 7200, 0, 0, 0], [-7200, 0, 0, 0, 0], [0, 0, 0, -7200, -7200]] {
         assert_eq!(Primary::blank().log(0, &errors.map(|ahead| (0, ahead))), (0, 0, false));

@@ -60,9 +60,11 @@ impl TimesOfDay {
         others: impl FnOnce() -> Option<Vec<Bounds>>,
     ) -> Option<Offset> {
         let expected = time + 1000 * record.unix_offset_millis;
-        let since = record.jumped_at.unwrap_or(time);
         // A restart doesn't clear a doubt.
         let is_explained = missed_an_outage && record.jumped_at.is_none();
+        // What one clock denies of an outage is no jump, and counts as soon as all agree.
+        let since =
+            record.jumped_at.unwrap_or(if is_explained && self.skew(expected) > 0 { 0 } else { time });
         let is_believed = |step: &Micros| step.abs() <= LARGE_JUMP || time - since >= JUMP_IS_DOUBTED_FOR;
         let skew = self.skew(expected);
         let least_step = |others: Vec<Bounds>| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ebb_director::Settings;
 use ebb_model::Member;
-use ebb_protocol::admin::{Change, MemberSpec, Policy};
+use ebb_protocol::admin::{AdminReply, Change, MemberSpec, Policy, Refusal};
 use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::{DiskId, MemberId, ShardId};
 use ebb_storage::MemoryDisk;
@@ -221,6 +221,21 @@ impl Cluster {
     pub fn exclude(&mut self, members: &BTreeSet<MemberId>) {
         let if_version = self.observe().exclusion_version;
         self.change(Change::Exclude { if_version, members: members.clone() });
+    }
+
+    /// Waits for nothing but the comparisons that follow repairs.
+    pub fn prove_and_retire(&mut self, leavers: &BTreeSet<MemberId>) -> AdminReply {
+        let until = self.now + seconds(10);
+        loop {
+            match self.try_change(Change::ProveAndRetire(leavers.clone())) {
+                AdminReply::Refused(Refusal::Waiting(why))
+                    if why.ends_with("being compared") && self.now < until =>
+                {
+                    self.run_for(millis(50))
+                }
+                reply => return reply,
+            }
+        }
     }
 
     pub fn set_policy(&mut self, policy: Policy) {
