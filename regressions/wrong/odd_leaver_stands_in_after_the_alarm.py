@@ -56,11 +56,11 @@ with Lab() as lab:
     assert set(read()) == {VALUE}
     lab.ebb("chaos", "down", "db-4")
     assert lab.until(lambda: not lab.short_without(["db-4"]), 60, 1), "the leaver didn't stand in"
+    lab.expect(set(read()) == {VALUE}, "no client reads its rows while it stands in")
     lab.ebb("chaos", "wipe", "db-4")
     lab.ebb("chaos", "heal")
     lab.ebb("resume", "db")
-    if "--control" in sys.argv:
-        assert lab.until(lambda: not lab.shards_of("db-1"), 40) and not compare()
+    assert lab.until(lambda: not lab.shards_of("db-1"), 40) and not compare(), "the odd leaver stays"
     lab.converges(40)
     lab.until(lambda: set(read()) != {VALUE}, 20, 1)
     seen = read()
