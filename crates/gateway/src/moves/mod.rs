@@ -223,7 +223,9 @@ impl Moves {
         }
         // Only the inquiry for a connection's first transaction tells how the others ended.
         let may_be_resent = !is_first || suspects.iter().any(|it| it.may_have_run);
-        match self.retries.refuses(attempt, suspects, now) && Guard::LeftWatchesAreReported.holds() {
+        match self.retries.refuses(attempt, suspects, &mut cleared.refused, now)
+            && Guard::LeftWatchesAreReported.holds()
+        {
             true if may_be_resent && attempt.may_write => Err(Refusal::MayHaveRun),
             true => Err(Refusal::NotRun),
             false => Ok(()),

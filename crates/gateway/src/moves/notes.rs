@@ -32,7 +32,7 @@ const PRUNE_EVERY: Duration = Duration::from_millis(200);
 /// For gateways that have restarted, or missed a letter.
 const REPEAT_EVERY: Duration = Duration::from_secs(10);
 /// For a client to return, if its connection ended as a finished program's may.
-const RETURNED_WITHIN: Duration = Duration::from_secs(30);
+pub(super) const RETURNED_WITHIN: Duration = Duration::from_secs(30);
 /// Of one caller.
 const MOST_LOSSES: usize = 1 << 15;
 
@@ -50,6 +50,8 @@ pub struct Note {
     version: u64,
     /// With how many.
     slots: BTreeMap<u16, u32>,
+    /// Losses that may be no fault. They count only until the note is [`RETURNED_WITHIN`] old.
+    finished: Vec<Loss>,
     /// Since its author sent it.
     pub age: Duration,
 }
@@ -187,16 +189,31 @@ impl Note {
     /// A transaction with no key may follow a watch of any slot.
     fn concerns(&self, slot: Option<u16>) -> bool {
         slot.map_or(!self.slots.is_empty(), |slot| self.slots.contains_key(&slot))
+            || self.finished_on(slot).next().is_some()
+    }
+
+    fn finished_on(&self, slot: Option<u16>) -> impl Iterator<Item = &Loss> {
+        self.finished.iter().filter(move |loss| slot.is_none_or(|slot| slot == loss.slot))
     }
 }
 
 impl Kept {
+    fn prune(&mut self, now: Time) {
+        if self.until + RETURNED_WITHIN <= now + REMEMBERED_FOR {
+            self.note.finished = Vec::new();
+        }
+    }
+
     fn at(&self, now: Time) -> Note {
         Note { age: REMEMBERED_FOR.saturating_sub(self.until.saturating_sub(now)), ..self.note.clone() }
     }
 }
 
 impl Ending {
+    fn is_cut(self) -> bool {
+        matches!(self, Self::Cut { .. })
+    }
+
     fn is_behind_exec(self) -> bool {
         matches!(self, Self::Cut { is_behind_exec: true } | Self::Answered(_))
     }
@@ -229,10 +246,11 @@ impl Own {
 
     fn note(&self, caller: Caller, author: Author) -> Note {
         let mut counts = BTreeMap::new();
-        let slots =
-            self.slots.iter().map(|(slot, _)| *slot).chain(self.lost.iter().map(|(loss, _)| loss.slot));
+        let (cut, finished): (Vec<Loss>, _) =
+            self.lost.iter().map(|(loss, _)| *loss).partition(|it| it.ending.is_cut());
+        let slots = self.slots.iter().map(|(slot, _)| *slot).chain(cut.iter().map(|loss| loss.slot));
         slots.for_each(|slot| *counts.entry(slot).or_default() += 1);
-        Note { caller, author, version: self.version, slots: counts, age: Duration::ZERO }
+        Note { caller, author, version: self.version, slots: counts, finished, age: Duration::ZERO }
     }
 }
 
@@ -278,8 +296,7 @@ impl Notes {
     /// Has others ask about the slot, for as long as its client may return.
     pub fn add_lost(&mut self, callers: [Caller; 2], slot: u16, ending: Ending, now: Time) {
         self.last_number += 1;
-        let (loss, is_cut) =
-            (Loss { number: self.last_number, slot, ending }, matches!(ending, Ending::Cut { .. }));
+        let (loss, is_cut) = (Loss { number: self.last_number, slot, ending }, ending.is_cut());
         let until = now + if is_cut { REMEMBERED_FOR } else { RETURNED_WITHIN };
         for caller in callers.into_iter().filter(|it| is_cut || it.is_anywhere()) {
             self.change(caller, now).lost.push((loss, until));
@@ -299,7 +316,7 @@ impl Notes {
             BTreeSet::from_iter(notes.iter().filter(|note| note.author == author).map(|note| note.caller));
         let ended = self.kept.iter_mut().filter(|(caller, _)| !callers.contains(caller));
         for Kept { note, .. } in ended.filter_map(|(_, kept)| kept.get_mut(&author)) {
-            (note.version, note.slots) = (note.version + 1, BTreeMap::new());
+            (note.version, note.slots, note.finished) = (note.version + 1, BTreeMap::new(), Vec::new());
         }
         self.keep(notes, now);
     }
@@ -404,21 +421,19 @@ impl Notes {
     ) -> Vec<Suspect> {
         let Some((round, _)) = inquired.round.take() else { return Vec::new() };
         inquired.ranking = Some(self.ranking_number);
-        let Round { asked, answered, losses, .. } = self.rounds.remove(&round).unwrap_or_default();
+        let Round { asked, answered, mut losses, .. } = self.rounds.remove(&round).unwrap_or_default();
         let suspect = |id, watches, may_have_run| Suspect {
             id,
             watches,
             may_have_run,
             is_of_its_address: !caller.is_anywhere(),
+            may_be_finished: false,
         };
-        let losses = losses.into_iter().chain(self.losses(caller, attempt.slot));
-        let losses = losses.filter(|loss| loss.ending.concerns(attempt));
-        let mut suspects = Vec::from_iter(
-            losses.map(|loss| suspect((loss.number, Time::ZERO), 1, loss.ending.is_behind_exec())),
-        );
-        for Kept { note, alive_at, .. } in
-            self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut)
-        {
+        losses.extend(self.losses(caller, attempt.slot));
+        let mut suspects = Vec::new();
+        for kept in self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut) {
+            kept.prune(now);
+            let Kept { note, alive_at, .. } = kept;
             let Author { gateway, .. } = note.author;
             let came_since =
                 !(asked.is_empty() || asked.contains_key(&gateway) || gateway == self.me.gateway);
@@ -429,11 +444,18 @@ impl Notes {
                 && inquired.void.insert((note.author, note.version))
                 && note.concerns(attempt.slot)
             {
-                let watches =
-                    attempt.slot.map_or_else(|| note.slots.values().sum(), |slot| note.slots[&slot]);
-                suspects.push(suspect((note.version, *alive_at), watches, true));
+                let watches = attempt.slot.map_or_else(
+                    || note.slots.values().sum(),
+                    |slot| note.slots.get(&slot).copied().unwrap_or(0),
+                );
+                suspects.extend((watches > 0).then(|| suspect((note.version, *alive_at), watches, true)));
+                losses.extend(note.finished_on(attempt.slot));
             }
         }
+        suspects.extend(losses.iter().filter(|loss| loss.ending.concerns(attempt)).map(|loss| Suspect {
+            may_be_finished: !loss.ending.is_cut(),
+            ..suspect((loss.number, Time::ZERO), 1, loss.ending.is_behind_exec())
+        }));
         suspects
     }
 
@@ -556,6 +578,7 @@ impl Notes {
             self.repeat_at = now + REPEAT_EVERY;
             self.kept.retain(|caller, all| {
                 all.retain(|_, kept| now < kept.until);
+                all.values_mut().for_each(|kept| kept.prune(now));
                 for kept in all.values().filter(|kept| kept.note.concerns(None)) {
                     let holders = holders(ranking, caller.source);
                     holders.into_iter().for_each(|to| letters.entry(to).or_default().push(kept.at(now)));

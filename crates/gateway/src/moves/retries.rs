@@ -9,11 +9,14 @@ use std::time::Duration;
 use ebb_protocol::Time;
 
 use super::letter::Caller;
+use super::notes::RETURNED_WITHIN;
 
 /// A library that reconnects at once has done so by this long after a neighbour got through.
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(5);
 /// After so long, one client's fault no longer costs the clients at other addresses anything.
 const OTHERS_REFUSED_FOR: Duration = Duration::from_secs(60);
+/// Watchers may finish without end, so they stop only so many tries in a row.
+const MOST_TRIES: u32 = 4;
 /// Forgetting costs only more refusals.
 const MOST_REMEMBERED: usize = 1 << 18;
 
@@ -39,6 +42,8 @@ pub(super) struct Suspect {
     pub is_of_its_address: bool,
     /// An `EXEC` may have started behind them.
     pub may_have_run: bool,
+    /// Its connection ended as a finished program's may.
+    pub may_be_finished: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,15 +56,54 @@ pub enum Refusal {
 #[derive(Default)]
 pub(super) struct Retries {
     first_refusals: BTreeMap<((u64, Time), Option<u16>), Time>,
-    /// How often each transaction has been refused, and since when.
-    refusals: BTreeMap<(Caller, u64), (u32, Time)>,
+    /// How often each transaction has been refused, since when, and for how many watches at most.
+    refusals: BTreeMap<(Caller, u64), (u32, Time, u32)>,
+    tries: BTreeMap<(Caller, u64), Tries>,
+}
+
+/// Refusals of one transaction, each on a connection that was opened after the one before was refused.
+struct Tries {
+    count: u32,
+    first: Time,
+    last: Time,
 }
 
 impl Retries {
-    pub fn refuses(&mut self, attempt: &Attempt, suspects: Vec<Suspect>, now: Time) -> bool {
+    /// `refused` is the digest of the connection's last transaction, if that was refused.
+    pub fn refuses(
+        &mut self,
+        attempt: &Attempt,
+        mut suspects: Vec<Suspect>,
+        refused: &mut Option<u64>,
+        now: Time,
+    ) -> bool {
         if self.first_refusals.len().max(self.refusals.len()) > MOST_REMEMBERED {
             *self = Self::default();
         }
+        let Attempt { callers: [caller, _], digest, connected_at, .. } = *attempt;
+        // It has started again from `WATCH`, so whoever sends those commands next is another watcher.
+        if let Some(digest) = refused.take().filter(|_| attempt.is_watched) {
+            self.tries.remove(&(caller, digest));
+        }
+        if suspects.is_empty() {
+            return false;
+        }
+        let tries = self.tries.remove(&(caller, digest)).filter(|it| now < it.last + RETURNED_WITHIN);
+        let mut tries = tries.unwrap_or(Tries { count: 0, first: now, last: Time::ZERO });
+        if connected_at >= tries.last {
+            (tries.count, tries.last) = (tries.count.saturating_add(1), now);
+            if tries.count > MOST_TRIES && connected_at >= tries.first + RECONNECTED_WITHIN {
+                suspects.retain(|it| !it.may_be_finished);
+            }
+        }
+        if self.may_be_a_watchers(attempt, suspects, now) {
+            self.tries.insert((caller, digest), tries);
+            *refused = Some(digest);
+        }
+        refused.is_some()
+    }
+
+    fn may_be_a_watchers(&mut self, attempt: &Attempt, suspects: Vec<Suspect>, now: Time) -> bool {
         let (mut watches, mut latest) = (0, None);
         for suspect in suspects {
             let first = *self.first_refusals.entry((suspect.id, attempt.slot)).or_insert(now);
@@ -68,10 +112,14 @@ impl Retries {
             }
         }
         let Some(latest) = latest else { return false };
-        let (count, since) = self.refusals.entry((attempt.callers[0], attempt.digest)).or_default();
-        (*count, *since) = if *since < latest { (1, latest) } else { (count.saturating_add(1), *since) };
+        let (count, since, most) = self.refusals.entry((attempt.callers[0], attempt.digest)).or_default();
+        if *since < latest {
+            (*count, *since, *most) = (0, latest, 0);
+        }
+        // The count includes refusals for watches that have since lapsed.
+        (*count, *most) = (count.saturating_add(1), watches.max(*most));
         // Workers that have each lost a watch may all send the same commands.
-        *count <= if attempt.is_watched { 1 } else { watches }
+        *count <= if attempt.is_watched { 1 } else { *most }
             || attempt.connected_at < latest + RECONNECTED_WITHIN
     }
 }

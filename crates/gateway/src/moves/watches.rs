@@ -53,6 +53,8 @@ pub struct OpenWatch {
 /// What a connection's last transaction has ruled out.
 #[derive(Clone, Copy, Default)]
 pub struct Cleared {
+    /// The digest of its last transaction, if that was refused.
+    pub(super) refused: Option<u64>,
     /// The reports up to this number.
     up_to: u64,
     /// All, while the ranking has this number, since its client belongs here and so goes nowhere.
@@ -181,6 +183,7 @@ impl Watches {
                 watches: 1,
                 is_of_its_address: true,
                 may_have_run: false,
+                may_be_finished: false,
             })
             .collect()
     }

@@ -198,6 +198,58 @@ fn a_transaction_is_called_not_run_only_if_no_exec_can_have_followed_the_lost_wa
 }
 
 #[test]
+fn an_end_that_may_be_no_fault_stops_no_more_after_its_gateway_restarts() {
+    for ending in [Ending::Closed, Ending::Answered(1)] {
+        let mut cluster = Cluster::new();
+        cluster.lose(0, ending);
+        cluster.wait(1);
+        cluster.restart(0);
+        assert!(!cluster.stops(1, Attempt { is_watched: true, ..cluster.attempt() }, &mut Line::default()));
+        assert_eq!(cluster.refusals(Some(7)), GATEWAYS);
+        cluster.wait(31);
+        assert!(!cluster.stops(
+            1,
+            Attempt { callers: callers(1), ..cluster.attempt() },
+            &mut Line::default()
+        ));
+    }
+}
+
+#[test]
+fn watchers_that_keep_closing_stop_each_other_but_only_four_tries_of_a_writer() {
+    for watches_again in [false, true] {
+        let mut cluster = Cluster::new();
+        let refused = [(); 5].map(|()| {
+            cluster.lose(0, Ending::Closed);
+            cluster.wait(2);
+            let mut line = Line::default();
+            let is_refused = cluster.refuses(1, Some(7), &mut line);
+            if watches_again {
+                assert!(!cluster.stops(
+                    1,
+                    Attempt { is_watched: true, digest: 2, ..cluster.attempt() },
+                    &mut line
+                ));
+            }
+            is_refused
+        });
+        assert_eq!(refused, [true, true, true, true, watches_again]);
+    }
+}
+
+#[test]
+fn a_loss_that_lapses_spares_no_other_watcher() {
+    let mut cluster = Cluster::new();
+    cluster.lose(0, Ending::Closed);
+    cluster.wait(27);
+    cluster.lose(0, Ending::Closed);
+    for pause in [1, 15] {
+        cluster.wait(pause);
+        assert!(cluster.refuses(1, Some(7), &mut Line::default()));
+    }
+}
+
+#[test]
 fn a_live_or_ended_watch_costs_nothing() {
     for own in 0..GATEWAYS {
         let mut cluster = Cluster::new();
