@@ -74,6 +74,8 @@ impl<S> Connection<S> {
             && format::is_finalized()
         {
             self.replies.push_unasked(&Bytes::from_static(STALE));
+            // Or it would pass for a late reply, and the pool's close for a timeout.
+            self.notice_bytes = STALE.len();
             self.late_login = LateLogin::Prompted;
         }
     }
