@@ -6,7 +6,7 @@ killed right after `wait --hosts`, and the rest then go through a rolling reboot
 and no INCR may count twice. With --control no host is switched off.
 
 $CLUSTERS and $MEMBERS, a multiple of 5, set the size, and the time limits grow with it. With over 50 members to a core, the
-restart needs more processor time than fits in redis-py's wait. A call may then get `UNCERTAIN`, as the manual says, but only between
+restart needs more processor time than fits in redis-py's wait. A call may then get `UNCERTAIN` after that wait, but only between
 the deletion and its cluster's next answer. This takes a whole machine of 32 cores:
 
     CLUSTERS=40 MEMBERS=90 TIMEOUT=1300 regressions/run operator/fleet_hands_its_hosts_back.py
@@ -23,14 +23,16 @@ slack = max(1, (len(names) * members / 60) ** 0.5)
 
 def count(name: str) -> None:
     while not stop.wait(0.002):
-        is_after_the_deletion = deleted.is_set()
+        is_after_the_deletion, sent = deleted.is_set(), time.monotonic()
         try:
             clients[name].incr("count")
             calls[name] += 1
             if is_after_the_deletion:
                 restarting.discard(name)
         except Exception as error:
-            if name in restarting and str(error).startswith("UNCERTAIN"):
+            # A write that has been sent to its shard is given up after 3.5 s.
+            has_waited = time.monotonic() - sent > 3
+            if name in restarting and has_waited and str(error).startswith("UNCERTAIN"):
                 excused[name] += 1
                 unsure[name] += not str(error).startswith("UNCERTAIN not run")
             else:

@@ -9,6 +9,7 @@ Three zones lose power, two come back, and the third is forgotten. Keys of 10 s 
 import uuid
 
 from harness import *
+from outages import expect_wait
 
 own_mounts()
 CONTROL = "--control" in sys.argv
@@ -35,6 +36,8 @@ with Lab() as lab:
         boot.write_text(f"{uuid.uuid4()}\n")
     *back, dead = [zone for zone, _ in seats.most_common()]
     lab.ebb("chaos", "revive", *back)
+    if not CONTROL:
+        expect_wait(lab, f"{dead}-1", f"{dead}-2")
     assert lab.until(lambda: not lab.ebb("forget", f"{dead}-1", f"{dead}-2", check=False).returncode, 40, 1)
     assert set(client.insist([("EXISTS", f"{{{key}}}:none") for key in KEYS], time.monotonic() + 50)) == {0}
     lab.say("every shard serves reads again")
