@@ -5,14 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::search::Contact;
 
 /// The direct way has this long to itself, and so has each relay.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// A new leader has every member to greet, and relays would add to that.
-const HEAD_START_PER_MEMBER: Duration = Duration::from_millis(10);
 
 /// Part of one search for the leader.
 #[derive(Default)]
@@ -43,11 +41,14 @@ impl RelayChoice {
 
     /// Each takes its turn, since some may be behind the same cut.
     pub fn due(&mut self, now: Time) -> Option<Contact> {
-        let head_start = HEAD_START + HEAD_START_PER_MEMBER * self.cluster_size as u32;
+        // A relayed member passes for a sound one, so where there are others it would be given their seats and copies.
+        if self.cluster_size > COPIES {
+            return None;
+        }
         let is_silent = |leader| self.in_reach.iter().all(|(member, _)| *member != leader);
         let useful = self.offers.iter_mut().filter(|(_, offer)| is_silent(offer.leader));
         let (relay, offer) = useful.min_by_key(|(_, offer)| offer.since)?;
-        (now >= offer.since.max(self.tried_at) + head_start).then(|| {
+        (now >= offer.since.max(self.tried_at) + HEAD_START).then(|| {
             (offer.since, self.tried_at) = (now, now);
             *relay
         })
