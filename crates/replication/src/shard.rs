@@ -212,8 +212,11 @@ impl<O: Operation> Shard<O> {
         }
         self.copied_to =
             record.copies.iter().find(|it| it.from == local.me).map(|it| it.to).or(self.copied_to);
-        // That copy replaced another, and says nothing once this one is spare.
-        self.copied_to.take_if(|_| record.is_settled() && record.copies.is_empty() && record.names(local.me));
+        // The copy says nothing of this one if it replaced another, or may have been ended while this member was away.
+        let has_stayed = record.is_settled() && record.copies.is_empty() && record.names(local.me);
+        let active = |record: &ShardRecord| record.active.as_ref().map(|it| it.epoch.number);
+        let foreseen = [active(&self.record), self.record.proposed.as_ref().map(|it| it.epoch.number)];
+        self.copied_to.take_if(|_| has_stayed || !foreseen.contains(&active(&record)));
         self.record = record;
         self.drop_if_unneeded(local);
         self.routing_changed(local);

@@ -113,7 +113,8 @@ impl Operation for Access {
             keys.set(self.key.clone(), Some(version.encode(self.value_bytes)));
             keys.set(twin_of(&self.key), has_twin.then(|| version.encode(0)));
         }
-        let counted = self.token.filter(|_| wrote).map(|number| self.count_once(keys, number)).transpose()?;
+        let counted =
+            self.token.filter(|_| wrote).map(|number| self.count_once(keys, number)).transpose()?.flatten();
         let lock = self
             .uses_lock
             .then(|| locks::try_lock(keys, &self.key, wrote.then_some(self.cookie)))
@@ -123,18 +124,19 @@ impl Operation for Access {
 }
 
 impl Access {
-    fn count_once(&self, keys: &mut dyn Keys, number: u64) -> Result<(Token, u64), ReadError> {
+    /// As with `ONCE`, nothing counts while a recovery may have lost the token.
+    fn count_once(&self, keys: &mut dyn Keys, number: u64) -> Result<Option<(Token, u64)>, ReadError> {
         let mut name = [0; 16];
         (&mut name[..]).put_slice(&[&number.to_be_bytes()[..], &self.key].concat());
         let token = Token { slot: self.slot(), name };
         if let Some(mut first) = keys.token(&token)? {
-            return Ok((token, first.get_u64()));
+            return Ok((!first.is_empty()).then(|| (token, first.get_u64())));
         }
         let counter = Bytes::from([b"{", &self.key[..], b"}counter"].concat());
         let count = keys.get(&counter)?.map_or(0, |mut value| value.get_u64()) + 1;
         let value = Bytes::copy_from_slice(&count.to_be_bytes());
         keys.set(counter, Some(value.clone()));
-        keys.keep_token(&token, value).map(|()| (token, count))
+        keys.keep_token(&token, value).map(|()| Some((token, count)))
     }
 }
 
