@@ -7,13 +7,10 @@ import socket
 import subprocess
 import threading
 
+from harness import free_ports
+
 WEED = pathlib.Path(__file__).resolve().parents[2] / "target/tools/seaweedfs/bin/weed"
 KEY, SECRET = "lab-access-key", "lab-secret-key"
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 class Role(http.server.BaseHTTPRequestHandler):
@@ -35,7 +32,10 @@ class S3:
         self.lab, self.folder = lab, (parent or lab.root) / "s3"
         self.folder.mkdir()
         servers = ("master", "volume", "filer", "s3")
-        self.ports = {f"{server}.port{kind}": free_port() for server in servers for kind in ("", ".grpc")}
+        names = [f"{server}.port{kind}" for server in servers for kind in ("", ".grpc")]
+        # The kernel may give out one port twice, or give it to a connection before the server has bound it.
+        first = int(free_ports(len(names)).partition("-")[0])
+        self.ports = {name: port for port, name in enumerate(names, first)}
         self.url = f"http://127.0.0.1:{self.ports['s3.port']}"
         lab.env = {name: value for name, value in lab.env.items() if not name.startswith("AWS_")}
         lab.env.update(AWS_ENDPOINT_URL=self.url, AWS_ACCESS_KEY_ID=KEY, AWS_SECRET_ACCESS_KEY=SECRET)
