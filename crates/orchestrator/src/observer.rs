@@ -281,7 +281,7 @@ impl Observer {
             let mut client = contact.client();
             client.set_timeout(PROBE_INTERVAL / 2);
             let answers = survey_with_logs(&contact.endpoint(), &client, &snapshot, PROBE_INTERVAL).await;
-            Plan::new(&snapshot, &answers, None).loses_nothing()
+            Plan::new(&snapshot, &answers, None).having_heard(self.last_named(id)).loses_nothing()
         };
         let mut lossless = self.lossless.lock().expect("a panic ends the process");
         if loses_nothing {
@@ -320,6 +320,11 @@ impl Observer {
     /// The newest observation that had every figure, however old. It is for showing, never for deciding.
     pub fn last_seen(&self, cluster: ClusterId) -> Option<Arc<Observation>> {
         self.last_words().get(&cluster).map(|(observation, _)| observation.clone())
+    }
+
+    /// The members in that observation.
+    pub fn last_named(&self, cluster: ClusterId) -> Option<BTreeSet<MemberId>> {
+        Some(self.last_seen(cluster)?.members.iter().map(|it| it.spec.id).collect())
     }
 
     /// That observation and its age, if the coordinators have just shown that they are alive but slow.

@@ -58,5 +58,10 @@ pub fn give_up_command<'a>(world: &World, members: impl Iterator<Item = &'a Memb
     let (name, broken) =
         (world.cluster.name(), world.names(ids(members.iter().copied().filter(cannot_start))));
     let recovery = format!("`ebb recover {name} --accept-data-loss {name} --give-up {}`", broken.join(","));
+    // With no leader, that is refused while any host may have newer members.
+    let recovery = match world.snapshot.unheard_hosts() {
+        unheard if unheard.is_empty() || world.observation.is_some() => recovery,
+        unheard => format!("`ebb forget {}` and then {recovery}", unheard.join(" ")),
+    };
     forget_command(members.into_iter()).or((!broken.is_empty()).then_some(recovery))
 }

@@ -126,9 +126,7 @@ impl Run<'_> {
             None => survey_with_logs(&endpoint, &client, &snapshot, ANSWER_WITHIN).await,
         };
         let has_leader = impasses.is_some();
-        let named = observer
-            .last_seen(snapshot.cluster.id)
-            .map(|seen| seen.members.iter().map(|it| it.spec.id).collect());
+        let named = observer.last_named(snapshot.cluster.id);
         let plan = Plan::new(&snapshot, &answers, impasses).having_heard(named);
         if has_time && !plan.away(&self.given_up).is_disjoint(&self.started) {
             return Ok(false);

@@ -79,6 +79,8 @@ pub struct Plan<'a> {
     pub lacks_names: bool,
     /// Such members may also be serving, and no lease is known to stop them.
     has_strangers: bool,
+    /// Hosts that may have such members, whatever the coordinators' logs say.
+    unheard: Vec<&'a str>,
     has_leader: bool,
     epoch_floor: EpochNumber,
 }
@@ -187,6 +189,7 @@ impl<'a> Plan<'a> {
             silent,
             lacks_names,
             has_strangers: lacks_names,
+            unheard: Vec::new(),
             has_leader,
             epoch_floor,
         }
@@ -194,9 +197,19 @@ impl<'a> Plan<'a> {
 
     /// Takes the members that a leader last named to this very process. If the store knows of those, it knows of all:
     /// later ones were made through it, and it can't go back while it is open.
+    ///
+    /// Otherwise the coordinators' logs may have gone back with the store, and only a host that has yet to rejoin can
+    /// tell. One with a silent member is given up with that member.
     pub fn having_heard(mut self, named: Option<BTreeSet<MemberId>>) -> Self {
         let is_known = |id| self.roster.contains_key(&id) || self.snapshot.destroyed.contains(&id);
-        self.has_strangers &= !named.is_some_and(|named| named.into_iter().all(is_known));
+        if named.is_some_and(|named| named.into_iter().all(is_known)) {
+            self.has_strangers = false;
+        } else if !self.has_leader && !self.lacks_names {
+            let is_awaited = |host: &str| self.silent.iter().any(|member| self.roster[member].host == host);
+            self.unheard = self.snapshot.unheard_hosts().into_iter().filter(|it| !is_awaited(it)).collect();
+            self.lacks_names = !self.unheard.is_empty();
+            self.has_strangers = self.lacks_names;
+        }
         self
     }
 
@@ -253,9 +266,13 @@ impl<'a> Plan<'a> {
             causes.push(format!("{} gave no answer, and may hold a newer copy of {what}", self.list(&away)));
         }
         if self.lacks_names && !given_up.unknown {
+            let why = match self.unheard.is_empty() {
+                true => "too few coordinators show their logs".into(),
+                false => format!("hosts ({}) have yet to rejoin", list(&self.unheard)),
+            };
             causes.push(format!(
-                "the store may be an old copy, and too few coordinators show their logs to rule that out, so {name} \
-                 may have members with newer copies that the store can't name"
+                "the store may be an old copy, and {why} to rule that out, so {name} may have members with newer \
+                 copies that the store can't name"
             ));
         }
         if !Guard::RecoveryWaitsForHolders.holds() {
@@ -269,7 +286,10 @@ impl<'a> Plan<'a> {
              `--give-up {}`{}",
             causes.join("; "),
             self.give_up_argument(&(&given_up.members | &away)),
-            if self.lacks_names { "" } else { ", or run `ebb forget HOST` for hosts that are gone for good" }
+            match self.lacks_names && self.unheard.is_empty() {
+                true => "",
+                false => ", or run `ebb forget HOST` for hosts that are gone for good",
+            }
         )))
     }
 

@@ -283,7 +283,26 @@ fn no_key_is_given_up_that_an_old_copy_can_read_once_another_log_has_carried_it_
     assert!(!gives_up(&answers));
 }
 
-/// The store and these disks are all from before a move to hosts that are away. See
+/// The store and the coordinators' disks may be from before a move to that host.
+#[test]
+fn a_host_that_has_yet_to_rejoin_is_awaited_though_most_coordinators_show_their_logs() {
+    let (mut snapshot, answers) = after_a_move();
+    snapshot.hosts.insert("a-2".into(), Host { ready: false, unheard: true, ..Host::new("a-2", "a") });
+    let plan = Plan::new(&snapshot, &answers, None).having_heard(None);
+    assert!(!plan.loses_nothing());
+    for words in ["(a-2) have yet to rejoin", "`--give-up unknown`", "`ebb forget HOST`"] {
+        assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, words);
+    }
+    assert_fails(plan.check(&giving_up(&[], false)), ErrorKind::Refused, "unknown --switched-off`");
+    plan.check(&giving_up(&[], true)).unwrap();
+
+    let named = Some(answers.keys().copied().collect());
+    Plan::new(&snapshot, &answers, None).having_heard(named).check(&GivenUp::default()).unwrap();
+    snapshot.hosts.get_mut("a-2").unwrap().forgotten = true;
+    Plan::new(&snapshot, &answers, None).having_heard(None).check(&GivenUp::default()).unwrap();
+}
+
+/// The store and these disks are all from before a move to hosts that none of them has heard of. See
 /// journal/bugs/old-store-beside-old-coordinators.md.
 #[test]
 #[ignore = "expected to fail"]
