@@ -22,5 +22,15 @@ Two members had lost their checkpoints too, so the new half had no log there, an
 A start now gives each half its part of its ancestors' fragments, for the epochs that they are known to share. That costs one more reading of a damaged log, in a cluster that has split.
 `a_member_that_has_lost_every_manifest_gives_the_new_half_its_parents_entries` is its test.
 
-**Still open.** That seed now passes, but 2 others of 1,200 fail, and weren't traced. One concerns a shard that is no new half. Each has up to six bad places in every member's log, most in its mirror too, and no manifest file anywhere.
-`every_sound_entry_is_recovered_with_no_manifest_file` runs them, and is expected to fail.
+**A third look.** Two other seeds of 1,200 still failed, 958 and 983, and had one cause. Neither left out an entry that was sound in a log. The missing ones were bad in all three logs and all three mirrors.
+One member had flushed them, but that table's manifest was bad in its log and mirror too, and its manifest file was gone. The start set the table aside, and nothing could read it, not even `ebb export --from`.
+
+That command now reads such tables, for the keys of which the folder has no other row. It exits 1 and says that keys may be old, as for any damaged log. A key whose shard's clock is lost is given without its deadline.
+`a_table_is_read_though_every_copy_of_its_manifest_is_lost` is its test.
+
+`every_entry_that_is_sound_on_any_disk_is_recovered` now demands every entry that is sound in some log, with no manifest file too. That held on 1,200 seeds in which every damaged run lost those files.
+
+**Still open.** `ebb recover` doesn't use such a table. Only the manifest says which entries a table covers. The same file is left by the shard's last flush, and by a flush of a copy that was discarded or passed over
+just before the crash. Using it as the first would, in the second case, serve overwritten or deleted values as current. So the shard waits for a person, and the table is kept.
+A table could carry its own manifest, as a fourth copy. We didn't build that: it changes the format of files that members also copy to each other and mend from.
+`every_sound_entry_is_recovered_with_no_manifest_file` runs those seeds, and is expected to fail.

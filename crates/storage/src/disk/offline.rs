@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::log::{Effect, Entry, receipt_rank};
+use ebb_protocol::slots::rank_of;
 
 use super::block::invalid;
 use super::fragments;
@@ -18,9 +20,10 @@ use super::options::Limits;
 use super::recovery::recover;
 use super::replica::Replica;
 use super::spill_damage::readable_entries;
-use super::table::{Table, TableCache};
+use super::table::{Table, TableCache, TableKey};
+use super::tree::{Rows, Tree, newest_rows};
 use super::volume::{Kind, Volume, in_context};
-use crate::memtable::{self, Memtable};
+use crate::memtable::{self, Memtable, Row};
 
 const CACHE_BYTES: u64 = 8 << 20;
 const PAGE_BYTES: usize = 1 << 20;
@@ -51,7 +54,9 @@ pub fn read_folder(
     damage.extend(found.damaged.then(|| "its log is damaged".to_string()));
     let fragments = fragments::add_to_stored(&volume, &found.fragments);
     fragments.shards().for_each(|shard| _ = found.replicas.entry(shard).or_default());
+    let (mut unnamed, mut trees) = (volume.list(Kind::Table)?, Vec::new());
     for (shard, mut replica) in found.replicas {
+        replica.tables().for_each(|table| _ = unnamed.remove(&table.meta.number));
         let mut note = |cause: String| damage.push(format!("shard {shard}: {cause}"));
         replica.tree.tables().chain(replica.unflushed_spills()).try_for_each(|table| repair(table))?;
         let last = replica.state.log.last();
@@ -72,12 +77,55 @@ pub fn read_folder(
             }
             next = page.next.filter(|next| *next > from);
         }
+        trees.extend(found.damaged.then_some((own, replica.tree)));
+    }
+    if found.damaged && !unnamed.is_empty() {
+        damage.push("tables that it no longer names give the keys that nothing else has".into());
+        let tables = unnamed.into_iter().filter_map(|number| Table::unnamed(&table_cache, number).ok());
+        read_unnamed(tables.collect(), &trees, take)?;
     }
     damage.dedup();
     match damage.is_empty() {
         true => Ok(()),
         false => Err(invalid(format!("some keys are missing or old: {}", damage.join("; ")))),
     }
+}
+
+/// Nothing shows where these tables belong in a shard's history, so they give only keys of which `trees` have no row.
+fn read_unnamed(
+    mut tables: Vec<Arc<Table>>,
+    trees: &[(Range<u64>, Tree)],
+    mut take: impl FnMut(Effect, Option<&ClockRecord>) -> io::Result<()>,
+) -> io::Result<()> {
+    tables.sort_by_cached_key(|table| fs::metadata(table.path()).and_then(|it| it.modified()).ok());
+    for Row { rank, key, value } in newest_rows(tables.iter().rev().map(|it| rows_of(it)).collect()).flatten()
+    {
+        let owners = Vec::from_iter(trees.iter().filter(|(own, _)| own.contains(&rank)));
+        let has_a_row = |(_, tree): &&(_, Tree)| {
+            tree.memtables.iter().any(|memtable| memtable.get(rank, &key).is_some())
+                || tree.tables_for(rank).any(|it| matches!(it.get(&TableKey::new(rank, &key)), Ok(Some(_))))
+        };
+        let is_wanted = receipt_rank(&key) != Some(rank) && !owners.iter().any(has_a_row);
+        let Some(mut value) = value.filter(|_| is_wanted) else { continue };
+        // A deadline means nothing without its own shard's clock, and in doubt a key lives longer.
+        let clock = owners.iter().find(|(own, _)| *own != (0..u64::MAX)).and_then(|it| it.1.clock.as_ref());
+        value.header.deadline.take_if(|_| clock.is_none());
+        take(Effect { key, value: Some(value) }, clock)?;
+    }
+    Ok(())
+}
+
+/// Up to its first bad block. A spill file gives the rows of its entries.
+fn rows_of(table: &Table) -> Rows<'_> {
+    let mut rows = table.all_rows().map_while(Result::ok).peekable();
+    if rows.peek().is_none_or(|row| !row.key.is_empty() || row.rank == rank_of(&[])) {
+        return Box::new(rows.map(Ok));
+    }
+    let mut applied = Memtable::default();
+    for entry in rows.filter_map(|row| Entry::parse(row.value?.bytes)) {
+        applied.insert(memtable::rows_of(&entry, &mut None));
+    }
+    Box::new(Vec::from_iter(applied.rows_from(0).map(Ok)).into_iter())
 }
 
 /// Puts a file in the scratch folder, if a start would read it.

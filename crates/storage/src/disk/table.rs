@@ -110,6 +110,15 @@ impl Table {
         table.clone()
     }
 
+    /// A file whose manifest is lost. Only its blocks' own checksums vouch for it.
+    pub fn unnamed(table_cache: &Arc<TableCache>, number: u64) -> io::Result<Arc<Self>> {
+        let file = File::open(table_cache.volume.path(Kind::Table, number))?;
+        let bytes = file.metadata()?.len();
+        let tail_checksum = Tail::read(&file, bytes)?.checksum();
+        let meta = TableMeta { number, bytes, tail_checksum, ..TableMeta::default() };
+        Ok(Self::in_log(table_cache, meta, &mut TablesByNumber::new()))
+    }
+
     /// A table whose file is still to be made.
     pub fn new(table_cache: &Arc<TableCache>, meta: TableMeta) -> Self {
         Self::of(table_cache, TableMeta { number: rand::random(), ..meta })

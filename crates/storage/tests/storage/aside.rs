@@ -52,6 +52,26 @@ fn exported(home: &Home) -> (usize, bool) {
 }
 
 #[test]
+fn a_table_is_read_though_every_copy_of_its_manifest_is_lost() {
+    for (first_bad_frame, holds_log) in [(0, false), (0, true), (2, false)] {
+        let home = Home::new();
+        let mut running = home.open(Limits::default());
+        running.store.hold_log(SHARD, holds_log);
+        running.write(SHARD, 1..=10);
+        running.write(SHARD, 11..=600);
+        running.flush(SHARD, 600);
+        running.write(SHARD, 601..=601);
+        drop(running);
+        home.lose_mirrors();
+        home.lose_manifest_files();
+        let segment = home.files("log").remove(0);
+        let (frames, _) = layout(&segment);
+        frames[first_bad_frame..].iter().for_each(|frame| flip_two_bits(&segment, frame.end - 2));
+        assert_eq!(exported(&home), (600, false));
+    }
+}
+
+#[test]
 fn a_folder_is_read_through_parity_and_past_a_hole() {
     let home = Home::new();
     let mut running = home.open(Limits::default());

@@ -7,7 +7,8 @@
 //! - No store offers an entry that its shard never had.
 //! - A recovery gets as far as the first entry that is sound on no disk, and serves every key up to there.
 //! - A bad sector in every table costs nothing.
-//! - If all three copies of a manifest or a split are damaged, a store still serves no wrong value.
+//! - If all three copies of a manifest or a split are damaged, a store still serves no wrong value, and a recovery
+//!   gets as far as the first entry that is sound in no log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -109,9 +110,12 @@ fn run(seed: u64, needs_no_manifests: bool) -> Result<(), String> {
             homes.each_ref().map(|home| open_and_repair(home, limits, start == 1 && !tables.is_empty()));
         let checked = history.check_witnesses(&stores, disks, is_damaged);
         let checked = checked.and_then(|()| match loses_manifests {
-            true if needs_no_manifests => history.check_recovery(&mut stores, &sound, false),
-            true => stores.iter_mut().try_for_each(|running| history.check_alone(&mut running.store)),
-            false => history.check_recovery(&mut stores, &sound, start == 2),
+            true if needs_no_manifests => history.check_recovery(&mut stores, &sound, Due::Flushed),
+            true => history.check_recovery(&mut stores, &sound, Due::Logged).and_then(|()| {
+                stores.iter_mut().try_for_each(|running| history.check_alone(&mut running.store))
+            }),
+            false if start == 1 => history.check_recovery(&mut stores, &sound, Due::Flushed),
+            false => history.check_recovery(&mut stores, &sound, Due::Served),
         });
         checked.map_err(|error| {
             format!("{error} (start {start}, power cut {cuts_power}, damage {is_damaged})")
@@ -195,6 +199,17 @@ impl Shard {
     fn position(&self, index: usize) -> Position {
         self.entries[..index].last().map_or(Position::default(), |forms| forms[0].position)
     }
+}
+
+/// What a recovery must give. Each includes those before it.
+#[derive(Clone, Copy, PartialEq)]
+enum Due {
+    /// The entries that are sound in some log.
+    Logged,
+    /// Those in tables.
+    Flushed,
+    /// Their keys.
+    Served,
 }
 
 struct History {
@@ -307,14 +322,19 @@ impl History {
         Ok(())
     }
 
-    fn check_recovery(&self, stores: &mut [Running; 3], sound: &[u8], serves: bool) -> Result<(), String> {
+    fn check_recovery(&self, stores: &mut [Running; 3], sound: &[u8], owed: Due) -> Result<(), String> {
         let surveys = stores.each_ref().map(|running| Survey::of(&running.store));
         for (&id, shard) in &self.shards {
             let is_sound =
                 |forms: &&Vec<Entry>| forms.iter().any(|it| memmem::find(sound, it.encoded()).is_some());
-            let due = shard.flushed + shard.entries[shard.flushed..].iter().take_while(is_sound).count();
             let copies =
                 surveys.each_ref().map(|survey| survey.copy_of(id, self.sharding).unwrap_or_default());
+            let is_held = |index: &usize| {
+                owed != Due::Logged
+                    || copies.iter().any(|it| it.full && it.log.contains(shard.position(*index)))
+            };
+            let held = (1..=shard.flushed).rfind(is_held).unwrap_or(0);
+            let due = held + shard.entries[held..].iter().take_while(is_sound).count();
             let best = best_copy(&Vec::from_iter((0..).map(MemberId).zip(&copies)));
             if best.log.last() < shard.position(due) {
                 let reached = best.log.last().index;
@@ -325,7 +345,7 @@ impl History {
                 self.check_entry(id, &entry)?;
                 offered.insert(entry.position, entry);
             }
-            if let Some(source) = best.source.filter(|_| serves) {
+            if let Some(source) = best.source.filter(|_| owed == Due::Served) {
                 self.check_keys(&mut stores[source.0 as usize], id, &best.log, &offered, due)?;
             }
         }
