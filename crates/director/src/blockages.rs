@@ -56,10 +56,14 @@ impl Situation<'_> {
                 impasse,
             ));
         }
+        if self.is_disputed() {
+            let text = "nothing shows which replica is right, so none is copied until you `ebb replace` the others";
+            return Some((disputed(), text.into()));
+        }
         if self.live_copies() > 0 && self.senders().next().is_none() {
             let text = format!(
                 "every copy that is up is known to differ; bring back {}, or `ebb forget` hosts that are gone for good",
-                list_members(&Vec::from_iter(self.sound_holders()))
+                list_members(&Vec::from_iter(self.best_holders()))
             );
             return Some((Hindrance::MemberDown, text));
         }
@@ -68,6 +72,11 @@ impl Situation<'_> {
                 let text = "no copy that is up can be read in full, but one may be sound, on a disk that fails its \
                             reads; check that disk";
                 return Some((Hindrance::Unreadable, text.into()));
+            }
+            if self.live_copies() > 0 {
+                let text = "the only whole copy is known to differ, so keys that the others can't read get an error; if \
+                            those can't mend each other, `ebb replace` them to go on from it";
+                return Some((disputed(), text.into()));
             }
             let text = "every copy that is up is damaged; keys that none of them can read get an error";
             return Some((Hindrance::Damaged, text.into()));
@@ -109,6 +118,11 @@ impl Situation<'_> {
         };
         Some((kind, text.into()))
     }
+}
+
+/// The release before can't read that kind.
+fn disputed() -> Hindrance {
+    if ebb_protocol::format::is_finalized() { Hindrance::Disputed } else { Hindrance::MemberDown }
 }
 
 impl Observer<'_> {
@@ -206,10 +220,11 @@ impl Observer<'_> {
                 }
                 Hindrance::MemberDown => {
                     entry.members.extend(situation.absent(entry.kind).chain(situation.absent_sources()));
-                    entry
-                        .members
-                        .extend(situation.sound_holders().filter(|_| situation.senders().next().is_none()));
+                    if situation.senders().next().is_none() {
+                        entry.members.extend(situation.best_holders());
+                    }
                 }
+                Hindrance::Disputed => entry.members.extend(&situation.best_holders() - &self.view.map.overruled),
                 kind => entry.members.extend(situation.absent(kind)),
             }
         }

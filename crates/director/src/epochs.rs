@@ -261,7 +261,7 @@ impl Situation<'_> {
             return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
         }
         if has_caught_up {
-            return (!self.waits_for_other_copies()).then_some(Claim::Current);
+            return (!self.waits_for_other_copies() && !self.is_disputed()).then_some(Claim::Current);
         }
         // Only odd replicas could teach it as a learner.
         if self.is_returning(member) && self.live_copies() > 0 && self.senders().next().is_none() {
@@ -303,7 +303,8 @@ impl Situation<'_> {
 
     fn best_holder(&self) -> Option<MemberId> {
         let is_candidate = |member: &MemberId| {
-            let learner_on_hold = self.replica(*member).is_none() && self.waits_for_other_copies();
+            let learner_on_hold = self.replica(*member).is_none()
+                && (self.waits_for_other_copies() || self.is_disputed() && self.live_copies() > 0);
             self.has_tree(*member) && !learner_on_hold
         };
         // Its own proposal counts among the shards that it leads, so two equals would otherwise take turns.
@@ -327,7 +328,7 @@ impl Situation<'_> {
             let mut partners = self.replicas().iter().map(|it| it.member).chain(self.home.iter().copied());
             let is_cut = partners.any(|it| self.health.is_cut(member, it));
             (
-                (unfit, !current, self.has_stalled(member), self.is_odd(member), holes, Reverse(log)),
+                (unfit, !current, self.has_stalled(member), self.doubt(member), holes, Reverse(log)),
                 (
                     presence.resting,
                     self.is_sidelined(member),

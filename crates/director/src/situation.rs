@@ -70,7 +70,7 @@ impl<'a> Situation<'a> {
 
     /// Whether it has holes, and no replica that is up is any better.
     pub fn is_best_left(&self, member: MemberId) -> bool {
-        self.has_holes(member) && self.live_copies() == 0
+        self.has_holes(member) && self.sources().all(|source| self.doubt(source) > self.doubt(member))
     }
 
     pub fn has_tree(&self, member: MemberId) -> bool {

@@ -1,12 +1,21 @@
 //! Which replicas' rows may be passed on. Checksums don't show rows that bad memory has changed, and replicas are compared
 //! only now and then. So a move keeps each replica's own rows, and one that is known to differ gives its rows to nobody.
-//! Where one replica's rows had to be doubled, the shard is compared before it gives up any others.
+//! Where one replica's rows had to be doubled, the shard is compared before it gives up any others. Where nothing shows which
+//! rows are right, it stays as it is until a person chooses.
 
 use std::collections::BTreeSet;
 
-use ebb_protocol::{COPIES, MemberId};
+use ebb_protocol::{COPIES, MemberId, format};
 
 use crate::situation::Situation;
+
+/// What speaks against a member's rows, the least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Doubt {
+    None,
+    Odd,
+    Overruled,
+}
 
 impl Situation<'_> {
     /// The one verdict: a comparison found that no independent replica has its rows, or those that it has copied since.
@@ -14,23 +23,52 @@ impl Situation<'_> {
         self.map.odd_holders(self.record.id).any(|odd| odd == member)
     }
 
+    pub fn doubt(&self, member: MemberId) -> Doubt {
+        // Before format 2, the coordinators aren't told why a member leaves.
+        let may_be_overruled = || !format::is_finalized() && self.is_leaving(member);
+        match self.is_odd(member) {
+            _ if self.map.overruled.contains(&member) && self.has_odd_holders() => Doubt::Overruled,
+            true if may_be_overruled() => Doubt::Overruled,
+            true => Doubt::Odd,
+            false => Doubt::None,
+        }
+    }
+
+    fn has_odd_holders(&self) -> bool {
+        self.map.odd_holders(self.record.id).next().is_some()
+    }
+
     /// The sources, or else a primary with holes, so that its sound blocks don't stay on one disk.
     pub fn senders(&self) -> impl Iterator<Item = MemberId> {
         let primary = self.active().map(|epoch| epoch.primary).filter(|primary| self.is_best_left(*primary));
-        // Among odd ones, a person chooses by replacing the others.
-        let doubt = |member| self.is_odd(member).then(|| self.is_leaving(member));
-        let least = self.sources().chain(primary).map(doubt).min();
-        let must_copy = || self.live_copies() < COPIES || self.full_replicas().any(|it| self.is_leaving(it));
-        let least =
-            least.filter(|doubt| doubt.is_none() || self.sound_holders().next().is_none() && must_copy());
-        self.sources().chain(primary).filter(move |member| Some(doubt(*member)) == least)
+        self.sources().chain(primary).filter(|&member| {
+            self.doubt(member) == Doubt::None || self.best_holders().contains(&member) && !self.is_disputed()
+        })
     }
 
-    /// Those that aren't odd, and may yet be sources.
-    pub fn sound_holders(&self) -> impl Iterator<Item = MemberId> {
-        let may_return = |member| !self.roster.is_up(member) && !self.map.is_given_up(member);
-        let holders = self.full_replicas().chain(self.record.former.iter().copied());
-        holders.filter(move |&it| !self.is_odd(it) && (may_return(it) || self.is_returning(it)))
+    /// Of those that have rows or may yet bring them back, the ones that are least in doubt.
+    pub fn best_holders(&self) -> BTreeSet<MemberId> {
+        let has_rows = |&member: &MemberId| match self.roster.is_up(member) {
+            // Its report of holes may be on its way.
+            true if self.is_odd(member) || self.is_full_replica(member) => true,
+            true => self.has_holes(member) || self.is_returning(member),
+            false => {
+                let is_stand_in = self.replica(member).is_some_and(|it| !it.full) && !self.is_odd(member);
+                !is_stand_in && !self.map.is_given_up(member) && !self.map.is_forgotten(member)
+            }
+        };
+        let all = self.replicas().iter().map(|it| it.member).chain(self.record.former.iter().copied());
+        let mut holders = BTreeSet::from_iter(all.filter(has_rows));
+        let least = holders.iter().map(|it| self.doubt(*it)).min();
+        holders.retain(|it| Some(self.doubt(*it)) == least);
+        holders
+    }
+
+    /// Whether the best holders differ among themselves. Any copy could then push out the only right one.
+    pub fn is_disputed(&self) -> bool {
+        let origin = |it| (self.doubt(it) > Doubt::None).then(|| self.map.origin(self.record.id, it));
+        self.has_odd_holders()
+            && BTreeSet::from_iter(self.best_holders().into_iter().filter_map(origin)).len() > 1
     }
 
     /// The replica whose place `to` takes in a planned move, if it is fit to send.

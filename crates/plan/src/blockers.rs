@@ -40,7 +40,7 @@ pub fn doubts(world: &World) -> Vec<Wait> {
 
 fn harm_of(kind: Hindrance) -> Harm {
     match kind {
-        Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged | Hindrance::Unreadable => {
+        Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged | Hindrance::Unreadable | Hindrance::Disputed => {
             Harm::Data
         }
         Hindrance::TooFewZones

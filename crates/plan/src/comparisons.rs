@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use ebb_api::words::{count, list};
 use ebb_api::{ComparisonStatus, Harm, Mismatch};
-use ebb_protocol::admin::{Change, Observation};
+use ebb_protocol::admin::{Change, Hindrance, Observation, Standing};
+use ebb_protocol::MemberId;
 use jiff::Timestamp;
 
 use crate::wait::Wait;
@@ -20,6 +21,22 @@ pub fn due(world: &World, seen: &Observation) -> Option<Change> {
     };
     let now = world.now.as_millisecond();
     (now.abs_diff(last) >= DAY_MILLIS && !seen.comparisons.is_under_way()).then_some(Change::Compare(now))
+}
+
+/// The members against whose rows a person chooses by replacing them now. No other way of leaving is such a choice.
+pub fn in_question(seen: &Observation) -> BTreeSet<MemberId> {
+    let disputes = seen.blocked.iter().filter(|it| it.kind == Hindrance::Disputed).map(|it| &it.members);
+    seen.comparisons.mismatches.values().chain(disputes).flatten().copied().collect()
+}
+
+/// Passes that choice on, if a shard waits for it.
+pub fn ruling(world: &World) -> Option<Change> {
+    let is_awaited = |id: &MemberId| {
+        let view = world.members.get(id).and_then(|member| member.view);
+        view.is_some_and(|it| it.standing == Standing::Excluded) && world.reported(Hindrance::Disputed, *id).is_some()
+    };
+    let members = BTreeSet::from_iter(world.cluster.requests.overruled.iter().copied().filter(is_awaited));
+    (!members.is_empty()).then_some(Change::Overrule(members))
 }
 
 pub fn status(world: &World, seen: &Observation) -> ComparisonStatus {

@@ -210,6 +210,7 @@ fn is_held(world: &World) -> bool {
         Hindrance::SoleWitness,
         Hindrance::Damaged,
         Hindrance::Unreadable,
+        Hindrance::Disputed,
         Hindrance::TooFewZones,
         Hindrance::NoRoom,
         Hindrance::Paused,

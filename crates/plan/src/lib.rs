@@ -52,6 +52,7 @@ mod witnesses;
 mod world;
 mod zones;
 
+pub use comparisons::in_question;
 pub use admission::{apply, check_hosts, check_room, go_back, rebalance, reconcile_origin, replace, scale};
 pub use capacity::has_outsized_shards;
 pub use draft::{Orders, Step};

@@ -378,6 +378,7 @@ fn orders(
     }
     changes.extend(crate::shards::next_split(world, seen));
     changes.extend(crate::comparisons::due(world, seen));
+    changes.extend(crate::comparisons::ruling(world));
     let strays = |keep: fn(&MemberView) -> bool| -> BTreeSet<MemberId> {
         world.strays.iter().filter(|stray| keep(stray)).map(|stray| stray.spec.id).collect()
     };

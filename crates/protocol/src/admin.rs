@@ -108,6 +108,8 @@ pub enum Change {
     Compare(i64),
     /// `GiveUp`, but each command counts for a member only until that member next registers. From format 2.
     GiveUpUntilBack(BTreeMap<MemberId, ForgetId>),
+    /// Where replicas differ, a person has chosen against these members' rows. It holds while they are excluded. From format 2.
+    Overrule(BTreeSet<MemberId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -280,6 +282,8 @@ pub enum Hindrance {
     Minority,
     /// A link or a whole zone is slow to reach, and no one member is to blame.
     SlowLink,
+    /// Replicas differ, and only [`Change::Overrule`] lets any be copied. From format 2.
+    Disputed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -85,6 +85,7 @@ fn explains(blockage: &Blockage, seen: &Observation, record: &ShardRecord) -> bo
         | Hindrance::TooFewZones
         | Hindrance::Unresponsive
         | Hindrance::Damaged
+        | Hindrance::Disputed
         | Hindrance::Unreadable => names_it,
     }
 }

@@ -82,6 +82,9 @@ pub struct Requests {
     pub paused: bool,
     /// Members to replace. An entry goes when its volume does, or on a cancel.
     pub replace: BTreeSet<MemberId>,
+    /// Those of `replace` that a person named while their rows were in question.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub overruled: BTreeSet<MemberId>,
     /// Retiring hosts that it doesn't leave until a rollout comes to it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub stays_on: BTreeSet<String>,

@@ -77,6 +77,9 @@ impl CopyQueue {
 impl Situation<'_> {
     /// Members that should be made full, whether or not they are up.
     pub(super) fn copy_targets(&self) -> Vec<MemberId> {
+        if self.is_disputed() {
+            return Vec::new();
+        }
         let mut targets: Vec<MemberId> = self.owed().collect();
         targets.retain(|member| self.may_be_filled(*member));
         let unplanned = self.record.former.iter().filter(|member| !targets.contains(member));

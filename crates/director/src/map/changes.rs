@@ -40,6 +40,12 @@ impl ClusterMap {
                 self.comparisons.begin(round);
                 Ok(())
             }
+            Change::Overrule(mut members) => {
+                members.retain(|it| self.standing(*it) == Some(Standing::Excluded));
+                outcome.members.extend(&members);
+                self.overruled.extend(members);
+                Ok(())
+            }
             Change::SetOnceWindow(window) => {
                 self.once_window = Some(window);
                 Ok(())
@@ -150,6 +156,7 @@ impl ClusterMap {
             self.check_enough_zones(|member| wanted(member) == Standing::Active)?;
         }
         self.exclusion_version += 1;
+        self.overruled.retain(|member| excluded.contains(member));
         for member in Vec::from_iter(self.proved.extract_if(.., |member| !excluded.contains(member))) {
             self.note_newcomer(member);
         }
@@ -284,6 +291,7 @@ impl ClusterMap {
         for &member in members {
             self.members.remove(&member);
             self.proved.remove(&member);
+            self.overruled.remove(&member);
             self.forgets.remove(member);
             self.odd_bystanders.retain(|_, odd| !(odd.remove(&member) && odd.is_empty()));
             self.clear_passed_over(member, Vec::from_iter(self.passed_over.keys().copied()), outcome);

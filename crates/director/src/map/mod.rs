@@ -100,6 +100,8 @@ pub struct ClusterMap {
     origins: BTreeMap<ShardId, BTreeMap<MemberId, MemberId>>,
     /// Those that were found to differ and are replicas no longer, but may still have those rows. They raise no alarm.
     odd_bystanders: Mismatches,
+    /// See [`ebb_protocol::admin::Change::Overrule`].
+    pub(crate) overruled: BTreeSet<MemberId>,
 }
 
 /// A recovered shard that has yet to take a write.

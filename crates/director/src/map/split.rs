@@ -61,7 +61,7 @@ impl ClusterMap {
             voter_target: _, epoch_floor: _, plan_basis: _, calm_micros: _, copied_bytes: _, unused_leads: _,
             rest_limits: _, given_up: _, request: _, proved: _, once_window: _, switched_off: _, exclusions: _,
             recorded_epochs: _, known_counts: _, rival: _, awaited_witnesses: _, unconfirmed: _, noters: _,
-            forgets: _,
+            forgets: _, overruled: _,
         } = self;
         let mut shard = shards[usize::from(parent.0)].clone();
         shard.record.id = child;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Hindrance};
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
@@ -62,13 +62,97 @@ fn a_repaired_copy_and_its_source_do_not_outvote_the_third() {
             assert_eq!(doubted.len(), 3);
             assert!(!cluster.answers_a_read());
             doubted.remove(&members[1 - odd]);
-            cluster.exclude(&doubted);
+            overrule(&mut cluster, doubted);
             cluster.run_for(seconds(20));
             assert_eq!((wrong_replicas(&mut cluster), compare(&mut cluster).len()), (0, 0));
             assert!(cluster.answers_a_read());
         }
     }
     assert_eq!(doubled, 1);
+}
+
+/// As `ebb replace` does.
+fn overrule(cluster: &mut Cluster, members: BTreeSet<MemberId>) {
+    cluster.exclude(&members);
+    cluster.change(Change::Overrule(members));
+}
+
+fn spoil(cluster: &mut Cluster, member: MemberId, rank: u64) {
+    cluster.store(member).damage_ranks(SHARD, rank..rank + 1);
+    cluster.store(member).scrub();
+}
+
+#[test]
+fn right_replicas_with_holes_mend_each_other_beside_a_whole_odd_one() {
+    for (zones, odd) in [[1; 3], [3; 3]].into_iter().flat_map(|zones| (0..3).map(move |odd| (zones, odd))) {
+        let (mut cluster, mut members) = with_odd_replica(&zones, odd);
+        compare(&mut cluster);
+        members.remove(odd);
+        members.iter().zip([5, 10]).for_each(|(member, rank)| spoil(&mut cluster, *member, rank));
+        cluster.run_for(seconds(60));
+        assert!(wrong_replicas(&mut cluster) <= 1, "{zones:?}, {odd}");
+        assert!(cluster.is_whole() && cluster.answers_a_read(), "{zones:?}, {odd}");
+    }
+}
+
+#[test]
+fn only_a_person_gives_up_right_replicas_that_have_the_same_hole() {
+    let (mut cluster, members) = with_odd_replica(&[2; 3], 2);
+    compare(&mut cluster);
+    members[..2].iter().for_each(|member| spoil(&mut cluster, *member, 5));
+    cluster.run_for(seconds(60));
+    assert!(members[..2].iter().all(|it| cluster.store(*it).get(SHARD, STRAY) == Ok(None)));
+    cluster.assert_blocked_by("the only whole copy is known to differ");
+    let blockage = cluster.observe().blocked.into_iter().find(|it| it.kind == Hindrance::Disputed).unwrap();
+    cluster.grow(&[1; 3]);
+    overrule(&mut cluster, blockage.members);
+    cluster.run_for(seconds(60));
+    assert!(compare(&mut cluster).is_empty() && cluster.answers_a_read());
+}
+
+#[test]
+fn while_all_are_in_doubt_nothing_but_a_persons_choice_pushes_one_out() {
+    type Event = fn(&mut Cluster, MemberId, [MemberId; 2]);
+    let events: [Event; 6] = [
+        |cluster, right, _| cluster.exclude(&[right].into()),
+        |cluster, right, wrong| cluster.exclude(&[right, wrong[0]].into()),
+        |cluster, _, wrong| cluster.exclude(&[wrong[0]].into()),
+        |cluster, right, _| cluster.kill(right),
+        |cluster, right, wrong| [right, wrong[0]].into_iter().for_each(|it| cluster.kill(it)),
+        |cluster, right, _| spoil(cluster, right, 5),
+    ];
+    for (number, place) in (0..events.len()).flat_map(|number| (0..3).map(move |place| (number, place))) {
+        let (mut cluster, members) = with_odd_replica(&[3; 3], (place + 1) % 3);
+        let (right, wrong) = (members[place], [1, 2].map(|it| members[(place + it) % 3]));
+        for key in [STRAY, b"another"] {
+            cluster.store(wrong[1]).add_stray_row(SHARD, key);
+        }
+        assert_eq!(compare(&mut cluster).len(), 3);
+        events[number](&mut cluster, right, wrong);
+        cluster.run_for(seconds(120));
+        assert_eq!(cluster.totals.copied_bytes, 0, "{number}, {place}");
+        cluster.assert_blocked_by("nothing shows which replica is right");
+
+        let away = cluster.observe().members.into_iter().filter(|it| !it.up);
+        away.for_each(|it| cluster.start(it.spec.id));
+        cluster.run_for(seconds(5));
+        overrule(&mut cluster, wrong.into());
+        cluster.run_for(seconds(60));
+        assert_eq!((wrong_replicas(&mut cluster), compare(&mut cluster).len()), (0, 0), "{number}, {place}");
+        assert!(cluster.answers_a_read());
+    }
+}
+
+/// An open bug. The same happens where the third is right, and then it must be copied.
+#[test]
+#[should_panic(expected = "every replica is wrong")]
+fn a_wrong_replica_is_noticed_though_both_others_fail_before_any_comparison() {
+    let (mut cluster, members) = with_odd_replica(&[3; 3], 0);
+    members[1..].iter().for_each(|member| cluster.kill(*member));
+    cluster.settle();
+    members[1..].iter().for_each(|member| cluster.start(*member));
+    cluster.run_for(seconds(30));
+    assert!(wrong_replicas(&mut cluster) < 3 || !compare(&mut cluster).is_empty(), "every replica is wrong");
 }
 
 fn is_proved(cluster: &mut Cluster, leaver: MemberId) -> bool {

@@ -130,8 +130,9 @@ impl Transaction<'_> {
         let cluster = lookup::running_cluster(self.objects(), name)?.clone();
         let find = |typed: &String| lookup::member(self.objects(), name, typed);
         let members: BTreeSet<MemberId> = members.iter().map(find).collect::<Result<_>>()?;
-        let (snapshot, observed) = self.view(cluster, asker);
+        let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::replace(&snapshot, observed, &members, self.now.wall)?;
+        snapshot.cluster.requests.overruled.extend(&members & &observed.map(ebb_plan::in_question).unwrap_or_default());
         let names: Vec<_> = members.iter().map(|&member| member_name(name, member)).collect();
         self.note_replaced(name, &members);
         Ok(self.accept(snapshot.cluster, admission, format!("replace {}", names.join(", ")), asker))
@@ -208,6 +209,7 @@ impl Transaction<'_> {
         if revised || is_only_relabelled || matches!(effect, Effect::Created | Effect::Restored) {
             cluster.metadata.generation += 1;
         }
+        cluster.requests.overruled.retain(|member| replace.contains(member));
         (cluster.spec, cluster.layout, cluster.requests.replace) = (spec, layout, replace);
         preview.changes.extend(relabelled);
         cluster.requests.deleted = false;

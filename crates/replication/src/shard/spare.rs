@@ -66,6 +66,10 @@ impl<O: Operation> Shard<O> {
         if !self.record.is_settled() || self.record.names(local.me) || is_fenced || !has_data {
             return false;
         }
+        // It may have the only right rows.
+        if active.epoch.replicas.iter().all(|it| local.commits.is_odd(self.id, it.member)) {
+            return false;
+        }
         if local.committed(self.id) > local.store.backed_up(self.id) {
             let has_waited = local.since(unneeded_since) >= KEPT_FOR_A_BACKUP;
             // The wait mustn't begin again during the roll call.

@@ -140,6 +140,7 @@ impl ToyDatabase {
             Change::NoteRequest(number) => self.seen.request = self.seen.request.max(number),
             Change::SetPolicy(policy) => self.seen.policy = policy,
             Change::Compare(round) => self.seen.comparisons.begin(round),
+            Change::Overrule(_) => unreachable!("no replicas differ here"),
             Change::SetOnceWindow(window) => self.seen.once_window = Some(window),
             Change::LimitRests(limits) => self.seen.rest_limits = limits,
             Change::AwaitWitnesses(members) => self.seen.awaited_witnesses = members,
