@@ -8,6 +8,7 @@
 //!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
 //!     marks/HASH/controller  a controller's mark
 //!     marks/HASH/last-revocation
+//!     marks/HASH/booted-at   by the orchestrator's clock, against which members check their own
 //!     marks/HASH/copies      where the host's members share out its copy bandwidth
 //!     marks/HASH/store       the agent's `AWS_*` variables, for its pods
 //!     marks/HASH/ID.json     where a cluster's members listen

@@ -25,6 +25,9 @@ pub const COORDINATOR_MARK: &str = "coordinator";
 /// An empty file among the marks. The log ended in a broken frame, and no mark showed that it was never synced.
 pub const BROKEN_END: &str = "broken-end";
 
+/// A file beside [`MemberLaunch::marks`], with the Unix second in which the machine booted by the orchestrator's clock.
+pub const BOOTED_AT: &str = "booted-at";
+
 /// A member that can't run with its configuration exits with this code.
 pub const BAD_CONFIG_EXIT_CODE: i32 = 78;
 

@@ -163,6 +163,7 @@ impl ShardClock {
         let missed_an_outage =
             elapsed.is_none() || self.restart.as_ref().is_some_and(|it| it.missed_an_outage);
         let offset = unix.offset(record, (time, missed_an_outage), || other_clocks(local, replicas))?;
+        let offset = offset.checked_by(local.readings.of_orchestrator(now), time);
         let is_record_current = has_same_machines && self.restart.is_none() && offset.is_in(record);
         let instant = RequestTime {
             time,
@@ -243,7 +244,7 @@ impl ShardClock {
     ) -> Option<RequestTime> {
         self.record.as_ref()?;
         let instant = self.read(local, replicas)?;
-        self.jump = instant.offset.jump.map(|(_, millis)| millis);
+        self.jump = instant.offset.jump.map(|(_, millis)| millis).or(instant.offset.denied);
         Some(instant)
     }
 

@@ -185,6 +185,11 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.readings.set_own(clock, self.local.now);
     }
 
+    /// The Unix time at which the machine booted, by the orchestrator's clock.
+    pub fn set_boot_time(&mut self, unix: Time) {
+        self.local.readings.booted_at = Some(unix);
+    }
+
     /// The largest jump of the time of day that any shard which it leads doubts, in milliseconds.
     pub fn clock_jump(&self) -> Option<i64> {
         let leaders = self.shards.all.values().filter_map(|shard| shard.serving_leader());

@@ -227,6 +227,22 @@ async fn forget_destroyed(agent: &Agent, unlisted: BTreeSet<ClusterId>) -> Resul
     off_thread(move || destroyed.into_iter().try_for_each(|id| memory.forget_cluster(&dir.0, id))).await
 }
 
+/// Gives members the orchestrator's time of day, if it is no longer what was `shared`.
+fn share_clock(agent: &Agent, shared: &mut i64) {
+    let booted_at = (agent.client.now() - ebb_net::Stopwatch::start().started_at()).as_second();
+    if booted_at.abs_diff(*shared) <= 1 {
+        return;
+    }
+    *shared = booted_at;
+    let (memory, dir) = (agent.ports.memory.clone(), agent.dir.clone());
+    tokio::task::spawn_blocking(move || {
+        let file = memory.of_host(&dir.0).map(|folder| folder.join(ebb_protocol::launch::BOOTED_AT));
+        if let Err(error) = file.and_then(|file| crate::files::write_json(&file, &booted_at)) {
+            warn!("cannot give members the orchestrator's time: {error:#}");
+        }
+    });
+}
+
 /// Follows the host's objects and reports on them, until either fails.
 async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     let name = &agent.settings.name;
@@ -234,11 +250,20 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     let dir = agent.dir.clone();
     let mut destroyed = off_thread(move || Ok(volume::destroyed(&dir))).await.unwrap_or_default();
     let watching = async {
-        let mut listed = BTreeSet::new();
+        let (mut listed, mut booted_at) = (BTreeSet::new(), 0);
         loop {
-            match watch.next().await {
+            // A late answer makes for a slow clock, until the next one, which may bring no change.
+            let sharing = async {
+                while booted_at != 0 {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    share_clock(agent, &mut booted_at);
+                }
+                std::future::pending().await
+            };
+            match tokio::select! { next = watch.next() => next, never = sharing => never } {
                 Ok(touched) => {
                     agent.news.tell(&watch);
+                    share_clock(agent, &mut booted_at);
                     if touched.records || touched.everything {
                         agent.renewal.follow(Some(watch.objects()));
                     }

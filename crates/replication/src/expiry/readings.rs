@@ -66,6 +66,8 @@ pub(crate) struct Readings {
     me: MemberId,
     boot: BootId,
     own: Option<Sample>,
+    /// The Unix time at which this machine booted, by the orchestrator's clock.
+    pub booted_at: Option<Duration>,
     peers: BTreeMap<MemberId, Peer>,
 }
 
@@ -86,7 +88,7 @@ impl Sample {
 
 impl Readings {
     pub fn new(me: MemberId, boot: BootId) -> Self {
-        Self { me, boot, own: None, peers: BTreeMap::new() }
+        Self { me, boot, own: None, booted_at: None, peers: BTreeMap::new() }
     }
 
     pub fn set_own(&mut self, clock: MachineClock, now: Time) {
@@ -96,6 +98,10 @@ impl Readings {
     pub(super) fn of(&self, member: MemberId, now: Time) -> Option<Reading> {
         let of_peer = || self.peers.get(&member)?.sample.filter(|sample| now < sample.asked + LASTS);
         Some(if member == self.me { self.own } else { of_peer() }?.at(now))
+    }
+
+    pub(super) fn of_orchestrator(&self, now: Time) -> Option<Micros> {
+        Some(micros(self.booted_at?) + self.of(self.me, now)?.uptime.least)
     }
 
     /// The uptime that the machine itself last showed, unless it has restarted.

@@ -103,6 +103,25 @@ fn a_clock_that_boots_slow_counts_only_until_it_is_set() {
 }
 
 #[test]
+fn the_orchestrators_clock_counts_when_all_machines_boot_fast_even_if_it_is_heard_late() {
+    for (error, expected) in [(0, 100), (-7200, 7300), (7195, 7300), (DAY as i64, 7300)] {
+        let mut primary = Primary::new();
+        primary.log(100, &[(90, 7200); 5]);
+        primary.0.readings.booted_at = Some(Time::from_secs((START + 90).strict_add_signed(error)));
+        for now in [110, 2 * DAY] {
+            assert_eq!(primary.log(now, &[(90, 7200); 5]).1, expected, "{error}");
+        }
+    }
+}
+
+/// An open bug. Every clock shows what it would after a longer outage.
+#[test]
+#[should_panic(expected = "new deadlines come early")]
+fn fast_clocks_are_doubted_though_no_right_one_can_be_heard() {
+    assert_eq!(Primary::new().log(100, &[(90, 7200); 5]).1, 100, "new deadlines come early");
+}
+
+#[test]
 fn a_first_deadline_goes_by_most_of_the_cluster() {
     for errors in [[7200, 7200, 0, 0, 0], [-7200, 0, 0, 0, 0], [0, 0, 0, -7200, -7200]] {
         assert_eq!(Primary::blank().log(0, &errors.map(|ahead| (0, ahead))), (0, 0, false));

@@ -1,7 +1,8 @@
 //! Which time of day a shard goes by, when machines differ.
 //!
 //! Too early a time only lengthens lives, and too late a time ends them. So any two replicas take it back, but it goes forward
-//! only as far as every clock that could be right, also on members beyond the shard.
+//! only as far as every clock that could be right, also on members beyond the shard. Machines that boot together may all be
+//! wrong alike, so the orchestrator's clock counts too. That may be heard late or never, so it changes no record.
 
 use ebb_protocol::expiry::{Bounds, ClockRecord, Micros};
 
@@ -19,6 +20,8 @@ pub(super) struct Offset {
     pub millis: i64,
     /// Since when the replicas' clocks have been far from that, and by how many milliseconds.
     pub jump: Option<(Micros, i64)>,
+    /// How many of `millis` the orchestrator's clock denies.
+    pub denied: Option<i64>,
 }
 
 /// The times of day on a shard's machines.
@@ -30,7 +33,15 @@ pub(super) struct TimesOfDay {
 impl Offset {
     /// By whichever clock gives a key longer.
     pub fn for_new_deadlines(self) -> i64 {
-        self.millis + self.jump.map_or(0, |(_, millis)| millis.min(0))
+        self.millis - self.jump.map_or(0, |(_, millis)| -millis).max(self.denied.unwrap_or(0))
+    }
+
+    /// A clock that is far behind the shard's `time` can't be right, as that has counted no outage or jump.
+    pub fn checked_by(self, orchestrator: Option<Micros>, time: Micros) -> Self {
+        let granted = orchestrator.map(|it| it - time).filter(|it| *it >= -LARGE_JUMP);
+        // In whole seconds, so that `EXPIRETIME` doesn't jitter.
+        let denied = granted.map(|it| self.millis - it.max(0) / SECOND * 1000);
+        Self { denied: denied.filter(|it| *it > LARGE_JUMP / 1000), ..self }
     }
 
     pub fn is_in(self, record: &ClockRecord) -> bool {
@@ -83,6 +94,7 @@ impl TimesOfDay {
         let step = step.unwrap_or(0);
         Some(Offset {
             millis: record.unix_offset_millis + step.div_euclid(1000),
+            denied: None,
             jump: ((skew - step).abs() > LARGE_JUMP && skew != 0).then_some((since, (skew - step) / 1000)),
         })
     }
