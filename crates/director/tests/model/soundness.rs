@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Hindrance};
+use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
@@ -119,7 +120,8 @@ fn while_all_are_in_doubt_nothing_but_a_persons_choice_pushes_one_out() {
         |cluster, _, wrong| cluster.exclude(&[wrong[0]].into()),
         |cluster, right, _| cluster.kill(right),
         |cluster, right, wrong| [right, wrong[0]].into_iter().for_each(|it| cluster.kill(it)),
-        |cluster, right, _| spoil(cluster, right, 5),
+        // Only the others have what is in the hole, so it lies beyond their stray rows.
+        |cluster, right, _| spoil(cluster, right, rank_of(STRAY).max(rank_of(b"another")) + 1),
     ];
     for (number, place) in (0..events.len()).flat_map(|number| (0..3).map(move |place| (number, place))) {
         let (mut cluster, members) = with_odd_replica(&[3; 3], (place + 1) % 3);
@@ -237,7 +239,7 @@ fn an_odd_replica_neither_serves_nor_is_copied_while_the_sound_ones_are_away() {
 fn no_hole_is_mended_from_an_odd_replica() {
     let (mut cluster, members) = with_odd_replica(&[1; 3], 2);
     compare(&mut cluster);
-    let rank = ebb_protocol::slots::rank_of(STRAY);
+    let rank = rank_of(STRAY);
     for (member, hole) in members.iter().zip([rank, rank, rank + 5]) {
         cluster.store(*member).damage_ranks(SHARD, hole..hole + 1);
         cluster.store(*member).scrub();
