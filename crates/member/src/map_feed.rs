@@ -4,7 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ebb_gateway::server::view::{
     CHECK_IN_EVERY, KeyCount, LONGEST_POLL, MemberView, News, Presence, Question, ShardCount, View, Welcome,
@@ -18,9 +19,11 @@ use ebb_protocol::store::{ReadError, Store};
 use ebb_protocol::waits::SlowPart;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::Routing;
-use ebb_resp::old_receipt_key;
+use ebb_resp::{is_old_receipt, old_receipt_key};
+use ebb_storage::Recounted;
 use tokio::sync::{Notify, watch};
 use tokio::task::coop::consume_budget;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
@@ -35,8 +38,16 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 /// A lane whose writes never ran has no receipt, so the search for more goes on this far.
 const UNUSED_LANES: u32 = 64;
 
+/// The shards that aren't recounted by then go by their totals.
+const RECOUNT_FOR: Duration = Duration::from_millis(200);
+
+/// By a shard's first and last slot, since it may be split meanwhile.
+type Recounts = BTreeMap<(u16, u16), Recounted>;
+
 #[derive(Default)]
 pub struct MapFeed {
+    /// Held by the thread that recounts, so that a hung disk ties up only one.
+    recounting: Arc<tokio::sync::Mutex<()>>,
     changed: watch::Sender<()>,
     routing_changes: Cell<u64>,
     version: Cell<u64>,
@@ -121,7 +132,7 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
                 member.map_feed.checked_in.notify_one();
                 let is_slow =
                     member.node.borrow().sidelined().is_some_and(|it| it.slowness.part == SlowPart::Answers);
-                writer.send(&Welcome { keys: sum_of_led_keys(member), is_slow }).await?;
+                writer.send(&Welcome { keys: sum_of_led_keys(member, &Recounts::new()), is_slow }).await?;
             }
             Question::Unreachable(members) => {
                 member.control.report(Report::Unreachable(members));
@@ -131,11 +142,11 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
             Question::Keys if !serves_all_that_it_leads(member) => return Ok(()),
             Question::Keys => {
                 count_old_receipts(member).await;
-                writer.send(&sum_of_led_keys(member)).await?;
+                writer.send(&sum_of_led_keys(member, &recount(member).await)).await?;
             }
             Question::KeysByShard => {
                 count_old_receipts(member).await;
-                writer.send(&led_keys(member)).await?;
+                writer.send(&led_keys(member, &recount(member).await)).await?;
             }
         }
     }
@@ -171,11 +182,11 @@ fn serves_all_that_it_leads(member: &Member) -> bool {
         .all(|shard| node.is_serving(shard))
 }
 
-fn sum_of_led_keys(member: &Member) -> KeyCount {
-    led_keys(member).into_iter().map(|shard| shard.count).sum()
+fn sum_of_led_keys(member: &Member, recounts: &Recounts) -> KeyCount {
+    led_keys(member, recounts).into_iter().map(|shard| shard.count).sum()
 }
 
-fn led_keys(member: &Member) -> Vec<ShardCount> {
+fn led_keys(member: &Member, recounts: &Recounts) -> Vec<ShardCount> {
     let (node, old_receipts) = (member.node.borrow(), member.map_feed.old_receipts.borrow());
     let led = node.store().shards().into_iter().filter(|&shard| node.is_serving(shard));
     let hidden = |shard| old_receipts.get(&shard).map_or(0, |lanes| lanes.len() as u32);
@@ -183,13 +194,40 @@ fn led_keys(member: &Member) -> Vec<ShardCount> {
         let usage = node.store().usage(shard);
         let (first_slot, last_slot) = node.routing().sharding().slots(shard).into_inner();
         let count = KeyCount {
-            keys: usage.keys.saturating_sub(hidden(shard).into()),
+            keys: match recounts.get(&(first_slot, last_slot)) {
+                Some(Recounted::Keys(keys)) => keys.iter().filter(|key| !is_old_receipt(key)).count() as u64,
+                Some(Recounted::About(keys)) => keys.saturating_sub(hidden(shard).into()),
+                None => usage.keys.saturating_sub(hidden(shard).into()),
+            },
             expiring: usage.expiring_keys,
             bytes: usage.bytes,
         };
         ShardCount { first_slot, last_slot, count }
     };
     led.map(count).collect()
+}
+
+async fn recount(member: &Member) -> Recounts {
+    let (deadline, mut recounts) = (Instant::now() + RECOUNT_FOR, Recounts::new());
+    let mut shards = member.node.borrow().store().shards();
+    shards.retain(|shard| member.node.borrow().is_serving(*shard));
+    let prepare = |shard: &ShardId| {
+        let node = member.node.borrow();
+        Some((node.store().sharding().slots(*shard).into_inner(), node.store().recount(*shard)?))
+    };
+    let all = async {
+        for some in shards.chunks(32) {
+            let turn = member.map_feed.recounting.clone().lock_owned().await;
+            let work = Vec::from_iter(some.iter().filter_map(prepare));
+            let done = spawn_blocking(move || {
+                let _turn = turn;
+                Vec::from_iter(work.into_iter().filter_map(|(slots, count)| Some((slots, count(deadline)?))))
+            });
+            recounts.extend(done.await.into_iter().flatten());
+        }
+    };
+    let _ = timeout(RECOUNT_FOR, all).await;
+    recounts
 }
 
 /// Goes on from the last one found, so it usually takes one lookup for each shard.

@@ -18,6 +18,7 @@ mod pools;
 mod removal;
 mod rules;
 
+pub use disk::recount::{Recount, Recounted};
 pub use disk::{
     Admission, CopySocket, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options,
     Stamper, Unlimited, check_format, origin_of, read_folder, unshare,

@@ -36,6 +36,7 @@ mod read_back;
 mod readers;
 mod reads;
 mod rebuild;
+pub mod recount;
 mod recovery;
 mod replay;
 mod replica;

@@ -218,13 +218,13 @@ impl Tree {
         in_memory + self.runs.iter().map(|run| run.bytes).sum::<u64>()
     }
 
+    pub fn keys_in_runs(&self) -> u64 {
+        self.runs.iter().rev().fold(0, |older, run| (older + run.values).saturating_sub(run.shadow.rows))
+    }
+
     /// A key that is both in a memtable and in a run counts twice.
     pub fn estimated_keys(&self) -> u64 {
-        let in_runs = self
-            .runs
-            .iter()
-            .rev()
-            .fold(0u64, |older, run| (older + run.values).saturating_sub(run.shadow.rows));
+        let in_runs = self.keys_in_runs();
         let memtables = self.memtables.iter().rev();
         memtables
             .fold(in_runs, |older, memtable| older.saturating_sub(memtable.deletions) + memtable.live_keys())

@@ -1,6 +1,6 @@
 //! A shard's clock goes wherever its rows do, and what has expired by it is merged away.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::expiry::ClockRecord;
@@ -8,7 +8,7 @@ use ebb_protocol::log::{Effect, Entry};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
 use ebb_protocol::value::Value;
-use ebb_storage::Limits;
+use ebb_storage::{Limits, Recounted};
 
 use crate::support::{Home, Running, TINY, at, copy, noise};
 
@@ -92,6 +92,28 @@ fn expired_keys_give_back_their_room_and_uncover_no_older_value() {
     }
     let usage = running.store.usage(SHARD);
     assert_eq!((usage.keys, usage.expiring_keys), (300, 150));
+}
+
+#[test]
+fn a_recount_sees_which_rows_in_memory_hide_older_ones() {
+    for (keys, tolerance) in [(100, 0), (2000, 50)] {
+        let home = Home::in_memory();
+        let mut running = home.open(Limits::default());
+        (0..keys).for_each(|number| set(&mut running, number, 1, 0));
+        running.flush(SHARD, keys);
+        // A quarter expire and a quarter are written again. As many are new, and as many come and go.
+        (0..keys / 2).for_each(|number| set(&mut running, number, 1, number % 2));
+        (keys..keys * 3 / 2).for_each(|number| set(&mut running, number, 1, 0));
+        let deletion = |number| Effect { key: format!("key {number}").into(), value: None };
+        append(&mut running, &Vec::from_iter((keys..keys * 5 / 4).map(deletion)), &[record(5000).row()]);
+        running.store.commit(SHARD, u64::MAX);
+        let counted = match running.store.recount(SHARD).unwrap()(Instant::now() + Duration::from_secs(600)) {
+            Some(Recounted::Keys(keys)) => keys.len() as u64,
+            Some(Recounted::About(keys)) => keys,
+            None => panic!("it gave up"),
+        };
+        assert!(counted.abs_diff(keys) <= tolerance, "{counted} for {keys}");
+    }
 }
 
 #[test]
