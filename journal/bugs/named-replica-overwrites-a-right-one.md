@@ -1,11 +1,13 @@
-# A replica that is known to differ overwrites a damaged right one
+# A replica that was known to differ overwrote a damaged right one
 
 **Found by** an independent test of differing replicas, by a model.
 
-**How it shows.** One replica is named, and the other two each get a bad block. One of those ends with the wrong value, and the shard stays at one live copy.
+**How it showed.** One replica was named, and the other two each got a bad block. One of those ended with the wrong value, and the shard stayed at one live copy.
 
-**Cause.** By reading, `sound_holders` leaves out replicas with holes, so the odd one becomes the source. It also counts as a live copy, so the two don't mend each other.
+**Cause.** Replicas with holes didn't count as sound holders, so the odd one became the source. It also counted as a live copy, so the two didn't mend each other.
 
-**Open.** No fix has been tried. Both counts must change together, or the shard would only wait.
+**Fix.** Holders are ranked by doubt first and by holes second. So a right replica with holes leads, and mends from the other.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** If the right ones can't mend each other, the keys in their holes get errors, though the odd one could read them. `status` says so, and `ebb replace` of the damaged ones goes on from it.
+
+**Tests.** The script of this name, `right_replicas_with_holes_mend_each_other_beside_a_whole_odd_one` and `only_a_person_gives_up_right_replicas_that_have_the_same_hole`.

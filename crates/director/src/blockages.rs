@@ -57,7 +57,8 @@ impl Situation<'_> {
             ));
         }
         if self.is_disputed() {
-            let text = "nothing shows which replica is right, so none is copied until you `ebb replace` the others";
+            let text =
+                "nothing shows which replica is right, so none is copied until you `ebb replace` the others";
             return Some((disputed(), text.into()));
         }
         if self.live_copies() > 0 && self.senders().next().is_none() {
@@ -224,7 +225,9 @@ impl Observer<'_> {
                         entry.members.extend(situation.best_holders());
                     }
                 }
-                Hindrance::Disputed => entry.members.extend(&situation.best_holders() - &self.view.map.overruled),
+                Hindrance::Disputed => {
+                    entry.members.extend(&situation.best_holders() - &self.view.map.overruled)
+                }
                 kind => entry.members.extend(situation.absent(kind)),
             }
         }

@@ -110,10 +110,13 @@ impl Situation<'_> {
             && !self.map.comparisons.mismatches.contains_key(&self.record.id)
     }
 
-    /// Whom a comparison puts in doubt, if these agreed with no other. A copy and its source don't outvote the third.
+    /// Whom a comparison puts in doubt, if these agreed with no other. A copy and its source don't outvote the third,
+    /// unless that was outvoted before.
     pub fn doubted(&self, mut odd: BTreeSet<MemberId>) -> BTreeSet<MemberId> {
         let agreeing = self.full_replicas().filter(|it| !odd.contains(it));
+        let is_known = self.full_replicas().all(|it| self.is_odd(it) == odd.contains(&it));
         if !odd.is_empty()
+            && !is_known
             && BTreeSet::from_iter(agreeing.map(|it| self.map.origin(self.record.id, it))).len() < 2
         {
             odd.extend(self.full_replicas());

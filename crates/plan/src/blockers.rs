@@ -40,9 +40,11 @@ pub fn doubts(world: &World) -> Vec<Wait> {
 
 fn harm_of(kind: Hindrance) -> Harm {
     match kind {
-        Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged | Hindrance::Unreadable | Hindrance::Disputed => {
-            Harm::Data
-        }
+        Hindrance::Impasse
+        | Hindrance::SoleWitness
+        | Hindrance::Damaged
+        | Hindrance::Unreadable
+        | Hindrance::Disputed => Harm::Data,
         Hindrance::TooFewZones
         | Hindrance::Minority
         | Hindrance::CatchingUp

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use ebb_api::words::{count, list};
 use ebb_api::{ComparisonStatus, Harm, Mismatch};
-use ebb_protocol::admin::{Change, Hindrance, Observation, Standing};
 use ebb_protocol::MemberId;
+use ebb_protocol::admin::{Change, Hindrance, Observation, Standing};
 use jiff::Timestamp;
 
 use crate::wait::Wait;
@@ -33,7 +33,8 @@ pub fn in_question(seen: &Observation) -> BTreeSet<MemberId> {
 pub fn ruling(world: &World) -> Option<Change> {
     let is_awaited = |id: &MemberId| {
         let view = world.members.get(id).and_then(|member| member.view);
-        view.is_some_and(|it| it.standing == Standing::Excluded) && world.reported(Hindrance::Disputed, *id).is_some()
+        view.is_some_and(|it| it.standing == Standing::Excluded)
+            && world.reported(Hindrance::Disputed, *id).is_some()
     };
     let members = BTreeSet::from_iter(world.cluster.requests.overruled.iter().copied().filter(is_awaited));
     (!members.is_empty()).then_some(Change::Overrule(members))

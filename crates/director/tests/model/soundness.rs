@@ -91,7 +91,7 @@ fn right_replicas_with_holes_mend_each_other_beside_a_whole_odd_one() {
         members.remove(odd);
         members.iter().zip([5, 10]).for_each(|(member, rank)| spoil(&mut cluster, *member, rank));
         cluster.run_for(seconds(60));
-        assert!(wrong_replicas(&mut cluster) <= 1, "{zones:?}, {odd}");
+        assert!(wrong_replicas(&mut cluster) <= 1 && compare(&mut cluster).len() <= 1, "{zones:?}, {odd}");
         assert!(cluster.is_whole() && cluster.answers_a_read(), "{zones:?}, {odd}");
     }
 }

@@ -132,7 +132,11 @@ impl Transaction<'_> {
         let members: BTreeSet<MemberId> = members.iter().map(find).collect::<Result<_>>()?;
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::replace(&snapshot, observed, &members, self.now.wall)?;
-        snapshot.cluster.requests.overruled.extend(&members & &observed.map(ebb_plan::in_question).unwrap_or_default());
+        snapshot
+            .cluster
+            .requests
+            .overruled
+            .extend(&members & &observed.map(ebb_plan::in_question).unwrap_or_default());
         let names: Vec<_> = members.iter().map(|&member| member_name(name, member)).collect();
         self.note_replaced(name, &members);
         Ok(self.accept(snapshot.cluster, admission, format!("replace {}", names.join(", ")), asker))
