@@ -24,6 +24,7 @@ A shard's first deadline has no record to go by. It takes the lower middle of th
 ## What is left
 
 If every member that is asked boots fast by the same amount, the members see exactly what they would after a longer outage. Refusing in both cases would make every power cut wait for a person. The same holds if most clocks are fast at a shard's
-first deadline. The orchestrator's clock could tell them apart where its machine is right. Members don't hear it, and that wasn't built. `all_clocks_boot_fast` shows it.
+first deadline. After a boot, [the orchestrator's clock tells them apart](bugs/all-clocks-boot-fast.md), if it is right and can be heard. Otherwise every clock shows the same in both histories,
+as `fast_clocks_are_doubted_though_no_right_one_can_be_heard` does. At a first deadline nothing shows whether the orchestrator is slow or the members are fast. Going by it there would let one clock give keys decades.
 
 Three types for a shard's time, Unix time and a life were proposed. None of these bugs mixed them up, so they weren't made.

@@ -10,6 +10,6 @@
 
 **Cost.** A growth doesn't balance such shards until a person has chosen.
 
-**What is left.** In those two cases a member that stays can still free a right copy. It should set the copy aside, which isn't built.
+**Later.** Those two cases could still free a right copy, and [now wait too](retirement-chooses-among-differing-replicas.md).
 
 **Tests.** `a_growth_moves_no_shard_whose_replicas_are_all_in_doubt`, and the script of this name.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A replica that `ebb compare` has named gives its rows to no sound one (docs/runbook.md), and holes are mended from others (D15).
 
 The two right replicas then each get a bad block, in different places, so they could mend each other. No acknowledged value may go.

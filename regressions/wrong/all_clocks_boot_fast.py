@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As fast_clocks_after_a_boot_expire_new_keys, but every member's machine boots two hours fast. With --control only one does."""
 
 import runpy

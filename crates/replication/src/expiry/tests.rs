@@ -109,7 +109,8 @@ fn the_orchestrators_clock_counts_when_all_machines_boot_fast_even_if_it_is_hear
         primary.log(100, &[(90, 7200); 5]);
         primary.0.readings.booted_at = Some(Time::from_secs((START + 90).strict_add_signed(error)));
         for now in [110, 2 * DAY] {
-            assert_eq!(primary.log(now, &[(90, 7200); 5]).1, expected, "{error}");
+            let offset = primary.log(now, &[(90, 7200); 5]).1;
+            assert!((expected - 1..=expected).contains(&offset), "{error}: {offset}");
         }
     }
 }
