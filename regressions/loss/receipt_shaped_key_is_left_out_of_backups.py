@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A client writes a key in the form of the first release's receipts, to a cluster that this release created.
 
 It must be refused, or else be restored. With `--control` the key has one more byte.
@@ -7,7 +6,8 @@ It must be refused, or else be restored. With `--control` the key has one more b
 
 from harness import *
 
-KEY = b"\0\xffebb-receipt\x01{orders}1234" + b"5" * ("--control" in sys.argv)
+# That release used the highest two-byte tag of a slot.
+KEYS = [b"\0\xffebb-receipt\x01{%b}1234" % tag + b"5" * ("--control" in sys.argv) for tag in (b"orders", b"\xff\xff")]
 
 
 def call(cluster, *command):
@@ -20,10 +20,11 @@ with Lab() as lab:
     place = f"file://{lab.root}/backups"
     lab.ebb("up", "--hosts", "a=1,b=1,c=1")
     lab.create(members=3, coordinators=3)
-    reply = call("db", "SET", KEY, "paid")
+    replies = [call("db", "SET", key, "paid") for key in KEYS]
     lab.ebb("backup", "create", "db", "--to", place)
     lab.ebb("restore", "new", "--from", place)
     lab.ebb("wait", "new", "--timeout", "30s")
-    seen = call("new", "GET", KEY)
-    lab.expect(reply != "OK" or seen == b"paid", "an acknowledged key is restored")
-    lab.figure = f"SET gave {reply}, and the restore has {seen}"
+    seen = [call("new", "GET", key) for key in KEYS]
+    for reply, value in zip(replies, seen):
+        lab.expect(reply != "OK" or value == b"paid", "an acknowledged key is restored")
+    lab.figure = f"SET gave {replies}, and the restore has {seen}"

@@ -1,26 +1,37 @@
 #!/usr/bin/env python3
 """`DBSIZE` must not count the keys in which the first release kept the `proxy` user's receipts, which `SCAN` hides.
 
-The script writes such keys itself, as an upgraded cluster has them. With --control it writes none.
+The script writes such keys through the build in EBB_PREVIOUS, which still takes them. With --control it writes none.
 """
 
+import harness
 from harness import *
 
 LANES = [*range(1, 51), 53, 90]
 
-with Lab() as lab:
-    lab.ebb("up", "--hosts", "a=1,b=1,c=1")
-    lab.create(members=3, coordinators=3, shards=1)
+
+def connect():
     url = urllib.parse.urlparse(lab.json("endpoint", "db")["url"])
     link = Link((url.hostname, url.port), url.password, 10)
     link.call("AUTH", "proxy", url.password)
-    keys = [b"mine"]
+    return link
+
+
+with Lab() as lab:
+    harness.EBB = os.environ["EBB_PREVIOUS"]
+    lab.ebb("up", "--hosts", "a=1,b=1,c=1")
+    lab.create(members=3, coordinators=3, shards=1)
+    link, keys = connect(), [b"mine"]
     if "--control" not in sys.argv:
         # That release took the highest two-byte tag of the shard's first slot.
         tags = (number.to_bytes(2, "big") for number in range(1 << 16))
         tag = max(tag for tag in tags if b"}" not in tag and binascii.crc_hqx(tag, 0) % 16384 == 0)
         keys += [b"\0\xffebb-receipt\x01{" + tag + b"}" + lane.to_bytes(4, "big") for lane in LANES]
     lab.expect(all(link.call("SET", key, "v") == "OK" for key in keys), "the keys are written")
-    count = link.call("DBSIZE")
+    lab.ebb("down")
+    harness.EBB = EBB
+    lab.ebb("up")
+    lab.converges(30)
+    count = connect().call("DBSIZE")
     lab.expect(count == 1, "DBSIZE counts the user's one key")
     lab.figure = f"DBSIZE is {count}"

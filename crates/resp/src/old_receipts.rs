@@ -18,7 +18,8 @@ static TAGS: LazyLock<Vec<[u8; 2]>> = LazyLock::new(|| {
 });
 
 pub fn is_old_receipt(key: &[u8]) -> bool {
-    matches!(key.strip_prefix(PREFIX), Some([b'{', .., b'}', _, _, _, _]))
+    let Some([b'{', tag @ .., b'}', _, _, _, _]) = key.strip_prefix(PREFIX) else { return false };
+    tag == TAGS[usize::from(slot_of(tag))]
 }
 
 pub fn old_receipt_key(slot: u16, lane: u32) -> Vec<u8> {
@@ -31,7 +32,8 @@ mod tests {
 
     #[test]
     fn a_key_that_only_begins_like_a_receipt_is_the_users() {
-        assert!(is_old_receipt(&old_receipt_key(7, 1)));
+        assert!((0..SLOTS as u16).all(|slot| is_old_receipt(&old_receipt_key(slot, 1))));
+        assert!(!is_old_receipt(&[PREFIX, b"{orders}1234"].concat()));
         assert!(!is_old_receipt(&[PREFIX, b"mine"].concat()));
     }
 }

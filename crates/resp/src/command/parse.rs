@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::expiry::{Expiry, OnlyIf, Unit, When};
 use super::{Command, Condition};
+use crate::old_receipts::is_old_receipt;
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::table::{Data, is};
@@ -35,11 +36,16 @@ const PLAIN: Options = Options { condition: Condition::Always, returns_old: fals
 impl Command {
     /// The number of arguments has been checked. `Err` aborts a transaction, and other mistakes are `Answered`.
     pub fn parse(kind: Data, arguments: Vec<Bytes>) -> Result<Self, Reply> {
-        parse(kind, arguments).or_else(|mistake| match mistake {
-            Mistake::Unsupported(error) => Err(error),
+        match parse(kind, arguments) {
+            // No scan, export or backup would have it.
+            Ok(command) if command.may_add_data() && command.keys().any(|key| is_old_receipt(key)) => {
+                Err(Reply::error("ERR key is reserved: Ebb's first release kept its receipts there"))
+            }
+            Ok(command) => Ok(command),
+            Err(Mistake::Unsupported(error)) => Err(error),
             // An error is the same in both versions of the protocol.
-            Mistake::Invalid(error) => Ok(Self::Answered(error.to_bytes(Protocol::Resp2))),
-        })
+            Err(Mistake::Invalid(error)) => Ok(Self::Answered(error.to_bytes(Protocol::Resp2))),
+        }
     }
 
     pub fn plain_set(key: Bytes, value: Bytes) -> Self {
