@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Production has three control machines, and is stopped. Snapshots of their blocks are tried, each with `ebb up --from-copy`.
 
 "A home that you start with `--from-copy` writes to none of its original's places" (docs/backups.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Production is stopped. Snapshots of its storage machines are tried beside a control machine that is rebuilt from `recovery`, in the
 manual's order: `ebb up --from-copy`, and then the agents.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The only control machine's home is put back from its files, while three storage machines serve on their original disks.
 
 "One machine that is put back from files stops no backup" (CHANGELOG.md). With `--control` no files are copied.

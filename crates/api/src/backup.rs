@@ -78,6 +78,20 @@ pub struct BackupPlaces {
     /// The latest last, each with the lineages in which the cluster wrote there. A copy has none for its original's.
     begun: Vec<(String, BTreeSet<Lineage>)>,
     pub is_copy: bool,
+    /// The copy of the installation in which these rights hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub judged_in: Option<CopyId>,
+}
+
+/// Drawn when an installation is started with `--from-copy`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyId(pub u64);
+
+impl crate::Objects {
+    /// The installation is a copy, and the cluster's rights to its places are from before that.
+    pub fn is_inherited(&self, cluster: &crate::Cluster) -> bool {
+        self.lease.copy.is_some() && self.lease.copy != cluster.requests.backup_places.judged_in
+    }
 }
 
 impl BackupPlaces {

@@ -98,7 +98,7 @@ pub enum Command {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         take_over: bool,
     },
-    /// From `ebb up --from-copy`: the cluster's places for backups are its original's.
+    /// From a recovery of copied volumes: the cluster's places for backups are its original's.
     DisownBackups {
         cluster: String,
     },

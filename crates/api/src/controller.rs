@@ -56,6 +56,20 @@ pub struct ControllerLog {
     pub has_leader: bool,
     /// The controllers that this one knows, itself first.
     pub controllers: Vec<SocketAddr>,
+    /// It was started with `--from-copy`, and doesn't know that a leader has counted that.
+    #[serde(default)]
+    pub is_copy: bool,
+    #[serde(default)]
+    pub has_counted_copies: bool,
+}
+
+/// What `ebb up --from-copy` says of an installation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copied {
+    /// The home's files, which start in no other way. So the other machines may be originals.
+    Files,
+    /// Nothing asked for the flag, as with a snapshot of blocks.
+    Anything,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

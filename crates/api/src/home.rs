@@ -117,6 +117,27 @@ impl Home {
         self.orchestrator_dir().join("store.redb")
     }
 
+    fn copy_note(&self) -> PathBuf {
+        self.orchestrator_dir().join("from-copy")
+    }
+
+    /// A note that can't be read says the most.
+    pub fn noted_copy(&self) -> Option<crate::Copied> {
+        let read = || serde_json::from_slice(&std::fs::read(self.copy_note()).ok()?).ok();
+        self.copy_note().exists().then(|| read().unwrap_or(crate::Copied::Anything))
+    }
+
+    pub fn note_copy(&self, copied: Option<crate::Copied>) -> io::Result<()> {
+        let note = self.copy_note();
+        match copied {
+            Some(copied) => ebb_files::replace(&note, &serde_json::to_vec(&copied)?),
+            None if note.exists() => {
+                std::fs::remove_file(&note).and_then(|()| ebb_files::sync_folder_of(&note))
+            }
+            None => Ok(()),
+        }
+    }
+
     pub fn advertise_file(&self) -> PathBuf {
         self.orchestrator_dir().join("advertise")
     }

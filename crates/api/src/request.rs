@@ -102,6 +102,8 @@ pub enum Request {
     },
     /// From the orchestrator itself. Fails while hosts may know of a request that the store lacks.
     CheckRecords,
+    /// From the orchestrator itself, after `ebb up --from-copy`.
+    BeginCopy(crate::Copied),
     TakeTicket {
         lease: u64,
         cluster: String,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ebb_api::{
-    CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, Home, SharedIdentity,
+    CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Copied, Credentials, Error, Home, SharedIdentity,
 };
 use ebb_host::memory::Memory;
 use ebb_host::process::{Found, Process, Role};
@@ -69,6 +69,7 @@ impl Installation {
         running: &mut Vec<Found>,
         report: &mut UpReport,
         turn: &std::fs::File,
+        copied: Option<Copied>,
     ) -> Result<(Client, Vec<Awaited>)> {
         let homes = self.controller_homes(setup);
         let (present, new): (Vec<_>, Vec<_>) =
@@ -77,11 +78,11 @@ impl Installation {
             self.make_authority_if_old()?;
         }
         let may_be_copied = options.from_copy && self.may_controllers_be_copied(setup);
-        let mut start = |home| self.start_controller(home, setup, running, report);
+        let mut start = |home| self.start_controller(home, setup, running, report, copied);
         let mut started = present.iter().copied().map(&mut start).collect::<Result<Vec<_>>>()?;
         let mut notes = Vec::new();
         if options.recover_controllers || may_be_copied {
-            match self.recover_controllers(&present, &started).await? {
+            match self.recover_controllers(&present, &started, copied).await? {
                 None if options.recover_controllers => {
                     bail!(Error::refused(
                         "the controllers have a leader, so there is nothing to recover from"
@@ -104,7 +105,7 @@ impl Installation {
         for home in new {
             let ip = setup.listen.map_or(setup.ip, |listen| listen.ip());
             enlist(home, &client, (ip, 0).into(), setup).await?;
-            started.push(self.start_controller(home, setup, running, report)?);
+            started.push(self.start_controller(home, setup, running, report, None)?);
         }
         report.warnings.extend(notes);
         Ok((client, started))
@@ -145,6 +146,7 @@ impl Installation {
         setup: &Setup,
         running: &mut Vec<Found>,
         report: &mut UpReport,
+        copied: Option<Copied>,
     ) -> Result<Awaited> {
         let (root, log) = (home.root(), home.orchestrator_log());
         let name = match root.strip_prefix(self.home.root()) {
@@ -159,6 +161,7 @@ impl Installation {
                 drop(files::lock_soon(&home.orchestrator_lock())?);
                 let _ = files::bound_log(&log);
                 note_surroundings(home, setup);
+                note_copy(home, copied)?;
                 report.started.push(name.clone());
                 Process::spawn(Role::Orchestrator.daemon(&self.executable, root, &log)?)?
             }
@@ -194,6 +197,11 @@ impl Installation {
             sleep(POLL).await;
         }
     }
+}
+
+/// A start without the flag leaves the note of an interrupted one.
+pub(super) fn note_copy(home: &Home, copied: Option<Copied>) -> Result<()> {
+    copied.map_or(Ok(()), |_| home.note_copy(copied)).context("cannot note that this home is a copy")
 }
 
 /// A lone orchestrator needs neither of these, and must start on a full disk too.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ebb_api::words::count;
-use ebb_api::{Client, Cluster, Command, Error, Filter, Login, Objects, RecoveryRequest, Shown};
+use ebb_api::{Client, Cluster, Copied, Error, Filter, Login, Objects, RecoveryRequest, Shown};
 use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_host::Setup;
 use ebb_host::host_dir::{HostDir, children};
@@ -37,6 +37,11 @@ pub(super) struct Stamps {
 }
 
 impl Stamps {
+    /// A snapshot of blocks keeps its stamps, so then only the person's word tells.
+    pub(super) fn copied(&self) -> Copied {
+        if self.is_home_copied { Copied::Files } else { Copied::Anything }
+    }
+
     /// A copied store or volume beside originals catches up from them, and they must not wait for it.
     pub(super) fn show_a_copy(&self) -> bool {
         self.originals.is_empty() && (self.is_home_copied || self.copies.len() - self.dormant >= COPIES)
@@ -126,7 +131,7 @@ impl Installation {
         self.has_all_controllers(setup) && 2 * copies > setup.controllers
     }
 
-    pub(super) fn has_all_controllers(&self, setup: &Setup) -> bool {
+    fn has_all_controllers(&self, setup: &Setup) -> bool {
         self.home.controller_list().read().len() <= setup.controllers
     }
 
@@ -140,13 +145,22 @@ impl Installation {
     }
 
     /// Recovers each cluster that has nothing but copies, which gives it a new lineage. Returns what a person should know.
-    pub(super) async fn go_on_from_copies(&self, stamps: &Stamps, is_trial: bool) -> Result<Vec<String>> {
+    pub(super) async fn go_on_from_copies(&self, stamps: &Stamps) -> Result<Vec<String>> {
+        let deadline = Instant::now() + PATIENCE / 3;
+        while self.home.noted_copy().is_some() {
+            ensure!(
+                Instant::now() < deadline,
+                "this home runs, but no leader has recorded that it is a copy; one of release 0.4.0 can't, and may write \
+                 to its original's backups"
+            );
+            sleep(POLL).await;
+        }
         let client = Client::for_home(&self.home)?;
         let mut watch = client.watch(Filter::All);
         watch.refresh().await?;
         let objects = watch.objects();
-        // Hosts may have brought clusters that the store lacked.
-        let mut notes = if is_trial { disown_backups(&client, objects).await? } else { Vec::new() };
+        let mut notes =
+            Vec::from_iter(objects.clusters.values().filter_map(|it| note_on_backup(objects, it)));
         if !stamps.is_home_copied && stamps.copies.is_empty() {
             notes.insert(0, "nothing here shows a copy that has yet to be started; see `ebb status`".into());
             return Ok(notes);
@@ -206,12 +220,13 @@ impl Installation {
     }
 }
 
-/// Returns what a person should know.
-pub(super) async fn disown_backups(client: &Client, objects: &Objects) -> Result<Vec<String>> {
-    let disown = |name: &String| client.command(Command::DisownBackups { cluster: name.clone() }, false);
-    futures::future::try_join_all(objects.clusters.keys().map(disown)).await?;
-    let note = |cluster: &Cluster| Some(cluster.spec.backup.as_ref()?.why_a_copy_lacks_it(cluster.name()));
-    Ok(objects.clusters.values().filter_map(note).collect())
+fn note_on_backup(objects: &Objects, cluster: &Cluster) -> Option<String> {
+    let backup = cluster.spec.backup.as_ref()?;
+    let why = backup.why_a_copy_lacks_it(cluster.name());
+    if objects.is_inherited(cluster) {
+        return Some(format!("unless one of its members has run since before the copy was made, {why}"));
+    }
+    cluster.requests.backup_places.lineages(backup.to.trim_end_matches('/'))?.is_empty().then_some(why)
 }
 
 /// Returns how many shards the copy lacks, in whole or in part. Nobody has agreed to lose those.

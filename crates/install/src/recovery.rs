@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use ebb_api::{Client, ControllerList, ControllerLog, Error, ErrorKind, Home, Login};
+use ebb_api::{Client, ControllerList, ControllerLog, Copied, Error, ErrorKind, Home, Login};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Installation;
 use crate::awaited::{Awaited, PATIENCE, POLL};
+use crate::controllers::note_copy;
 
 /// Long enough for an election among controllers that have just started, or for one on another machine to answer.
 const SEARCH: Duration = Duration::from_secs(3);
@@ -21,6 +22,7 @@ impl Installation {
         &self,
         homes: &[&Home],
         started: &[Awaited],
+        copied: Option<Copied>,
     ) -> Result<Option<Vec<String>>> {
         // One that has just started, or was dropped, may not know of a leader that there is.
         if timeout(SEARCH, self.await_leader(&[])).await.is_ok() {
@@ -62,6 +64,8 @@ impl Installation {
         else {
             bail!(Error::failed("no controller answers"));
         };
+        // They may have been started without the flag.
+        homes.iter().try_for_each(|home| note_copy(home, copied))?;
         client.recover_controllers(highest).await?;
 
         let mut notes = vec![format!(

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
-use ebb_api::{Client, Filter, OPERATOR_POD, Objects, Watch};
+use ebb_api::{Client, Copied, Filter, OPERATOR_POD, Objects, Watch};
 use ebb_host::host_dir::{HELD_DOWN, HostDir};
 use ebb_host::memory::Memory;
 use ebb_host::process::{Found, Process, Role};
@@ -17,7 +17,6 @@ use super::Installation;
 use super::controllers::{enlist, free_address};
 use super::join::route_to;
 use crate::awaited::{Awaited, PATIENCE, POLL, take};
-use crate::copies::disown_backups;
 use crate::options::{UpOptions, UpReport};
 
 /// The home's setup once `options` are added to it.
@@ -119,6 +118,7 @@ impl Installation {
             self.unshare_store(&stamps)?;
         }
         let setup = self.record_setup(options, !running.is_empty())?;
+        let copied = (options.from_copy && joining.is_none()).then(|| stamps.copied());
         if let (Some(client), Some(listen)) = (joining, setup.listen) {
             ebb_host::block_on(enlist(&self.home, &client, listen, &setup))?;
         }
@@ -128,12 +128,7 @@ impl Installation {
             ));
         }
         Memory::of_this_user().sweep();
-        // A snapshot of blocks keeps its stamps, so the person's word counts. One controller among others says nothing
-        // about the clusters.
-        let is_trial = options.from_copy
-            && (options.recover_controllers
-                || (starts_the_store || stamps.show_a_copy()) && self.has_all_controllers(&setup));
-        let mut report = ebb_host::block_on(self.start_missing(&setup, options, running, &turn, is_trial))
+        let mut report = ebb_host::block_on(self.start_missing(&setup, options, running, &turn, copied))
             .map_err(|error| {
                 limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
             })?;
@@ -141,7 +136,7 @@ impl Installation {
             self.renew_stamp(true);
         }
         if options.from_copy {
-            report.warnings.extend(ebb_host::block_on(self.go_on_from_copies(&stamps, is_trial))?);
+            report.warnings.extend(ebb_host::block_on(self.go_on_from_copies(&stamps))?);
         }
         Ok(report)
     }
@@ -236,7 +231,7 @@ impl Installation {
         options: &UpOptions,
         mut running: Vec<Found>,
         turn: &std::fs::File,
-        is_trial: bool,
+        copied: Option<Copied>,
     ) -> Result<UpReport> {
         let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
         let start_endpoint = || {
@@ -252,7 +247,7 @@ impl Installation {
             start_endpoint()?;
         }
         let (client, controllers) =
-            self.start_controllers(setup, options, &mut running, &mut report, turn).await?;
+            self.start_controllers(setup, options, &mut running, &mut report, turn, copied).await?;
         report.url = client.url()?;
         let mut watch = client.watch(Filter::All);
         watch.refresh().await?;
@@ -277,9 +272,7 @@ impl Installation {
             }
         }
         (report.hosts, report.zones) = (agents.len(), zones.len());
-        // Before any cluster can take a cut. It returns only once the hosts have saved that.
-        let copied = if is_trial { watch.objects().clone() } else { Default::default() };
-        tokio::try_join!(disown_backups(&client, &copied), self.await_ready(&mut watch, &agents, old_lease))?;
+        self.await_ready(&mut watch, &agents, old_lease).await?;
         report.warnings.extend(self.await_controllers(&client, &controllers, setup).await?);
         Ok(report)
     }

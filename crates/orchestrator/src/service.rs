@@ -61,6 +61,8 @@ pub struct Service {
     pub operator: OperatorProgress,
     pub writer: Writer,
     pub currency: crate::access::Currency,
+    /// Whether the store has heard of any `ebb up --from-copy`.
+    pub are_copies_counted: tokio::sync::watch::Sender<bool>,
     pub programs_asked_for: crate::upgrades::AskedFor,
 }
 
@@ -78,11 +80,15 @@ impl Service {
             programs_asked_for: Default::default(),
             operator: OperatorProgress::new(),
             currency: crate::access::Currency::new(),
+            are_copies_counted: Default::default(),
             writer,
         }
     }
 
     pub async fn request(&self, request: Request) -> Result<Reply> {
+        if matches!(request, Request::Join(_) | Request::Operate(_)) {
+            let _ = self.are_copies_counted.subscribe().wait_for(|it| *it).await;
+        }
         let users =
             if let Request::Report(report) = &request { report.users.clone() } else { Default::default() };
         let progress = match request {

@@ -95,6 +95,7 @@ impl Request {
             | Request::NoteShown { .. }
             | Request::NoteUsersSaved { .. }
             | Request::Audit { .. }
+            | Request::BeginCopy(_)
             | Request::CheckRecords => Need::new(Controller, "control"),
         }
     }

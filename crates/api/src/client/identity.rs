@@ -36,6 +36,10 @@ impl Client {
 }
 
 impl Link {
+    pub async fn log(&self) -> Result<crate::ControllerLog> {
+        decode(&exchange(self, &[], CONTROLLER_PATH, &ControllerCall::Inspect, TIMEOUT).await.body?)
+    }
+
     /// For a controller, which keeps up with the others whether or not any leads.
     pub async fn share(&self) -> Result<SharedIdentity> {
         decode(&exchange(self, &[], CONTROLLER_PATH, &ControllerCall::Share, TIMEOUT).await.body?)

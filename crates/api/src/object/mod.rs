@@ -76,6 +76,9 @@ impl Metadata {
 pub struct OperatorLease {
     pub number: u64,
     pub since: Timestamp,
+    /// The copy of the installation in which it holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<crate::CopyId>,
 }
 
 /// Something that happened, for people to read. Only the newest few thousand are kept.

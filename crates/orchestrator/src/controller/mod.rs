@@ -4,6 +4,7 @@
 //! stored into a [`Replica`](crate::replica::Replica), and from then on leads only when elected. It never goes back.
 //! `term` starts what a leader runs, `runner` drives the replica, and `peers` carries its messages.
 
+mod copies;
 mod peers;
 mod runner;
 mod term;
@@ -17,7 +18,7 @@ use std::{
 
 use anyhow::Context;
 use ebb_api::{
-    ControllerLog, ControllerPlace, ControllerRow, Error, Home, Link, Login, Result, version_numbers,
+    ControllerLog, ControllerPlace, ControllerRow, Copied, Error, Home, Link, Login, Result, version_numbers,
 };
 use ebb_consensus::io::Disk;
 use ebb_protocol::{Lineage, lineage};
@@ -57,6 +58,8 @@ pub struct Controller {
     pub settings: Settings,
     clock: crate::clock::WallClock,
     standing: watch::Sender<Standing>,
+    /// The home's note from `ebb up --from-copy`.
+    copied: watch::Sender<Option<Copied>>,
     /// They wait in the queue until there is a replica.
     jobs: mpsc::Sender<Job>,
     /// Present only while this controller is alone.
@@ -106,6 +109,7 @@ impl Controller {
             settings,
             clock: Default::default(),
             standing: watch::Sender::default(),
+            copied: watch::Sender::new(home.noted_copy()),
             jobs,
             leave_solitude: Mutex::new(alone.is_some().then_some(leave)),
             links: Mutex::default(),
@@ -119,12 +123,19 @@ impl Controller {
             };
             Runner::run(this, founding, queue).await
         };
+        let this = controller.clone();
+        let run = async move {
+            tokio::select! {
+                outcome = run => outcome,
+                never = this.drop_counted_notes() => match never {},
+            }
+        };
         (controller, run)
     }
 
     /// Returns what it has stored, if that is what the controllers are to start from.
     async fn lead_alone(
-        &self,
+        self: &Arc<Self>,
         (mut store, mut rows): (Store, Rows),
         mut company: oneshot::Receiver<Company>,
     ) -> anyhow::Result<Option<Rows>> {
@@ -145,7 +156,7 @@ impl Controller {
     }
 
     async fn lead_one_term_alone(
-        &self,
+        self: &Arc<Self>,
         store: Store,
         rows: Rows,
         company: &mut oneshot::Receiver<Company>,
@@ -219,12 +230,15 @@ impl Controller {
 
     /// Waits until the log has been read.
     pub async fn log(&self) -> Result<ControllerLog> {
-        if self.is_alone() {
-            return Ok(ControllerLog { has_leader: true, ..ControllerLog::default() });
-        }
-        self.until(|standing| standing.log != ControllerLog::default()).await;
-        let log = self.standing().log;
-        Ok(ControllerLog { last: log.last.or(self.best_set_aside()?.map(|it| it.last)), ..log })
+        let log = if self.is_alone() {
+            ControllerLog { has_leader: true, ..ControllerLog::default() }
+        } else {
+            self.until(|standing| standing.log != ControllerLog::default()).await;
+            let log = self.standing().log;
+            ControllerLog { last: log.last.or(self.best_set_aside()?.map(|it| it.last)), ..log }
+        };
+        let has_counted_copies = self.service().is_some_and(|it| *it.are_copies_counted.borrow());
+        Ok(ControllerLog { is_copy: self.copied().is_some(), has_counted_copies, ..log })
     }
 
     /// The best log that it has set aside, if it has none now. The lineage that it gave way to may have been lost
@@ -346,6 +360,7 @@ impl Controller {
         let highest =
             highest.max(self.home.controller_list().lineage(self.issuer.shared().authority.installation));
         let highest = highest.max(lineage::reached_by(SystemTime::now()));
+        self.copied.send_replace(self.home.noted_copy());
         self.call(Call::Recover { spare, highest }).await
     }
 

@@ -28,7 +28,7 @@ pub struct Term {
 impl Term {
     /// The future does the leader's own work, and returns only if something could not be saved.
     pub(super) fn begin(
-        controller: &Controller,
+        controller: &Arc<Controller>,
         number: Option<u64>,
         rows: &Rows,
         is_failover: bool,
@@ -48,10 +48,11 @@ impl Term {
         let service = Arc::new(Service::new(feed, writer, controller.issuer.clone()));
         let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });
         let (standing, own_ip) = (controller.standing.subscribe(), controller.place.endpoint_ip);
-        let controllers = standing.clone();
+        let (controllers, controller) = (standing.clone(), controller.clone());
         let duties = async move {
             tokio::select! {
                 never = service.move_stalled_operators(operator_timeout) => never,
+                never = controller.count_copies(&service) => never,
                 never = service.record_state_changes() => never,
                 never = service.establish_currency(|| controllers.borrow().rows.iter().any(|it| !it.ready)) => never,
                 never = list_endpoints(&service, &controllers) => never,

@@ -71,6 +71,7 @@ impl Transaction<'_> {
         if set_aside != host.set_aside {
             self.put_host(Host { set_aside, ..host });
         }
+        self.note_continuity(&pods);
         self.take_running_pods(&name, &pods);
         self.core.removed.insert(name.clone(), removed);
         self.restore_listed_volumes(Some(&name));

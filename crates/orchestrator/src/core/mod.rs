@@ -12,6 +12,7 @@ mod archive;
 mod audit;
 mod backups;
 mod commands;
+mod copies;
 mod destroy;
 mod disks;
 mod fleet;
@@ -136,6 +137,8 @@ pub struct Core {
     buried: BTreeMap<ClusterId, (Cluster, Secret)>,
     /// Destroyed clusters whose folders hosts have shown to be back.
     restored: BTreeSet<ClusterId>,
+    /// Of the clusters that the store had when it was called a copy.
+    continuity: BTreeMap<ClusterId, copies::Continuity>,
     /// When each host's name was last claimed by an agent that was refused.
     contested: BTreeMap<String, Time>,
     /// When each agent that has joined since the start was last heard.
@@ -172,6 +175,7 @@ impl Core {
             removed: BTreeMap::new(),
             buried: BTreeMap::new(),
             restored: BTreeSet::new(),
+            continuity: BTreeMap::new(),
             contested: BTreeMap::new(),
             objects: Objects::default(),
             graves: BTreeMap::new(),
@@ -244,7 +248,8 @@ impl Core {
         let keep = !matches!(request, Request::User { dry_run: true, .. });
         let mut transaction = Transaction::begin(self, now);
         transaction.is_request = matches!(request, Request::User { .. } | Request::AdvanceRollouts);
-        transaction.concerns_keepers = matches!(request, Request::User { .. } | Request::Join(_));
+        transaction.concerns_keepers =
+            matches!(request, Request::User { .. } | Request::Join(_) | Request::BeginCopy(_));
         transaction.is_report = matches!(request, Request::Report(_) | Request::GatewayStatus { .. });
         let mut reply = transaction.dispatch(request, observed)?;
         let entries = transaction.finish(keep);
@@ -319,6 +324,10 @@ impl Transaction<'_> {
                 None
             }
             Request::CheckRecords => self.check_no_revocation_is_missed().map(|()| None)?,
+            Request::BeginCopy(copied) => {
+                self.begin_copy(copied);
+                None
+            }
             Request::NoteMoved { cluster, moved } => self.note_moved(cluster, moved).map(|()| None)?,
             Request::NoteShown { cluster, shown } => self.note_shown(cluster, shown).map(|()| None)?,
             Request::NoteUsersSaved { cluster, version } => {

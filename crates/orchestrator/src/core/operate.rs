@@ -30,7 +30,7 @@ impl Transaction<'_> {
 
     pub(super) fn advance_lease(&mut self, floor: u64) -> OperatorLease {
         let number = self.objects().lease.number.max(floor).saturating_add(1);
-        let lease = OperatorLease { number, since: self.now.wall };
+        let lease = OperatorLease { number, since: self.now.wall, ..self.objects().lease };
         self.change(Change::Lease(lease));
         lease
     }
@@ -60,6 +60,7 @@ impl Transaction<'_> {
         // An empty batch asks whether the store can be relied on.
         if decides || batch.writes.is_empty() {
             self.check_store_is_current(&batch.cluster)?;
+            self.check_is_judged(&cluster)?;
         }
         let stale = batch.if_version.is_some_and(|version| version != cluster.metadata.resource_version);
         if stale || cluster.id != batch.cluster_id {

@@ -64,6 +64,7 @@ impl<'a> Transaction<'a> {
         if self.concerns_keepers {
             let recorded = self.undo.len();
             self.attend_to_keepers();
+            self.judge_inherited_clusters();
             self.record_changes_from(recorded, false);
         }
         self.note_unheard_hosts();
@@ -176,6 +177,7 @@ impl<'a> Transaction<'a> {
 
     pub fn put_cluster(&mut self, mut cluster: Cluster) {
         self.tell_users_of_tls(&cluster);
+        self.mark_if_new(&mut cluster);
         cluster.metadata.resource_version = self.version();
         self.change(Change::Cluster(cluster.name().into(), Some(Box::new(cluster))));
     }

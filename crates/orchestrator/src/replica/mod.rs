@@ -350,6 +350,7 @@ impl Replica {
             lineage,
             has_leader: self.leader().is_some(),
             controllers: self.addresses(),
+            ..ControllerLog::default()
         }
     }
 

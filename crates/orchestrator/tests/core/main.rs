@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod capacity;
+mod copies;
 mod destruction;
 mod forgeries;
 mod gateways;

@@ -1,0 +1,83 @@
+//! Keeps a copy of an installation from writing to its original's backups.
+//!
+//! `ebb up --from-copy` gives the store a new [`CopyId`]. A cluster that lacks the store's is *inherited*, whether the store
+//! had it or a host brings it later, and its places are its original's. The one exception is a cluster with a member
+//! that has run since before the store's files were copied, since no copy of a disk has a process.
+
+use std::collections::BTreeSet;
+
+use ebb_api::{Change, Cluster, Copied, CopyId, Error, OperatorLease, Pod, RecordKey, Result, Uid};
+use jiff::Timestamp;
+use rand::Rng;
+
+use super::Transaction;
+
+type Process = (Uid, u32, Timestamp);
+
+/// What speaks for an inherited cluster being the original.
+pub(super) enum Continuity {
+    /// Any of these, if a host that joins still runs it.
+    Awaited(BTreeSet<Process>),
+    Shown,
+}
+
+fn process_of(pod: &Pod) -> Option<Process> {
+    Some((pod.metadata.uid, pod.status.pid?, pod.status.started_at?))
+}
+
+impl Transaction<'_> {
+    /// No host may have joined in this term, or the store would know the copy's own processes.
+    pub(super) fn begin_copy(&mut self, copied: Copied) {
+        let objects = self.objects();
+        let may_be_original = |it: &&Cluster| {
+            copied == Copied::Files && self.core.heard.is_empty() && !objects.is_inherited(it)
+        };
+        let awaited = |cluster: &Cluster| {
+            let processes = objects.pods_of(cluster.name()).filter_map(|(_, pod)| process_of(pod));
+            (cluster.id, Continuity::Awaited(processes.collect()))
+        };
+        self.core.continuity = objects.clusters.values().filter(may_be_original).map(awaited).collect();
+        let copy = Some(CopyId(self.core.random.random_range(1..1 << 53)));
+        self.change(Change::Lease(OperatorLease { copy, ..self.objects().lease }));
+    }
+
+    /// One that is being created inherits nothing. Any other has a record.
+    pub(super) fn mark_if_new(&self, cluster: &mut Cluster) {
+        if !self.objects().records.contains_key(&RecordKey::Cluster(cluster.id)) {
+            cluster.requests.backup_places.judged_in = self.objects().lease.copy;
+        }
+    }
+
+    pub(super) fn note_continuity(&mut self, running: &[Pod]) {
+        for continuity in self.core.continuity.values_mut() {
+            if let Continuity::Awaited(known) = continuity
+                && running.iter().filter_map(process_of).any(|it| known.contains(&it))
+            {
+                *continuity = Continuity::Shown;
+            }
+        }
+    }
+
+    pub(super) fn judge_inherited_clusters(&mut self) {
+        let inherited = self.objects().clusters.values().filter(|it| self.objects().is_inherited(it));
+        for mut cluster in Vec::from_iter(inherited.cloned()) {
+            cluster.requests.backup_places.judged_in = self.objects().lease.copy;
+            match self.core.continuity.get(&cluster.id) {
+                Some(Continuity::Shown) => self.put_cluster(cluster),
+                Some(Continuity::Awaited(_)) if self.check_store_is_current(cluster.name()).is_err() => {}
+                _ => {
+                    self.core.continuity.remove(&cluster.id);
+                    self.disown(cluster);
+                }
+            }
+        }
+    }
+
+    /// Before the operator opens a place.
+    pub(super) fn check_is_judged(&self, cluster: &Cluster) -> Result<()> {
+        match self.objects().is_inherited(cluster) {
+            true => Err(Error::conflict(format!("{} may be a copy", cluster.name()))),
+            false => Ok(()),
+        }
+    }
+}
