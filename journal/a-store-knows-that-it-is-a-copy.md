@@ -14,6 +14,9 @@ it sees only one of several control machines, and hosts bring clusters after it 
 
 The evidence for the exception is kept only in memory. After one join the store has the trial's own pids, so a restart in between must count against the cluster.
 
+The first version always awaited most controllers' answers. But a controller that was added and never started doesn't vote, so a leader may have no such majority, and no host could have joined.
+With no note in sight, it now awaits only those that it hears.
+
 ## Options that were set aside
 
 None was built.

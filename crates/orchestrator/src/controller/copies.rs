@@ -41,12 +41,12 @@ impl Controller {
         let ask = async |other| timeout(ANSWER_WITHIN, self.link_to(other).ok()?.log()).await.ok()?.ok();
         let mut others = FuturesUnordered::from_iter(self.standing().addresses.into_iter().skip(1).map(ask));
         let (all, mut notes) = (1 + others.len(), vec![self.copied().is_some()]);
-        while is_copy(all, &notes) != Some(false)
+        while is_copy(all, all, &notes) != Some(false)
             && let Some(answer) = others.next().await
         {
             notes.extend(answer.map(|log| log.is_copy));
         }
-        is_copy(all, &notes)
+        is_copy(all, self.standing().rows.iter().filter(|row| row.pid.is_some()).count(), &notes)
     }
 
     pub(super) async fn drop_counted_notes(&self) -> Infallible {
@@ -71,14 +71,21 @@ impl Controller {
 
 /// Whether an installation with so many controllers is a copy, given which of those that answered have a note. A copy
 /// among mostly originals only catches up from them, but a silent controller counts as no original.
-fn is_copy(controllers: usize, notes: &[bool]) -> Option<bool> {
+///
+/// A leader needs only most of the voters, so with no note it is enough that as many have answered as it `hears`.
+fn is_copy(controllers: usize, hears: usize, notes: &[bool]) -> Option<bool> {
     let originals = notes.iter().filter(|has_note| !**has_note).count();
-    if 2 * originals > controllers { Some(false) } else { notes.contains(&true).then_some(true) }
+    match notes.contains(&true) {
+        _ if 2 * originals > controllers => Some(false),
+        true => Some(true),
+        false => (originals >= hears).then_some(false),
+    }
 }
 
 #[test]
 fn a_note_counts_unless_most_controllers_deny_it() {
-    assert_eq!([is_copy(1, &[false]), is_copy(3, &[true, false, false])], [Some(false); 2]);
-    assert_eq!([is_copy(1, &[true]), is_copy(3, &[false, true])], [Some(true); 2]);
-    assert_eq!(is_copy(3, &[false]), None);
+    assert_eq!([is_copy(1, 1, &[false]), is_copy(3, 3, &[true, false, false])], [Some(false); 2]);
+    assert_eq!([is_copy(1, 1, &[true]), is_copy(3, 2, &[false, true])], [Some(true); 2]);
+    assert_eq!(is_copy(3, 2, &[false]), None);
+    assert_eq!(is_copy(2, 1, &[false]), Some(false), "the second was added, but never started");
 }
