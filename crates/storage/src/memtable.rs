@@ -116,6 +116,8 @@ pub struct Memtable {
     pub bytes: u64,
     /// Of the users' keys.
     pub deletions: u64,
+    /// Keys whose first write here deleted them, so that they must have had an older value.
+    pub deleted_older: u64,
     receipts: u64,
     pub has_deleted_receipts: bool,
     pub deadlines: DeadlineCounts,
@@ -125,6 +127,7 @@ impl Memtable {
     pub fn within(&self, ranks: &std::ops::Range<u64>) -> Self {
         let mut part = Self::default();
         part.insert(self.rows.iter().filter(|row| ranks.contains(&row.rank)).cloned());
+        part.deleted_older = self.deleted_older * part.rows.len() as u64 / self.rows.len().max(1) as u64;
         part
     }
 
@@ -143,6 +146,7 @@ impl Memtable {
                 let place = Place { tag: row.rank as u32, row: self.rows.len() as u32 };
                 self.places.insert_unique(Place::hash(place.tag), place, |place| Place::hash(place.tag));
                 self.receipts += u64::from(row.is_receipt());
+                self.deleted_older += u64::from(row.value.is_none() && !row.is_receipt());
                 self.rows.push(row);
             }
         }

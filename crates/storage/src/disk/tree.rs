@@ -226,8 +226,9 @@ impl Tree {
     pub fn estimated_keys(&self) -> u64 {
         let in_runs = self.keys_in_runs();
         let memtables = self.memtables.iter().rev();
-        memtables
-            .fold(in_runs, |older, memtable| older.saturating_sub(memtable.deletions) + memtable.live_keys())
+        memtables.fold(in_runs, |older, memtable| {
+            older.saturating_sub(memtable.deleted_older) + memtable.live_keys()
+        })
     }
 
     pub fn space(&self) -> Space {

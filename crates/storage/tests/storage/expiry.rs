@@ -113,6 +113,11 @@ fn a_recount_sees_which_rows_in_memory_hide_older_ones() {
             None => panic!("it gave up"),
         };
         assert!(counted.abs_diff(keys) <= tolerance, "{counted} for {keys}");
+        assert_eq!(
+            running.store.usage(SHARD).keys,
+            keys * 3 / 2,
+            "the totals count only the rewritten twice"
+        );
     }
 }
 
