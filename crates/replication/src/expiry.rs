@@ -162,7 +162,10 @@ impl ShardClock {
         let has_same_machines = machines.eq(uptimes.iter().map(|it| Some((it.member, it.kernel_boot))));
         let missed_an_outage =
             elapsed.is_none() || self.restart.as_ref().is_some_and(|it| it.missed_an_outage);
-        let offset = unix.offset(record, (time, missed_an_outage), || other_clocks(local, replicas))?;
+        let offset = unix.offset(record, (time, missed_an_outage), |needs_all| {
+            other_clocks(local, replicas)
+                .filter(|heard| !needs_all || is_nobody_silent(local, replicas, heard))
+        })?;
         let offset = offset.checked_by(local.readings.of_orchestrator(now), time);
         let is_record_current = has_same_machines && self.restart.is_none() && offset.is_in(record);
         let instant = RequestTime {
@@ -289,6 +292,11 @@ fn other_clocks<S, R>(local: &mut Local<S, R>, replicas: &[Replica]) -> Option<V
     let unix = |id: &MemberId| Some(local.readings.of(*id, local.now)?.unix);
     let is_awaited = |id: &MemberId| unix(id).is_none() && local.readings.is_awaited(*id, local.now);
     (!others.iter().any(is_awaited)).then(|| others.iter().filter_map(unix).collect())
+}
+
+fn is_nobody_silent<S, R>(local: &Local<S, R>, replicas: &[Replica], heard: &[Bounds]) -> bool {
+    let others = local.routing.peers().filter(|peer| peer.up).count().saturating_sub(replicas.len());
+    heard.len() >= others.min(OTHER_CLOCKS) && local.routing.peers().all(|peer| peer.up || peer.given_up)
 }
 
 /// For a request that has met a key whose time seems to have come.

@@ -98,7 +98,7 @@ fn after_a_power_cut_the_earliest_clock_that_could_be_right_counts() {
 fn a_clock_that_boots_slow_counts_only_until_it_is_set() {
     let mut primary = Primary::new();
     assert_eq!(primary.log(100, &[(90, 0), (90, 0), (90, -60)]), (0, 40, true));
-    let offset = primary.read(110, &[0, 1, 2], &[(90, 0); 3]).offset;
+    let offset = primary.read(110, &[0, 1, 2], &[(90, 0); 5]).offset;
     assert!(offset.millis.abs_diff(100_000) <= 1 && offset.jump.is_none());
 }
 
@@ -126,6 +126,14 @@ fn fast_clocks_are_doubted_though_no_right_one_can_be_heard() {
 fn a_first_deadline_goes_by_most_of_the_cluster() {
     for errors in [[7200, 7200, 0, 0, 0], [-7200, 0, 0, 0, 0], [0, 0, 0, -7200, -7200]] {
         assert_eq!(Primary::blank().log(0, &errors.map(|ahead| (0, ahead))), (0, 0, false));
+    }
+}
+
+#[test]
+fn a_doubt_outlasts_the_absence_of_the_clock_that_raised_it() {
+    let (mut primary, cluster) = (Primary::new(), [7200, 7200, 7200, 7200, 0].map(|ahead| (90, ahead)));
+    for (now, up) in [(100, 5), (110, 4), (120, 5)] {
+        assert_eq!(primary.log(now, &cluster[..up]), (now - 100, 100, true));
     }
 }
 

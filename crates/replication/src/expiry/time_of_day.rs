@@ -63,12 +63,12 @@ impl TimesOfDay {
     }
 
     /// The offset at the shard's `time`, which may have missed an outage. `others` gives the clocks beyond the shard, or
-    /// `None` until they have answered.
+    /// `None` until they have answered. It is told whether it must wait even for a member that is down or silent.
     pub fn offset(
         &self,
         record: &ClockRecord,
         (time, missed_an_outage): (Micros, bool),
-        others: impl FnOnce() -> Option<Vec<Bounds>>,
+        others: impl FnOnce(bool) -> Option<Vec<Bounds>>,
     ) -> Option<Offset> {
         let expected = time + 1000 * record.unix_offset_millis;
         // A restart doesn't clear a doubt.
@@ -85,9 +85,10 @@ impl TimesOfDay {
         let step = if skew < 0 {
             Some(skew).filter(is_believed)
         } else if is_explained {
-            least_step(others()?)
+            least_step(others(false)?)
         } else if skew > DRIFT {
-            others().and_then(least_step).filter(is_believed)
+            // The silent one may be the one that denied it.
+            others(since == 0).and_then(least_step).filter(is_believed)
         } else {
             None
         };
