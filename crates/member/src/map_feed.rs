@@ -213,7 +213,7 @@ async fn recount(member: &Member) -> Recounts {
     shards.retain(|shard| member.node.borrow().is_serving(*shard));
     let prepare = |shard: &ShardId| {
         let node = member.node.borrow();
-        Some((node.store().sharding().slots(*shard).into_inner(), node.store().recount(*shard)?))
+        Some((node.routing().sharding().slots(*shard).into_inner(), node.store().recount(*shard)?))
     };
     let all = async {
         for some in shards.chunks(32) {
