@@ -2,10 +2,16 @@
 
 **Found by** `generators/hand_overs`, once in 1,092 moves. The first `INCR` of a redis-py pipeline ran after the 24 others on its key.
 
-**Cause.** By the code, an equal write of the pipeline's end took the ticket. A further write on that key then voids it, but only while the first is unanswered. A new connection starts 16 requests at a time, so it often wasn't.
+**Cause.** A ticket knows its request by its words, so an equal write of the pipeline's end took it. And one refusal ended all equal void tickets 500 ms later, so the rest of a slow resend ran.
 
-**Fix.** A pool's connection keeps its tickets in doubt for as long as the gateway has more of its pipeline.
+**An attempt that failed.** We kept a connection's tickets in doubt while it had more of its pipeline. That caught only an end with more such writes than the start, and the next 1,027 moves had another case.
 
-**What is left.** If the end has no more such writes than the start, or they come in a later packet, it still looks like the resend.
+**Fix.** A pipeline takes its connections before it sends anything. So its end comes over one that was taken before the ticket was issued, and no such connection may use the ticket.
+A request that comes alone there may be the end or the resend. It gets `ASK` to the same port. A resend then comes again at once, and an end joins its pipeline's redirected requests, in its turn. Neither gets an error.
+Several requests together are no resend, since redis-py resends one by one, so they wait and then void the tickets. Each void ticket of a pool lasts until it has refused a request.
 
-**Test.** The script `split_pipeline_takes_its_own_ticket`: 4 of 160 moves before, and none after, in one run each.
+**Cost.** A connection's first resend takes two more round trips. If a longer end repeats the start's writes, both are refused. So are a neighbour's equal pipelined writes until the resends have come, or for 10 s.
+
+**What is left.** A third thread's equal call can still use a ticket up, between the start's redirect and the end's arrival.
+
+**Tests.** `split_pipeline_repeats_its_start` provokes the split: 6 of 9 pipelines lost their order before, and none after. In CI, `the_end_of_a_split_pipeline_uses_no_ticket_of_its_start`, and the simulator's latecomer, whose pool now sends equal writes.

@@ -16,7 +16,7 @@ const seeds = process.argv.slice(1).map(url => new URL(url)).map(({ hostname: ho
 let isBusy = true;
 const woken = once(process.stdin.on("data", () => (isBusy = false)), "end");
 async function work(number) {
-  const { Cluster } = require(number % 2 ? "ioredis" : "ioredis-5"), key = `order:${number}`;
+  const { Cluster } = require(process.env.ONLY_WRITES_OF ?? (number % 2 ? "ioredis" : "ioredis-5")), key = `order:${number}`;
   const client = new Cluster(seeds, { redisOptions: { password } }).on("error", () => {});
   while (isBusy) await sleep(50, await client.set(`other:${number}`, 1).catch(() => {}));
   await woken;
@@ -73,4 +73,5 @@ with Lab() as lab:
     outcome = json.loads(node.communicate(timeout=60)[0])
     lab.figure = f"12 clients ended with {outcome}"
     lab.expect(not outcome["pending"], "each key has the later of its two acknowledged values")
-    lab.expect(not outcome["emptyScans"], "each scan finds the keys, or fails")
+    if "ONLY_WRITES_OF" not in os.environ:
+        lab.expect(not outcome["emptyScans"], "each scan finds the keys, or fails")

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open, though it seldom shows.
 """A pipeline of equal writes keeps its order, or fails, when the threads of redis-py wake together after a rebalance.
 
 With --control they are never idle.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A stream of redis-rs keeps its order, or fails, when it wakes after a seal. With --control it is never idle."""
 
 import runpy

@@ -24,6 +24,8 @@ pub struct Library {
     pub is_gathered: bool,
     /// A connection carries one pipeline at a time, and the next only once every reply is in.
     pub is_pooled: bool,
+    /// Another thread can change its map while it routes a pipeline. It resends redirected requests one by one.
+    pub may_split_a_pipeline: bool,
     /// A pipeline takes its connections to all nodes before it sends to any.
     pub connects_first: bool,
     /// It gives up on what it can't send.
@@ -51,6 +53,7 @@ const PATIENT: Library = Library {
     sends_in_parts: false,
     is_gathered: false,
     is_pooled: false,
+    may_split_a_pipeline: false,
     connects_first: false,
     is_read_ahead: false,
     may_block_on_its_send: false,
@@ -65,6 +68,7 @@ const UNKNOWN: Library =
 const POOLED: Library = Library {
     patience: Patience { is_for_all: true, ..UNKNOWN.patience },
     is_pooled: true,
+    may_split_a_pipeline: true,
     is_gathered: true,
     ..UNKNOWN
 };
@@ -82,6 +86,7 @@ const KNOWN: [(&str, Library); 6] = [
                 is_for_all: true,
                 ..Patience::of(Duration::from_millis(2700))
             },
+            may_split_a_pipeline: false,
             ..POOLED
         },
     ),

@@ -152,6 +152,7 @@ pub struct Connection<S> {
     late_login: LateLogin,
     stopover: Stopover,
     welcome: Welcome,
+    was_pinged_as_a_spare: bool,
     watching: Watching,
     departure: Option<Box<Departure>>,
     /// And since when.
@@ -207,6 +208,7 @@ impl<S> Connection<S> {
             late_login: LateLogin::No,
             stopover: Stopover::default(),
             welcome: Welcome::default(),
+            was_pinged_as_a_spare: false,
             watching: Watching::default(),
             departure: None,
             dismissal: None,

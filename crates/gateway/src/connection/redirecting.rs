@@ -133,6 +133,7 @@ impl<S> Connection<S> {
             age: now.saturating_sub(since),
             counts_from_login: matches!(self.late_login, LateLogin::NotedAt(it) if it == gateway),
             is_for_a_stopover,
+            may_be_scattered: self.may_have_scattered_calls(),
             equal_writes: match library {
                 _ if library.resends_in_any_order => EqualWrites::MaySwap,
                 _ if library.is_pooled || is_for_a_stopover => EqualWrites::KeepTheirOrder,

@@ -45,6 +45,9 @@ impl<S: Socket> Connection<S> {
                     (self.session.next(self.input.front(), &backend.front(viewer)), since)
                 }
             };
+            if step.is_some() {
+                self.last_pipeline.note(self.parsed_bytes(), came);
+            }
             self.end_watches(step.as_ref(), backend);
             self.note_role();
             self.taken += before - self.input.len();
@@ -62,6 +65,8 @@ impl<S: Socket> Connection<S> {
                 None => self.drop_refused_part(backend),
                 Some(_) if self.dismissal.is_some() => self.push_refusal(backend),
                 Some(Step::Reply(reply)) if !self.is_refusing() || is_small(&reply) => {
+                    self.note_end_of_loan(backend, now);
+                    self.note_ping(backend);
                     self.replies.push(reply);
                 }
                 Some(Step::Close(reply)) => {

@@ -44,8 +44,8 @@ impl LastPipeline {
         self.part.end - self.part.start <= WHOLE_SEND_BYTES as u64
     }
 
-    /// Due for each request, with where it ends.
-    fn note(&mut self, end: u64, since: Time) {
+    /// Due for each command, even one with no key, with where it ends.
+    pub fn note(&mut self, end: u64, since: Time) {
         if std::mem::take(&mut self.has_caught_up) {
             let was_last = self.is_over();
             if was_last || since >= self.kept_since + PARTS_KEPT_FOR {
@@ -59,9 +59,8 @@ impl LastPipeline {
 }
 
 impl<S> Connection<S> {
-    /// Due for each request that is about to start, and came at `since`.
-    pub(super) fn gate_resend(&mut self, request: &Request, backend: &mut impl Backend, since: Time) -> Gate {
-        self.last_pipeline.note(self.parsed_bytes(), since);
+    /// Due for each request that is about to start.
+    pub(super) fn gate_resend(&mut self, request: &Request, backend: &mut impl Backend) -> Gate {
         if !request.may_write_twice() || !self.current_library().is_pooled {
             return Gate::Open;
         }

@@ -28,6 +28,27 @@ pub(super) enum Welcome {
 const STAY: Duration = Duration::from_secs(10);
 
 impl<S> Connection<S> {
+    /// Its client has another primary, and may be choosing a node at random for each call.
+    pub(super) fn may_have_scattered_calls(&self) -> bool {
+        matches!(self.welcome, Welcome::Asking(..)) || self.is_to_a_spare()
+    }
+
+    /// Due when the gateway answers a command itself. redis-rs pings each node of a map that it has just loaded.
+    pub(super) fn note_ping(&mut self, backend: &mut impl Backend) {
+        if self.session.last_command() == Some("ping") && self.current_library().resends_in_any_order {
+            let source = backend.source();
+            self.was_pinged_as_a_spare = backend.moves(|moves, _| moves.home_elsewhere(source).is_some());
+        }
+    }
+
+    /// ioredis says `READONLY` only to what it takes for a replica.
+    fn is_to_a_spare(&self) -> bool {
+        self.was_pinged_as_a_spare
+            || self.session.reads_from_replicas()
+                && !self.has_run_requests()
+                && self.current_library().stops_over
+    }
+
     /// `None` if it may be served here.
     pub(super) fn gate_stray(&mut self, backend: &mut impl Backend, since: Time, now: Time) -> Option<Gate> {
         match &mut self.welcome {
@@ -51,7 +72,8 @@ impl<S> Connection<S> {
         let answer = match &self.welcome {
             Welcome::Asking(asked, answer) if *asked == gateway => answer.get(),
             _ => {
-                let question = Application::question(caller);
+                let question =
+                    Application { may_be_scattered: self.is_to_a_spare(), ..Application::question(caller) };
                 self.welcome = Welcome::Asking(
                     gateway,
                     backend.moves(|moves, now| moves.applications.make(gateway, question, now)),

@@ -162,6 +162,7 @@ impl<S> Connection<S> {
         (self.ignores_redirects, self.is_in_a_pipeline) =
             (snapshot.ignores_redirects, snapshot.is_in_a_pipeline);
         self.library = Library::of(&self.session, &self.greeting, self.ignores_redirects);
+        self.was_pinged_as_a_spare = self.library.resends_in_any_order && !snapshot.has_run_requests;
         self.last_read = now.saturating_sub(snapshot.read_ago);
         snapshot.held_for.into_iter().for_each(|held| self.hold.note(now.saturating_sub(held)));
         self.hold.refusal = snapshot.is_refusing.then_some(NO_ROOM);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ebb_protocol::Time;
+use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
 use super::arrival::digest;
@@ -12,7 +13,7 @@ use super::verdict::Gate;
 use super::{Backend, Connection};
 use crate::block::SidePort;
 use crate::forward::Tag;
-use crate::moves::{Admission, Entrant, Footprint, RecentKeys, Way};
+use crate::moves::{Admission, Entrant, Footprint, Loan, RecentKeys, Way};
 
 #[derive(Default)]
 pub(super) struct TicketCheck {
@@ -20,6 +21,15 @@ pub(super) struct TicketCheck {
     recent: Option<(Arc<RecentKeys>, Time, Time)>,
     /// Kept until the requests that had tickets have ended, with the last of them once that is known.
     run: Option<(Arc<()>, Option<Tag>)>,
+    /// For its [`Loan`].
+    follows_ticket: u64,
+}
+
+impl TicketCheck {
+    fn recent(&mut self, backend: &mut impl Backend, now: Time) -> &(Arc<RecentKeys>, Time, Time) {
+        self.recent
+            .get_or_insert_with(|| backend.moves(|moves, theirs| (moves.tickets.recent.clone(), theirs, now)))
+    }
 }
 
 impl<S> Connection<S> {
@@ -34,9 +44,7 @@ impl<S> Connection<S> {
             return Gate::Open;
         }
         let caller = self.caller(backend.source()).hash();
-        let (recent, theirs, ours) = (self.ticket_check.recent).get_or_insert_with(|| {
-            backend.moves(|moves, theirs| (moves.tickets.recent.clone(), theirs, now))
-        });
+        let (recent, theirs, ours) = self.ticket_check.recent(backend, now);
         if !recent.may_have_tickets(caller) {
             recent.note(request, caller, *theirs + now.saturating_sub(*ours));
             // One that was issued meanwhile may have missed the note.
@@ -54,7 +62,7 @@ impl<S> Connection<S> {
                     moves.tickets.recent.note_caller(caller, now)
                 }
                 Admission::Ticketed | Admission::Free => moves.tickets.recent.note(request, caller, now),
-                Admission::Wait | Admission::Overtaken => {}
+                Admission::Wait | Admission::Overtaken | Admission::Repeat => {}
             }
             admission
         });
@@ -65,6 +73,10 @@ impl<S> Connection<S> {
                 Gate::Open
             }
             Admission::Wait => Gate::Wait,
+            Admission::Repeat => {
+                self.note_end_of_loan(backend, now);
+                Gate::SendAway(self.redirect_to_itself(request, backend))
+            }
             // A loop's next `WATCH` can pass for the overtaken one, and every watcher is ready for an abort.
             Admission::Overtaken if request.is_watch() => {
                 self.session.fail_watch();
@@ -74,6 +86,25 @@ impl<S> Connection<S> {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OVERTAKEN))
             }
+        }
+    }
+
+    /// `ASK` leaves the client's map alone, but fails if the node has just left that, as the unlisted port soon does.
+    fn redirect_to_itself(&self, request: &Request, backend: &mut impl Backend) -> Bytes {
+        let gateway = backend.moves(|moves, _| moves.myself);
+        let node = self.side_port.map_or(gateway, |side| side.at(gateway));
+        let kind = if self.side_port == Some(SidePort::UNLISTED) { "MOVED" } else { "ASK" };
+        format!("-{kind} {} {}:{}\r\n", request.slot(), node.ip(), node.port()).into()
+    }
+
+    fn has_a_lone_request(&self) -> bool {
+        self.has_no_backlog() && self.replies.awaits_none()
+    }
+
+    /// Due when the gateway answers a command itself. After a lone one, such as a login or `ASKING`, a new call begins.
+    pub(super) fn note_end_of_loan(&mut self, backend: &mut impl Backend, now: Time) {
+        if self.has_a_lone_request() && self.current_library().may_split_a_pipeline {
+            self.ticket_check.follows_ticket = self.ticket_check.recent(backend, now).0.last_ticket();
         }
     }
 
@@ -100,6 +131,10 @@ impl<S> Connection<S> {
         let (footprint, age) = (Footprint::of(request, caller), now.saturating_sub(self.last_read));
         let may_share_its_connection =
             self.is_a_cluster_library() && !self.is_redis_py() && !self.library.resends_in_any_order;
+        let may_be_split =
+            library.may_split_a_pipeline && !(request.is_transaction() || self.session.is_watching());
+        let loan =
+            Loan { follows_ticket: self.ticket_check.follows_ticket, is_lone: self.has_a_lone_request() };
         Entrant {
             caller,
             digest: digest(request),
@@ -108,15 +143,13 @@ impl<S> Connection<S> {
             run,
             may_wait: false,
             may_share_its_connection,
+            may_be_scattered: self.may_have_scattered_calls(),
             way,
+            loan: may_be_split.then_some(loan),
         }
     }
 
     pub(super) fn review_ticket_check(&mut self) {
-        // Only the rest of its pipeline can show that those were new requests.
-        if self.library.is_pooled && self.is_in_a_pipeline && !self.has_no_backlog() {
-            return;
-        }
         let Self { ticket_check, replies, last_run, .. } = self;
         ticket_check.run.take_if(|(_, last)| {
             *last = last.or(*last_run);

@@ -78,7 +78,7 @@ impl<S: Socket> Connection<S> {
                         Refusal::MayHaveRun => Gate::SendAway(Bytes::from_static(MAY_BE_RESENT)),
                     };
                 }
-                return self.gate_resend(request, backend, since);
+                return self.gate_resend(request, backend);
             }
             Gate::SendAway(_) if self.is_shut() && self.may_be_amid_a_pipeline(now) => {
                 return self.refuse_rest_of_pipeline(now);

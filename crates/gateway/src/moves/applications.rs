@@ -39,6 +39,8 @@ pub struct Application {
     /// The move counts from when its connection logged in. With no requests, that is now.
     pub counts_from_login: bool,
     pub is_for_a_stopover: bool,
+    /// Its client may have sent earlier and later calls to other nodes.
+    pub may_be_scattered: bool,
     pub equal_writes: EqualWrites,
     /// Refusals haven't moved its client. So a request that can't run gets a void ticket, and is refused after its redirect.
     pub must_move: bool,
@@ -54,6 +56,7 @@ impl Application {
             connection,
             age,
             counts_from_login: false,
+            may_be_scattered: false,
             is_for_a_stopover,
             equal_writes,
             must_move,

@@ -46,7 +46,7 @@ use self::retries::Retries;
 pub(crate) use self::retries::{Attempt, Refusal};
 use self::stopovers::Stopovers;
 use self::tickets::Tickets;
-pub(crate) use self::tickets::{Admission, Entrant, Way};
+pub(crate) use self::tickets::{Admission, Entrant, Loan, Way};
 use self::watches::Watches;
 pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR};
 use crate::ranking::{Ranking, Source};
@@ -178,9 +178,11 @@ impl Moves {
         self.ranking.choose(client).gateway.filter(|home| self.is_a_hosts && *home != self.myself)
     }
 
-    fn serves(&self, caller: Caller, now: Time) -> bool {
+    /// A scattering client's other calls may be on their way here.
+    fn serves(&self, &Application { caller, may_be_scattered, .. }: &Application, now: Time) -> bool {
         self.home_elsewhere(caller.source).is_none()
-            && self.tickets.recent.has_served(caller.hash(), now.saturating_sub(SERVED_FOR))
+            && (may_be_scattered
+                || self.tickets.recent.has_served(caller.hash(), now.saturating_sub(SERVED_FOR)))
     }
 
     /// The gateways that may have earlier requests of the client. If a connection `is_new` and belongs elsewhere, it may
@@ -318,7 +320,7 @@ impl Moves {
             }
             Message::Apply { number, application } => {
                 let issued = match application.requests.is_empty() && !application.counts_from_login {
-                    true => vec![self.serves(application.caller, now)],
+                    true => vec![self.serves(&application, now)],
                     false => self.tickets.issue(from, number, application, now),
                 };
                 self.answers.push(Letter {

@@ -94,6 +94,7 @@ pub struct RecentKeys {
     least_tick: AtomicU64,
     /// How many tickets each caller may have, so that the others need no lock.
     tickets: Box<[AtomicU32]>,
+    pub(super) last_ticket: AtomicU64,
 }
 
 impl Default for RecentKeys {
@@ -101,7 +102,8 @@ impl Default for RecentKeys {
         fn cells<T: Default>() -> Box<[T]> {
             (0..CALLERS).map(|_| T::default()).collect()
         }
-        Self { sets: OnceLock::new(), callers: cells(), least_tick: AtomicU64::new(0), tickets: cells() }
+        let (sets, least_tick, last_ticket) = Default::default();
+        Self { sets, callers: cells(), least_tick, tickets: cells(), last_ticket }
     }
 }
 
@@ -156,6 +158,10 @@ impl RecentKeys {
 
     pub(super) fn tickets(&self, caller: u64) -> &AtomicU32 {
         &self.tickets[caller as usize % CALLERS]
+    }
+
+    pub fn last_ticket(&self) -> u64 {
+        self.last_ticket.load(SeqCst)
     }
 
     pub fn may_have_tickets(&self, caller: u64) -> bool {

@@ -4,6 +4,7 @@
 //! through, unless a retry were known by what it repeats.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -61,11 +62,13 @@ pub(super) struct Retries {
     tries: BTreeMap<(Caller, u64), Tries>,
 }
 
-/// Refusals of one transaction, each on a connection that was opened after the one before was refused.
+/// Refusals of one transaction, each on a connection that was opened after the one before was refused, and took its place.
+#[derive(Default)]
 struct Tries {
     count: u32,
     first: Time,
     last: Time,
+    last_connection: Weak<u64>,
 }
 
 impl Retries {
@@ -74,31 +77,31 @@ impl Retries {
         &mut self,
         attempt: &Attempt,
         mut suspects: Vec<Suspect>,
-        refused: &mut Option<u64>,
+        refused: &mut Option<Arc<u64>>,
         now: Time,
     ) -> bool {
         if self.first_refusals.len().max(self.refusals.len()) > MOST_REMEMBERED {
             *self = Self::default();
         }
         let Attempt { callers: [caller, _], digest, connected_at, .. } = *attempt;
-        // It has started again from `WATCH`, so whoever sends those commands next is another watcher.
-        if let Some(digest) = refused.take().filter(|_| attempt.is_watched) {
-            self.tries.remove(&(caller, digest));
+        // It has gone on over the same connection, so whoever sends those commands next is another watcher.
+        if let Some(digest) = refused.take() {
+            self.tries.remove(&(caller, *digest));
         }
         if suspects.is_empty() {
             return false;
         }
         let tries = self.tries.remove(&(caller, digest)).filter(|it| now < it.last + RETURNED_WITHIN);
-        let mut tries = tries.unwrap_or(Tries { count: 0, first: now, last: Time::ZERO });
-        if connected_at >= tries.last {
+        let mut tries = tries.unwrap_or(Tries { first: now, ..Tries::default() });
+        if connected_at >= tries.last && tries.last_connection.strong_count() == 0 {
             (tries.count, tries.last) = (tries.count.saturating_add(1), now);
             if tries.count > MOST_TRIES && connected_at >= tries.first + RECONNECTED_WITHIN {
                 suspects.retain(|it| !it.may_be_finished);
             }
         }
         if self.may_be_a_watchers(attempt, suspects, now) {
+            tries.last_connection = Arc::downgrade(refused.insert(Arc::new(digest)));
             self.tries.insert((caller, digest), tries);
-            *refused = Some(digest);
         }
         refused.is_some()
     }

@@ -3,6 +3,9 @@
 //! **A redirected request runs only if nothing else from its caller has run on its keys here since the move began.** So its
 //! gateway first [applies](super::applications) for a *ticket*, which is refused if something has. A later request on those keys
 //! waits a while for the ticket's, and then voids it. The wait decides who gets an error, and never the order.
+//!
+//! A ticket knows its request only by its words, which the end of a split pipeline may repeat. But that end comes over a
+//! connection that was taken from its pool before the ticket was issued, so no such connection may use the ticket.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -22,6 +25,8 @@ const KEPT_FOR: Duration = Duration::from_secs(600);
 const DOUBTED_FOR: Duration = Duration::from_secs(4);
 /// The first call that a void ticket refuses may be an equal one too.
 const REFUSES_FOR: Duration = Duration::from_millis(500);
+/// A pool's pipelines use no void ticket up, and its own client may be gone.
+const REFUSES_PIPELINES_FOR: Duration = Duration::from_secs(10);
 /// Longer than an application is repeated.
 const ANSWERS_KEPT_FOR: Duration = Duration::from_secs(10);
 /// Of all tickets.
@@ -34,6 +39,17 @@ pub enum Admission {
     Ticketed,
     Wait,
     Overtaken,
+    /// It is a redirected request, or the end of that one's pipeline. Sent again, it comes in its turn either way.
+    Repeat,
+}
+
+/// Of a connection whose pool may split a pipeline between two gateways, and resends redirected requests one by one.
+#[derive(Clone, Copy)]
+pub struct Loan {
+    /// The connection was in its pool after this ticket was issued.
+    pub follows_ticket: u64,
+    /// The request has no other before or behind it.
+    pub is_lone: bool,
 }
 
 /// A request that is about to start.
@@ -47,12 +63,18 @@ pub struct Entrant<'a> {
     pub run: &'a Arc<()>,
     pub may_wait: bool,
     pub may_share_its_connection: bool,
+    pub may_be_scattered: bool,
     pub way: Way,
+    pub loan: Option<Loan>,
 }
 
 impl Entrant<'_> {
     fn owns(&self, run: &Weak<()>) -> bool {
         run.as_ptr() == Arc::as_ptr(self.run)
+    }
+
+    fn may_use(&self, ticket: u64) -> bool {
+        self.loan.is_none_or(|loan| ticket <= loan.follows_ticket)
     }
 }
 
@@ -78,6 +100,7 @@ struct Ticket {
     origin: (SocketAddr, u64),
     request: Redirected,
     is_for_a_stopover: bool,
+    may_be_scattered: bool,
     /// Of a stopover's: its keys had been used, perhaps only by a neighbour.
     is_contested: bool,
     /// It turns void once it has run.
@@ -90,7 +113,6 @@ struct Ticket {
 #[derive(Default)]
 pub struct Tickets {
     pub recent: Arc<RecentKeys>,
-    last_number: u64,
     all: BTreeMap<u64, Ticket>,
     /// Each of these pairs something with a ticket's number. A void ticket has no keys here, and a running one no digest.
     by_digest: BTreeSet<(u64, u64)>,
@@ -115,7 +137,15 @@ impl Tickets {
             return answer.clone();
         }
         let Application {
-            caller, connection, age, is_for_a_stopover, equal_writes, must_move, requests, ..
+            caller,
+            connection,
+            age,
+            is_for_a_stopover,
+            may_be_scattered,
+            equal_writes,
+            must_move,
+            requests,
+            ..
         } = application;
         let (caller, origin, recent) = (caller.hash(), (from, connection), self.recent.clone());
         self.logins.retain(|_, (_, at)| now < *at + ANSWERS_KEPT_FOR);
@@ -128,7 +158,10 @@ impl Tickets {
         recent.tickets(caller).fetch_add(1, SeqCst);
         let answer = Vec::from_iter(requests.into_iter().map(|request| {
             let is_contested = recent.conflicts(&request.footprint, caller, since);
-            let is_void = is_contested && !is_for_a_stopover;
+            let is_void = is_contested && (may_be_scattered || !is_for_a_stopover)
+                || self
+                    .last_rivals(&request.footprint)
+                    .any(|it| it.origin != origin && (may_be_scattered || it.may_be_scattered));
             if is_void && !must_move || !self.make_room(now) {
                 return false;
             }
@@ -137,12 +170,13 @@ impl Tickets {
                     .rev()
                     .any(|it| self.all[&it].origin == origin);
             let is_void = is_void || is_a_repeat && equal_writes == EqualWrites::MayShift;
-            self.last_number += 1;
+            let number = recent.last_ticket.fetch_add(1, SeqCst) + 1;
             let ticket = Ticket {
                 caller,
                 origin,
                 request,
                 is_for_a_stopover,
+                may_be_scattered,
                 is_contested,
                 is_in_doubt: false,
                 issued_at: now,
@@ -150,13 +184,21 @@ impl Tickets {
                 state: if is_void { State::Void } else { State::Awaited },
             };
             recent.tickets(caller).fetch_add(1, SeqCst);
-            self.all.insert(self.last_number, ticket);
-            self.index(self.last_number, true);
+            self.all.insert(number, ticket);
+            self.index(number, true);
             !(is_a_repeat && equal_writes == EqualWrites::MaySwap)
         }));
         recent.tickets(caller).fetch_sub(1, SeqCst);
         self.answers.insert((from, number), (answer.clone(), now));
         answer
+    }
+
+    /// For each key, the latest valid ticket whose order with that request matters.
+    fn last_rivals(&self, footprint: &Footprint) -> impl Iterator<Item = &Ticket> {
+        footprint.keys.iter().filter_map(|&key| {
+            let mut tickets = numbers(&self.by_key, key).rev().map(|it| &self.all[&it]);
+            tickets.find(|it| footprint.is_write || it.request.footprint.is_write)
+        })
     }
 
     /// Clients that follow no redirects must not keep the others from moving.
@@ -173,6 +215,11 @@ impl Tickets {
     pub fn admit(&mut self, entrant: &Entrant, now: Time) -> Admission {
         self.expire(now);
         let own = self.find(&self.by_digest, entrant, now);
+        let fitting = own.or_else(|| self.find(&self.void_by_digest, entrant, now));
+        if entrant.loan.is_some_and(|it| it.is_lone) && fitting.is_some_and(|it| !entrant.may_use(it)) {
+            return Admission::Repeat;
+        }
+        let own = own.filter(|it| entrant.may_use(*it));
         let mut ahead = BTreeSet::new();
         for &key in &entrant.footprint.keys {
             ahead.extend(numbers(&self.by_key, key).take_while(|it| own.is_none_or(|own| *it < own)));
@@ -189,9 +236,14 @@ impl Tickets {
             Ticket { is_for_a_stopover: false, .. } if entrant.may_share_its_connection => false,
             Ticket { issued_at, .. } => own.is_none() && now < *issued_at + AWAITED_FOR,
         };
-        if entrant.may_wait && ahead.iter().any(holds_it_up) {
+        // It may be the earlier call or the later, so only one of the two runs.
+        let is_unordered = own.is_none() && entrant.may_be_scattered;
+        if entrant.may_wait && !is_unordered && ahead.iter().any(holds_it_up) {
             return Admission::Wait;
-        } else if ahead.iter().any(|it| matches!(self.all[it].state, State::Running(_)) && holds_it_up(it)) {
+        } else if ahead
+            .iter()
+            .any(|it| matches!(self.all[it].state, State::Running(_)) && (is_unordered || holds_it_up(it)))
+        {
             return Admission::Overtaken;
         }
         for number in ahead {
@@ -232,11 +284,19 @@ impl Tickets {
         let Some(number) = found else { return false };
         if self.all[&number].is_for_a_stopover {
             self.remove(number);
-        } else if self.all[&number].until > now + REFUSES_FOR {
-            let equal = Vec::from_iter(numbers(&self.void_by_digest, entrant.digest ^ entrant.caller));
-            for number in equal.into_iter().chain([number]) {
-                self.change(number, |ticket| (ticket.state, ticket.until) = (State::Void, now + REFUSES_FOR));
-            }
+            return true;
+        }
+        let end = now + if entrant.may_use(number) { REFUSES_FOR } else { REFUSES_PIPELINES_FOR };
+        let most = match entrant.loan {
+            // However slowly its client resends, each has its own refusal.
+            Some(_) if entrant.may_use(number) => 1,
+            _ if self.all[&number].until > end => usize::MAX,
+            _ => 0,
+        };
+        let equal =
+            [number].into_iter().chain(numbers(&self.void_by_digest, entrant.digest ^ entrant.caller));
+        for number in Vec::from_iter(equal.filter(|it| self.all[it].until > end).take(most)) {
+            self.change(number, |ticket| (ticket.state, ticket.until) = (State::Void, end));
         }
         true
     }

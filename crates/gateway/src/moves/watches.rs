@@ -51,10 +51,10 @@ pub struct OpenWatch {
 }
 
 /// What a connection's last transaction has ruled out.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Cleared {
     /// The digest of its last transaction, if that was refused.
-    pub(super) refused: Option<u64>,
+    pub(super) refused: Option<Arc<u64>>,
     /// The reports up to this number.
     up_to: u64,
     /// All, while the ranking has this number, since its client belongs here and so goes nowhere.
@@ -309,7 +309,7 @@ mod tests {
         for gateway in [1, 2, 0] {
             all.send_clients_to(gateway);
             assert!(!all.refuses(gateway, 8, &mut Cleared::default()));
-            for mut connection in [Cleared::default(); 2] {
+            for mut connection in <[Cleared; 2]>::default() {
                 assert!(all.refuses(gateway, 7, &mut connection));
                 assert!(!all.refuses(gateway, 7, &mut connection));
             }

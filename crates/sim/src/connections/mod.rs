@@ -62,7 +62,7 @@ fn play(random: &mut Random) -> Summary {
         .map(|it| asked + millis(random.random_range(0..if it == OLD && hands_over { 1 } else { 200 })));
     let mut watcher = random.random_bool(0.2).then(Watcher::new);
     let mut post = Vec::<Letter>::new();
-    let mut latecomer = None;
+    let (mut latecomer, mut standby) = (None, Some(Latecomer::open_standby(&mut gateways)));
     while now < last_call || clients.iter().any(Client::is_busy) || latecomer.iter().any(Latecomer::is_busy) {
         now += millis(1);
         crate::trace::enter(now, None);
@@ -108,7 +108,7 @@ fn play(random: &mut Random) -> Summary {
             if purpose == Purpose::Seal {
                 clients.iter_mut().for_each(|client| client.lose(OLD));
                 watcher.iter_mut().for_each(|it| it.lose(OLD));
-                latecomer = Some(Latecomer::new(&mut gateways, random, now));
+                latecomer = Some(Latecomer::new(&mut gateways, standby.take(), random, now));
                 // An event loop gives a connection its order as it accepts it.
                 gateways[OLD].census(&work.plan(), now);
             } else {

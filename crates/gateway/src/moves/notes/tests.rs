@@ -238,6 +238,16 @@ fn watchers_that_keep_closing_stop_each_other_but_only_four_tries_of_a_writer() 
 }
 
 #[test]
+fn equal_watchers_that_stay_connected_never_pass_for_one_writers_tries() {
+    let (mut cluster, mut lines) = (Cluster::new(), <[Line; 8]>::default());
+    for line in &mut lines {
+        cluster.lose(0, Ending::Closed);
+        cluster.wait(2);
+        assert!(cluster.refuses(1, Some(7), line));
+    }
+}
+
+#[test]
 fn a_loss_that_lapses_spares_no_other_watcher() {
     let mut cluster = Cluster::new();
     cluster.lose(0, Ending::Closed);

@@ -14,6 +14,9 @@ struct Successor {
     run: Arc<()>,
     now: Time,
     equal_writes: EqualWrites,
+    loan: Option<Loan>,
+    /// Such requests come over another connection.
+    may_be_scattered: bool,
 }
 
 fn request(key: &'static str) -> Request {
@@ -27,13 +30,14 @@ fn footprint(key: &'static str) -> Footprint {
 impl Successor {
     fn new() -> Self {
         let (tickets, run, equal_writes) = Default::default();
-        Self { tickets, run, now: Time::from_secs(100), equal_writes }
+        Self { tickets, run, now: Time::from_secs(100), equal_writes, loan: None, may_be_scattered: false }
     }
 
     fn issue(&mut self, number: u64, must_move: bool, sets: &[Set]) -> Vec<bool> {
         let application = Application {
             caller: CALLER,
-            connection: 1,
+            connection: self.may_be_scattered.into(),
+            may_be_scattered: self.may_be_scattered,
             age: Duration::from_secs(5),
             counts_from_login: true,
             is_for_a_stopover: self.equal_writes == EqualWrites::MaySwap,
@@ -58,6 +62,8 @@ impl Successor {
             may_wait: true,
             may_share_its_connection: false,
             way,
+            loan: self.loan,
+            may_be_scattered: self.may_be_scattered,
         };
         self.tickets.admit(&entrant, self.now)
     }
@@ -115,6 +121,39 @@ fn an_equal_call_cannot_shift_redirected_ones_onto_each_others_tickets() {
         let mut it = Successor::new();
         assert_eq!(it.issue(1, false, &[("key", 1); 2]), [true; 2]);
         assert_eq!([(); 3].map(|()| it.admit(("key", 1), way)), [Ticketed, Overtaken, Overtaken]);
+    }
+}
+
+#[test]
+fn the_end_of_a_split_pipeline_uses_no_ticket_of_its_start() {
+    let mut it = Successor { equal_writes: EqualWrites::KeepTheirOrder, ..Successor::new() };
+    it.issue(1, false, &[("key", 1); 3]);
+    let mut admit = |digest, follows_ticket, is_lone, pause| {
+        (it.loan, it.now) = (Some(Loan { follows_ticket, is_lone }), it.now + pause);
+        it.admit(("key", digest), Way::Plain)
+    };
+    assert_eq!(admit(1, 0, true, Duration::ZERO), Repeat);
+    assert_eq!(admit(1, 0, false, Duration::ZERO), Wait);
+    assert_eq!(
+        [2, 1, 1, 1].map(|digest| admit(digest, 0, false, AWAITED_FOR)),
+        [Free, Overtaken, Overtaken, Overtaken]
+    );
+    assert_eq!([(); 4].map(|()| admit(1, 3, true, REFUSES_FOR)), [Overtaken, Overtaken, Overtaken, Free]);
+}
+
+#[test]
+fn only_one_of_two_calls_runs_if_either_may_have_been_scattered() {
+    for is_first_scattered in [false, true] {
+        let mut it = Successor { may_be_scattered: is_first_scattered, ..Successor::new() };
+        assert_eq!(it.issue(1, false, &[("key", 1), ("key", 2)]), [true; 2]);
+        it.may_be_scattered = !is_first_scattered;
+        assert_eq!(it.issue(2, false, &[("key", 3), ("other", 4)]), [false, true]);
+        it.may_be_scattered = true;
+        assert_eq!(
+            [1, 2, 5].map(|digest| it.admit(("key", digest), Way::Plain)),
+            [Ticketed, Ticketed, Overtaken]
+        );
+        assert_eq!([6, 4].map(|digest| it.admit(("other", digest), Way::Plain)), [Free, Overtaken]);
     }
 }
 
