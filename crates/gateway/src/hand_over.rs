@@ -175,6 +175,10 @@ impl HandOver {
         self.is_complete
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.has_begun && !self.is_complete
+    }
+
     /// Some clients load a new map only after several redirects, so a spread goes on for a while.
     pub fn may_end(&self, now: Time) -> bool {
         self.is_complete && now >= self.begins + CUT_OFF_AFTER

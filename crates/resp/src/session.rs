@@ -64,7 +64,7 @@ pub struct Session {
     has_run_a_request: bool,
     #[serde(skip)]
     role_change: Option<Role>,
-    #[serde(skip)]
+    #[serde(default)]
     reads_from_replicas: bool,
     #[serde(skip)]
     last_command: Option<&'static str>,

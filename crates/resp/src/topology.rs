@@ -105,7 +105,7 @@ impl Topology {
         };
         let mut unlisted = self.addresses().all(|node| node != self.myself).then_some(self.myself);
         for SlotRange { slots, primary, standbys } in &self.ranges {
-            let parts = 1 + usize::from(in_halves);
+            let parts = slots.len().min(1 + usize::from(in_halves));
             let first = |part| usize::from(*slots.start()) + part * slots.len() / parts;
             for part in 0..parts {
                 let slots = format!(" {}-{}", first(part), first(part + 1) - 1);

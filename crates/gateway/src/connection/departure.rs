@@ -110,7 +110,7 @@ pub(super) struct Departure {
     was_served: bool,
     pub ordered_at: Time,
     keeps_all_replies: bool,
-    notified_at: Option<Time>,
+    pub notified_at: Option<Time>,
     /// A pool's notice waits here for a request. redis-py would read it as it takes the connection, which is in the middle
     /// of routing a pipeline, and send the rest of that ahead to the successor.
     held_notice: Option<Bytes>,

@@ -17,7 +17,7 @@ use super::straying::Welcome;
 use super::verdict::{Gate, redirect};
 use super::{Backend, Connection};
 use crate::block::SidePort;
-use crate::moves::DELIVER_WITHIN;
+use crate::moves::{DELIVER_WITHIN, Tie};
 
 pub const CUT_OFF: &str =
     "UNCERTAIN not run: the gateway was sealed before its pipeline or transaction had arrived";
@@ -51,6 +51,9 @@ impl<S> Connection<S> {
         now: Time,
     ) -> Gate {
         self.send_held_notice();
+        // It got a spread's order before it had logged in.
+        self.departure
+            .take_if(|it| !it.order.is_seal && self.session.is_proxied() && self.last_run.is_none());
         // It changes nothing, and clients don't follow its redirect.
         if request.is_scan() {
             return self.gate_scan(request);
@@ -75,8 +78,9 @@ impl<S> Connection<S> {
             }
             Standing::Clear => {
                 let Some(mut departure) = self.departure.take() else {
-                    let stray =
-                        self.gate_stray(backend, since, now).or(self.holds_redirects().then_some(Gate::Wait));
+                    let stray = self
+                        .gate_stray(request, backend, since, now)
+                        .or(self.holds_redirects().then_some(Gate::Wait));
                     return stray
                         .unwrap_or_else(|| self.check_tickets(request, may_wait(self), backend, now));
                 };
@@ -157,6 +161,10 @@ impl<S> Connection<S> {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OVERTAKEN))
             }
+            State::Serving | State::Following | State::Draining(_) if self.is_a_scaled_read(request) => {
+                backend.metrics().cluster_down += 1;
+                Gate::SendAway(Bytes::from_static(OVERTAKEN))
+            }
             State::Serving | State::Following | State::Draining(_) => Gate::Open,
             State::Sealed if self.is_loading_a_map(departure) => {
                 backend.metrics().cluster_down += 1;
@@ -207,17 +215,33 @@ impl<S> Connection<S> {
         self.follows_redirects() && self.session.library().is_some_and(|name| name.starts_with(b"redis-py"))
     }
 
+    /// Until it has loaded a map, ioredis lists a redirect's node as a second master. redis-rs scans only one.
+    fn has_two_masters(&self) -> bool {
+        self.is_a_cluster_library()
+            && !(self.library.times_out || self.library.resends_in_any_order)
+            && self.departure.as_ref().is_some_and(|it| it.is_redirected)
+    }
+
+    /// Whether its client may add up the counts of two gateways.
+    pub(super) fn may_count_twice(&self, backend: &mut impl Backend) -> bool {
+        // At a notice, node-redis sends the successor what it had queued for the old gateway.
+        let source = backend.source();
+        let mut is_arriving = || {
+            let ties = backend.moves(|moves, now| moves.sources(source, false, now));
+            ties.values().any(|tie| *tie != Tie::Serving)
+        };
+        let has_a_notice = self.departure.as_ref().is_some_and(|it| it.notified_at.is_some());
+        self.has_two_masters()
+            || self.takes_notices() && !self.library.is_pooled && (has_a_notice || is_arriving())
+    }
+
     fn gate_scan(&self, page: &Request) -> Gate {
         // Its next map may lack this gateway, or it may have both this and its successor for a moment.
         let is_moving =
             self.takes_notices() && self.departure.as_ref().is_some_and(|it| it.has_another_map());
         let has_a_mixed_map = self.is_redis_py() && (is_moving || self.side_port == Some(SidePort::UNLISTED))
             || self.is_stopping_over();
-        // Until it has loaded a map, ioredis lists a redirect's node as a second master. redis-rs scans only one.
-        let has_two_masters = self.is_a_cluster_library()
-            && !(self.library.times_out || self.library.resends_in_any_order)
-            && self.departure.as_ref().is_some_and(|it| it.is_redirected);
-        match (has_a_mixed_map || has_two_masters) && page.begins_a_scan() {
+        match (has_a_mixed_map || self.has_two_masters()) && page.begins_a_scan() {
             true => Gate::SendAway(Bytes::from_static(OLD_MAP)),
             false => Gate::Open,
         }

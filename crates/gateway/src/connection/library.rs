@@ -39,6 +39,8 @@ pub struct Library {
     pub resends_in_any_order: bool,
     /// It moves all its slots at one redirect, and so makes a [stopover](super::stopover).
     pub stops_over: bool,
+    /// So a gateway to which it hasn't said `READONLY` is its primary, whatever address it comes from.
+    pub has_no_standby: bool,
     /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
     /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
     pub is_redirected: bool,
@@ -60,6 +62,7 @@ const PATIENT: Library = Library {
     resends_only_unanswered: false,
     resends_in_any_order: false,
     stops_over: false,
+    has_no_standby: false,
     is_redirected: false,
     heeds_notices: false,
 };
@@ -97,14 +100,21 @@ pub fn stops_over(session: &Session) -> bool {
     session.seems_to_be_ioredis()
 }
 
+/// valkey-glide takes one slot's replicas for those of all its primary's slots.
+pub fn shares_replicas(session: &Session) -> bool {
+    session.library().is_some_and(|name| name.starts_with(b"Glide")) && !session.is_proxied()
+}
+
 impl Library {
     /// For `redis-cli`, and for the libraries that pass for it: Jedis 4, go-redis 8 and redis-rb 4.
     pub const NAMELESS: Self =
         Self { patience: Patience::of(LEAST_PATIENCE), may_time_out: true, is_redirected: true, ..PATIENT };
 
     pub fn of(session: &Session, greeting: &Greeting, ignores_redirects: bool) -> Self {
+        let stops_over = stops_over(session);
+        let has_no_standby = stops_over || session.library().is_some_and(|it| it.starts_with(b"node-redis"));
         // A guess gets no more patience, since a client that was mistaken for ioredis would time out and resend.
-        Self { stops_over: stops_over(session), ..Self::named(session, greeting, ignores_redirects) }
+        Self { stops_over, has_no_standby, ..Self::named(session, greeting, ignores_redirects) }
     }
 
     /// It must outlast a stopover. ioredis 5 doesn't mark the end of one if its map comes while it is logging in.

@@ -54,7 +54,7 @@ use self::hold::Hold;
 use self::input::Input;
 use self::late_login::LateLogin;
 use self::library::Library;
-pub use self::library::stops_over;
+pub use self::library::{shares_replicas, stops_over};
 use self::lost_watches::Watching;
 pub use self::orders::{Order, Outstanding, Stage};
 use self::pauses::Pauses;
@@ -69,6 +69,7 @@ pub use self::surroundings::{Backend, Socket};
 use self::ticket_check::TicketCheck;
 use crate::block::SidePort;
 use crate::forward::{PATIENCE, Patience, Tag};
+use crate::moves::InUse;
 
 /// What a client may hold, and read at once, whatever the others do.
 pub const ALLOWANCE: usize = 4 << 10;
@@ -153,6 +154,7 @@ pub struct Connection<S> {
     stopover: Stopover,
     welcome: Welcome,
     was_pinged_as_a_spare: bool,
+    replica_reader: Option<InUse>,
     watching: Watching,
     departure: Option<Box<Departure>>,
     /// And since when.
@@ -209,6 +211,7 @@ impl<S> Connection<S> {
             stopover: Stopover::default(),
             welcome: Welcome::default(),
             was_pinged_as_a_spare: false,
+            replica_reader: None,
             watching: Watching::default(),
             departure: None,
             dismissal: None,

@@ -8,6 +8,7 @@ use super::departure::WHOLE_SEND_BYTES;
 use super::gate::{CUT_OFF, OLD_MAP};
 use super::hold::Hold;
 use super::input::Input;
+use super::redirecting::OVERTAKEN;
 use super::replies::{BACKLOG_BYTES, NO_ROOM};
 use super::transfer::release;
 use super::verdict::Gate;
@@ -66,7 +67,7 @@ impl<S: Socket> Connection<S> {
                 Some(_) if self.dismissal.is_some() => self.push_refusal(backend),
                 Some(Step::Reply(reply)) if !self.is_refusing() || is_small(&reply) => {
                     self.note_end_of_loan(backend, now);
-                    self.note_ping(backend);
+                    self.note_hints(backend);
                     self.replies.push(reply);
                 }
                 Some(Step::Close(reply)) => {
@@ -81,6 +82,7 @@ impl<S: Socket> Connection<S> {
                 }
                 // Its client has two masters, and may add their counts up.
                 Some(Step::CountKeys) if self.is_stopping_over() => self.replies.push(OLD_MAP.into()),
+                Some(Step::CountKeys) if self.may_count_twice(backend) => self.replies.push(OVERTAKEN.into()),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
                 Some(Step::Run(request)) => match self.decide(&request, begins_a_send, backend, came, now) {
                     Gate::Open if request.needs_a_join() => {

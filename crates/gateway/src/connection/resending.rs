@@ -33,6 +33,8 @@ pub(super) struct LastPipeline {
     /// Of the latest part, among the connection's bytes.
     part: Range<u64>,
     part_began: Time,
+    /// Of the latest part's first command.
+    first_end: u64,
     /// The next request that starts begins another part.
     pub has_caught_up: bool,
     /// The request that was last parsed is a resend.
@@ -44,6 +46,10 @@ impl LastPipeline {
         self.part.end - self.part.start <= WHOLE_SEND_BYTES as u64
     }
 
+    pub fn has_one_command(&self) -> bool {
+        self.part.end == self.first_end
+    }
+
     /// Due for each command, even one with no key, with where it ends.
     pub fn note(&mut self, end: u64, since: Time) {
         if std::mem::take(&mut self.has_caught_up) {
@@ -52,7 +58,7 @@ impl LastPipeline {
                 let [latest, _] = std::mem::take(&mut self.writes);
                 (self.writes[1], self.kept_since) = (if was_last { Vec::new() } else { latest }, since);
             }
-            (self.part.start, self.part_began) = (self.part.end, since);
+            (self.part.start, self.part_began, self.first_end) = (self.part.end, since, end);
         }
         self.part.end = self.part.end.max(end);
     }

@@ -6,12 +6,16 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ebb_protocol::operation::Operation;
 use ebb_protocol::{Time, format};
+use ebb_resp::Request;
 
 use super::redirecting::Target;
 use super::verdict::Gate;
-use super::{Backend, Connection};
-use crate::moves::{Answer, Application, DELIVER_WITHIN};
+use super::{Backend, Connection, shares_replicas};
+use crate::block::SidePort;
+use crate::moves::{Answer, Application, DELIVER_WITHIN, Moves};
+use crate::ranking::Source;
 
 #[derive(Default)]
 pub(super) enum Welcome {
@@ -34,11 +38,20 @@ impl<S> Connection<S> {
     }
 
     /// Due when the gateway answers a command itself. redis-rs pings each node of a map that it has just loaded.
-    pub(super) fn note_ping(&mut self, backend: &mut impl Backend) {
+    pub(super) fn note_hints(&mut self, backend: &mut impl Backend) {
+        let source = backend.source();
+        if self.session.last_command() == Some("readonly") {
+            backend.moves(|moves, _| self.note_replica_reader(source, moves));
+        }
         if self.session.last_command() == Some("ping") && self.current_library().resends_in_any_order {
-            let source = backend.source();
             self.was_pinged_as_a_spare = backend.moves(|moves, _| moves.home_elsewhere(source).is_some());
         }
+    }
+
+    /// Due after `READONLY`, and after [`Self::restore`]. Its client loads maps over another connection.
+    pub fn note_replica_reader(&mut self, source: Source, moves: &mut Moves) {
+        let is_one = self.session.reads_from_replicas() && shares_replicas(&self.session);
+        self.replica_reader = is_one.then(|| moves.add_replica_reader(source));
     }
 
     /// ioredis says `READONLY` only to what it takes for a replica.
@@ -49,8 +62,30 @@ impl<S> Connection<S> {
                 && self.current_library().stops_over
     }
 
+    /// With `scaleReads`, ioredis reads from the replicas that it is shown in a move, in no order with its writes.
+    pub(super) fn is_a_scaled_read(&self, request: &Request) -> bool {
+        self.session.reads_from_replicas()
+            && self.current_library().stops_over
+            && !(request.may_write() || self.is_stopping_over())
+            && format::is_finalized()
+    }
+
     /// `None` if it may be served here.
-    pub(super) fn gate_stray(&mut self, backend: &mut impl Backend, since: Time, now: Time) -> Option<Gate> {
+    pub(super) fn gate_stray(
+        &mut self,
+        request: &Request,
+        backend: &mut impl Backend,
+        since: Time,
+        now: Time,
+    ) -> Option<Gate> {
+        if self.is_a_scaled_read(request) {
+            let source = backend.source();
+            let (home, myself) = backend.moves(|moves, _| (moves.home_elsewhere(source), moves.myself));
+            if let Some(gateway) = home.or(self.side_port.map(|_| myself)) {
+                let since = since.saturating_sub(DELIVER_WITHIN);
+                return Some(Gate::Redirect(Target { gateway, node: gateway, since }));
+            }
+        }
         match &mut self.welcome {
             Welcome::Resident => return None,
             Welcome::Guest(at) if now < *at + STAY || !self.replies.awaits_none() => {
@@ -59,8 +94,14 @@ impl<S> Connection<S> {
             }
             _ => {}
         }
+        // Only that slot has replicas in its map.
+        let may_be_for_a_replica = self.session.reads_from_replicas()
+            && (request.slot() == 0 || self.replica_reader.is_some())
+            && !request.may_write();
+        let (may_be_scattered, library) =
+            (may_be_for_a_replica || self.is_to_a_spare(), self.current_library());
         // A pool closes its other connections at a redirect, and sends their writes again.
-        let keeps_to_its_map = self.current_library().is_pooled && !self.session.reads_from_replicas();
+        let keeps_to_its_map = (library.is_pooled || library.has_no_standby) && !may_be_scattered;
         let is_exempt = keeps_to_its_map || !self.is_a_cluster_library() || !format::is_finalized();
         let caller = self.caller(backend.source());
         let home =
@@ -72,8 +113,7 @@ impl<S> Connection<S> {
         let answer = match &self.welcome {
             Welcome::Asking(asked, answer) if *asked == gateway => answer.get(),
             _ => {
-                let question =
-                    Application { may_be_scattered: self.is_to_a_spare(), ..Application::question(caller) };
+                let question = Application { may_be_scattered, ..Application::question(caller) };
                 self.welcome = Welcome::Asking(
                     gateway,
                     backend.moves(|moves, now| moves.applications.make(gateway, question, now)),
@@ -83,10 +123,9 @@ impl<S> Connection<S> {
         };
         match answer {
             Some(is_served) if is_served == &[true] => {
-                let side_port = self
-                    .side_port
-                    .filter(|_| self.current_library().is_pooled && backend.has_side_ports(gateway));
-                let node = side_port.map_or(gateway, |side| side.at(gateway));
+                // A node that redis-py doesn't know takes the place of the slot's replicas too.
+                let is_unlisted = self.is_redis_py() && backend.has_side_ports(gateway);
+                let node = if is_unlisted { SidePort::UNLISTED.at(gateway) } else { gateway };
                 Some(Gate::Redirect(Target { gateway, node, since: since.saturating_sub(DELIVER_WITHIN) }))
             }
             None if now < since + DELIVER_WITHIN.min(self.current_library().patience.usual / 2) => {

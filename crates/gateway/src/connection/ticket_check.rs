@@ -97,13 +97,13 @@ impl<S> Connection<S> {
         format!("-{kind} {} {}:{}\r\n", request.slot(), node.ip(), node.port()).into()
     }
 
-    fn has_a_lone_request(&self) -> bool {
+    fn has_no_other_request(&self) -> bool {
         self.has_no_backlog() && self.replies.awaits_none()
     }
 
     /// Due when the gateway answers a command itself. After a lone one, such as a login or `ASKING`, a new call begins.
     pub(super) fn note_end_of_loan(&mut self, backend: &mut impl Backend, now: Time) {
-        if self.has_a_lone_request() && self.current_library().may_split_a_pipeline {
+        if self.has_no_other_request() && self.current_library().may_split_a_pipeline {
             self.ticket_check.follows_ticket = self.ticket_check.recent(backend, now).0.last_ticket();
         }
     }
@@ -133,8 +133,10 @@ impl<S> Connection<S> {
             self.is_a_cluster_library() && !self.is_redis_py() && !self.library.resends_in_any_order;
         let may_be_split =
             library.may_split_a_pipeline && !(request.is_transaction() || self.session.is_watching());
-        let loan =
-            Loan { follows_ticket: self.ticket_check.follows_ticket, is_lone: self.has_a_lone_request() };
+        let loan = Loan {
+            follows_ticket: self.ticket_check.follows_ticket,
+            is_lone: self.has_no_other_request() && self.last_pipeline.has_one_command(),
+        };
         Entrant {
             caller,
             digest: digest(request),

@@ -84,6 +84,7 @@ pub struct Moves {
     in_use: BTreeMap<Source, (InUse, Time)>,
     /// Those of them from which ioredis has come.
     may_stop_over: BTreeSet<Source>,
+    replica_readers: BTreeMap<Source, InUse>,
     introduce_at: Option<Time>,
     /// A hand-over makes its own introductions.
     is_handing_over: bool,
@@ -121,6 +122,7 @@ impl Moves {
             missed_replies: MissedReplies::default(),
             in_use: BTreeMap::new(),
             may_stop_over: BTreeSet::new(),
+            replica_readers: BTreeMap::new(),
             introduce_at: None,
             is_handing_over: false,
             is_divided: false,
@@ -167,6 +169,16 @@ impl Moves {
             (*due, self.introduce_at) = (now, Some(now));
         }
         in_use.clone()
+    }
+
+    pub(crate) fn add_replica_reader(&mut self, client: Source) -> InUse {
+        self.replica_readers.retain(|_, it| it.is_kept());
+        self.replica_readers.entry(client).or_default().clone()
+    }
+
+    /// Whether a client at that address would send any slot's reads to a standby.
+    pub(crate) fn has_a_replica_reader(&self, client: Source) -> bool {
+        self.replica_readers.get(&client).is_some_and(InUse::is_kept)
     }
 
     pub fn predecessors(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {

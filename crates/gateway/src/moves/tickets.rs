@@ -251,7 +251,10 @@ impl Tickets {
             let goes_on = |run| own.is_none() && entrant.way == Way::Plain && entrant.owns(run);
             match state {
                 State::Running(run) if !(request.footprint.is_write && (*is_in_doubt || goes_on(run))) => {
-                    self.remove(number)
+                    // A scattered call must still find one.
+                    if own.is_some() {
+                        self.remove(number)
+                    }
                 }
                 _ => self.change(number, |ticket| ticket.state = State::Void),
             }

@@ -68,7 +68,9 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         }
         let is_to_spread =
             current.is_none() && std::mem::replace(&mut spreads, asked.spreads) < asked.spreads;
-        let purpose = match asked.must_lose_its_clients() {
+        // A client that was called back halfway would overtake its calls at the successor.
+        let is_sealing = matches!(&current, Some((Purpose::Seal, work)) if work.is_under_way());
+        let purpose = match asked.must_lose_its_clients() || is_sealing {
             true => Some(Purpose::Seal),
             false => (is_spreading || is_to_spread).then_some(Purpose::Spread),
         };

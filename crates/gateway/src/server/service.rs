@@ -213,6 +213,10 @@ impl Server for Front<'_> {
     fn topology(&self) -> Topology {
         let (Service { contacts, map, .. }, viewer) = (self.service, self.viewer);
         map.gateway_for(viewer.source).inspect(|gateway| contacts.sightings.note_named(*gateway));
+        if viewer.shares_replicas && contacts.post.moves(|moves, _| moves.has_a_replica_reader(viewer.source))
+        {
+            return map.topology(viewer.without_standby(), &[]);
+        }
         // ioredis asks the endpoint only as it starts, and keeps a node for good if it has no connection there to lose.
         let keeps_spares = viewer.stops_over && format::is_finalized();
         if keeps_spares && contacts.role == Role::Endpoint || !viewer.may_know_spare_nodes() {

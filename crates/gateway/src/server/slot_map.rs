@@ -14,7 +14,7 @@ use ebb_resp::{Session, SlotRange, Topology};
 use super::Role;
 use super::view::{MemberView, Outlook};
 use crate::block::SidePort;
-use crate::connection::stops_over;
+use crate::connection::{shares_replicas, stops_over};
 use crate::ranking::{Choice, Ranking, Source};
 
 /// Who is shown a map.
@@ -23,6 +23,7 @@ pub struct Viewer {
     pub source: Source,
     pub side_port: Option<SidePort>,
     pub stops_over: bool,
+    pub shares_replicas: bool,
     reads_from_replicas: bool,
     fallback: Fallback,
 }
@@ -36,7 +37,7 @@ enum Fallback {
     /// ioredis goes back to the address that it was given once it has lost every node. Until then, after it has lost
     /// its gateway, it has no node to scan, and retries or scatters its calls in any order. So it has replicas only in a move.
     SparesOnly,
-    /// node-redis has no use for a standby but to read from it.
+    /// node-redis and redis-rb have no use for a standby but to read from it.
     GivenAddress,
     /// The user `proxy` stays at the process that it has connected to.
     Nothing,
@@ -52,15 +53,22 @@ impl Viewer {
                 Fallback::SparesOnly
             }
             Some(name) if name.starts_with(b"node-redis") => Fallback::GivenAddress,
+            // redis-rb 4 loads its map before it says `READONLY`.
+            None if session.logs_in_in_lower_case() && !stops_over(session) => Fallback::GivenAddress,
             _ => Fallback::Standby,
         };
         Self {
             source,
             side_port,
             stops_over: stops_over(session),
+            shares_replicas: shares_replicas(session),
             reads_from_replicas: session.reads_from_replicas(),
             fallback,
         }
+    }
+
+    pub fn without_standby(self) -> Self {
+        Self { fallback: Fallback::GivenAddress, ..self }
     }
 
     /// No other library needs several nodes.

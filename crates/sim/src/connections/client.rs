@@ -299,7 +299,7 @@ impl Worker {
                     self.redirected_to =
                         if reply.contains(&address(NEW).to_string()) { NEW } else { STOPOVER };
                     self.sent -= 1;
-                } else if reply.starts_with("-MOVED") {
+                } else if reply.starts_with("-MOVED") || reply.starts_with("-ASK") {
                     self.moved += 1;
                 } else {
                     let may_be_cut_off =

@@ -32,9 +32,9 @@ pub struct Latecomer {
 }
 
 impl Latecomer {
-    pub fn open_standby(gateways: &mut [Gateway]) -> Line {
-        let mut line = Line::open(gateways, NEW, (SOURCE.into(), "redis-rs", false), PATH, Time::ZERO);
-        line.send(&[(&["PING"], None)], Time::ZERO);
+    pub fn open_standby(gateways: &mut [Gateway], now: Time) -> Line {
+        let mut line = Line::open(gateways, NEW, (SOURCE.into(), "redis-rs", false), PATH, now);
+        line.send(&[(&["PING"], None)], now);
         line
     }
 

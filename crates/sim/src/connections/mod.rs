@@ -62,10 +62,13 @@ fn play(random: &mut Random) -> Summary {
         .map(|it| asked + millis(random.random_range(0..if it == OLD && hands_over { 1 } else { 200 })));
     let mut watcher = random.random_bool(0.2).then(Watcher::new);
     let mut post = Vec::<Letter>::new();
-    let (mut latecomer, mut standby) = (None, Some(Latecomer::open_standby(&mut gateways)));
+    let (mut latecomer, mut standby) = (None, None);
     while now < last_call || clients.iter().any(Client::is_busy) || latecomer.iter().any(Latecomer::is_busy) {
         now += millis(1);
         crate::trace::enter(now, None);
+        if now == millis(1) {
+            standby = Some(Latecomer::open_standby(&mut gateways, now));
+        }
         require!(Convergence, now < end, "a client is stuck");
         require!(
             Convergence,

@@ -47,6 +47,7 @@ impl EventLoop {
                     }
                     let post = &self.services[&id].contacts.post;
                     post.moves(|moves, now| client.connection.restore_watches(client.source, moves, now));
+                    post.moves(|moves, _| client.connection.note_replica_reader(client.source, moves));
                     // One that isn't served for a minute would otherwise be closed as a stranger.
                     let has_logged_in = client.connection.awaits_admission();
                     self.sockets.review(key);

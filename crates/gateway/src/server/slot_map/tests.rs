@@ -40,6 +40,7 @@ fn viewer(number: u32, fallback: Fallback) -> Viewer {
         source: IpAddr::from((10 << 24 | number).to_be_bytes()),
         side_port: None,
         stops_over: false,
+        shares_replicas: false,
         fallback,
     }
 }
