@@ -6,8 +6,8 @@
 
 **Cause.** Only a connection that had said `READONLY` was shown the standby for just one slot. valkey-glide loads maps over another, and redis-rb before it says so.
 
-**Fix.** While a valkey-glide at an address has said `READONLY`, none there is shown a standby. Nor is redis-rb, ever. Showing both the one-slot map failed: valkey-glide gives those replicas to all slots, and by its source redis-rb leaves that slot no master. That attempt also showed that `CLUSTER NODES` overflowed as it halved a range of one slot, which is mended.
+**Fix.** While a valkey-glide at an address has said `READONLY`, none there is shown a standby. Showing both the one-slot map failed: valkey-glide gives those replicas to all slots, and by its source redis-rb leaves that slot no master. That attempt also showed that `CLUSTER NODES` overflowed as it halved a range of one slot, which is mended.
 
-**Cost.** Such clients depend on the addresses that they were given if their gateway dies. So does any nameless library that logs in as redis-rb does.
+**Cost.** Such clients depend on the addresses that they were given if their gateway dies.
 
 **Test.** The scripts `glide_reads_leave_their_pipeline` and `glide_replica_reads_are_refused`.

@@ -37,7 +37,7 @@ enum Fallback {
     /// ioredis goes back to the address that it was given once it has lost every node. Until then, after it has lost
     /// its gateway, it has no node to scan, and retries or scatters its calls in any order. So it has replicas only in a move.
     SparesOnly,
-    /// node-redis and redis-rb have no use for a standby but to read from it.
+    /// node-redis has no use for a standby but to read from it.
     GivenAddress,
     /// The user `proxy` stays at the process that it has connected to.
     Nothing,
@@ -53,8 +53,6 @@ impl Viewer {
                 Fallback::SparesOnly
             }
             Some(name) if name.starts_with(b"node-redis") => Fallback::GivenAddress,
-            // redis-rb 4 loads its map before it says `READONLY`.
-            None if session.logs_in_in_lower_case() && !stops_over(session) => Fallback::GivenAddress,
             _ => Fallback::Standby,
         };
         Self {
