@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A key never expires early, and a restore keeps its deadline (docs/clients.md, Expiry; docs/backups.md, Restore).
 
 No clock is touched. Primaries fail over while links are slow, and the cluster heals. Keys that are then written with `PX` are backed

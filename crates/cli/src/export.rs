@@ -55,7 +55,7 @@ pub fn from_folder(folder: &Path, pattern: Option<String>) -> Result<()> {
     };
     ebb_storage::read_folder(&data_folder(folder)?, |Effect { key, value }, clock| {
         // A record doesn't say how far the time of day had jumped, so then its keys' lives go on from now.
-        let jump = clock.filter(|it| it.jumped_at.is_some());
+        let jump = clock.filter(|it| it.jump_began().is_some());
         let jump = jump.map_or(0, |it| now - it.unix_offset_millis - it.time / 1000);
         let time = LoggedTime::of(clock).after_jump(jump);
         let value = value.filter(|_| is_wanted(&key)).and_then(|it| time.in_unix_time(it));

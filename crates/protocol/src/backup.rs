@@ -117,7 +117,7 @@ impl LoggedTime {
     pub fn of(record: Option<&ClockRecord>) -> Self {
         record.map_or_else(Self::default, |it| Self {
             millis: it.millis(),
-            unix_offset_millis: it.unix_offset_millis,
+            unix_offset_millis: it.unix_offset_millis + it.lag_millis(),
         })
     }
 

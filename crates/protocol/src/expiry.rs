@@ -37,7 +37,7 @@ pub struct ClockRecord {
     pub confirmed: Micros,
     /// As in [`Now`], but leaving out a jump that is in doubt.
     pub unix_offset_millis: i64,
-    /// The shard's time at which such a jump was found, or 0 if it is what some clock denies of an outage.
+    /// Holds [`Self::jump_began`], or since format 2 [`Self::lag_millis`], negated.
     pub jumped_at: Option<Micros>,
     pub uptimes: Vec<Uptime>,
 }
@@ -62,6 +62,16 @@ impl ClockRecord {
     /// Once the record is committed, every key with an earlier deadline is gone for good.
     pub fn millis(&self) -> u64 {
         self.confirmed.max(0) as u64 / 1000
+    }
+
+    /// The shard's time at which a jump in doubt was found, or 0 if it is what some clock denies of an outage.
+    pub fn jump_began(&self) -> Option<Micros> {
+        self.jumped_at.filter(|it| *it >= 0)
+    }
+
+    /// The most that the time of day was ahead of this offset when a key was given a time to live.
+    pub fn lag_millis(&self) -> i64 {
+        self.jumped_at.map_or(0, |it| it.saturating_neg().max(0))
     }
 
     pub fn row(&self) -> Effect {

@@ -45,6 +45,10 @@ pub trait Keys {
     }
     /// It stands still while an operation runs. It fails while the replicas' clocks can't be read.
     fn now(&mut self) -> Result<Now, ReadError>;
+    /// The same, for a key whose time to live counts from it.
+    fn start_of_life(&mut self) -> Result<Now, ReadError> {
+        self.now()
+    }
     /// The key's version. Two calls, on any primaries, give the same one only if no write of the key came between them.
     fn watch(&mut self, key: &[u8]) -> u64;
     /// What was kept with a token of `ONCE`, if its window is still open. It is empty if a recovery may have lost it.

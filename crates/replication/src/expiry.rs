@@ -81,6 +81,13 @@ impl RequestTime {
         self.confirmed as u64 / 1000
     }
 
+    /// A restore counts the rest of a key's life by the time of day, so the record must say how far the offset is behind that.
+    pub fn note_lag(&mut self) {
+        if self.offset.note_lag() {
+            self.follows_from_record = false;
+        }
+    }
+
     pub fn now(self) -> Now {
         Now { millis: self.time as u64 / 1000, unix_offset_millis: self.offset.for_new_deadlines() }
     }
@@ -204,7 +211,7 @@ impl ShardClock {
             time,
             confirmed: instant.confirmed,
             unix_offset_millis: instant.offset.millis,
-            jumped_at: instant.offset.jump.map(|(since, _)| since),
+            jumped_at: instant.offset.jump_or_lag(),
             uptimes: self.uptimes_at(time, local, replicas, instant.lead),
         };
         (self.index, self.restart, self.has_recorded) = (local.log(shard).last().index + 1, None, true);

@@ -285,6 +285,12 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         self.instant.map(RequestTime::now).ok_or_else(|| self.fail(NO_CLOCKS))
     }
 
+    fn start_of_life(&mut self) -> Result<Now, ReadError> {
+        let now = self.now();
+        self.instant.iter_mut().for_each(RequestTime::note_lag);
+        now
+    }
+
     fn watch(&mut self, key: &[u8]) -> u64 {
         let stale = *self.overlay.stale_versions.get_or_insert(self.local.watches.count());
         self.local.watches.version(key, stale)

@@ -128,9 +128,7 @@ impl Command {
                     Expiry::Kept => {
                         Some(Value::new(value.clone(), old.as_ref().and_then(|old| old.header.deadline)))
                     }
-                    Expiry::At(when) => {
-                        when.deadline(keys.now()?)?.map(|it| Value::new(value.clone(), Some(it)))
-                    }
+                    Expiry::At(when) => when.deadline(keys)?.map(|it| Value::new(value.clone(), Some(it))),
                 };
                 let old = old.map(|old| old.bytes);
                 let allowed = condition.holds(old.as_ref());

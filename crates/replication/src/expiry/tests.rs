@@ -1,6 +1,9 @@
 //! What takes longer than a simulated run.
 
+use ebb_protocol::backup::LoggedTime;
+use ebb_protocol::expiry::Deadline;
 use ebb_protocol::map::{MapUpdate, Peer};
+use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, Time};
 use ebb_storage::{MemoryDisk, MemoryStore};
 
@@ -150,6 +153,24 @@ fn two_clocks_take_the_time_of_day_back_but_only_all_take_it_forward() {
     assert_eq!(primary.log(10, &[(0, 0), (0, -1), (0, -1)]), (10, -1, false));
     assert_eq!(primary.log(20, &[(0, 8), (0, 8), (0, -1)]), (20, -1, false));
     assert_eq!(primary.log_at(30, [0; 3], 8), (30, 8, false));
+}
+
+#[test]
+fn a_life_that_began_while_the_shard_lagged_the_time_of_day_is_no_shorter_in_a_backup() {
+    for (ahead, has_begun, added) in [([1, 1, 1], true, 1001), ([1, 1, 1], false, 0), ([1, 0, 0], true, 0)] {
+        let (mut primary, cluster) = (Primary::new(), ahead.map(|it| (0, it)));
+        primary.log(10, &cluster);
+        if has_begun {
+            let mut instant = primary.1.read(&mut primary.0, &replicas(&[0, 1, 2])).unwrap();
+            instant.note_lag();
+            assert_eq!(primary.1.is_record_due(instant), added > 0);
+            primary.1.record(&primary.0, (ShardId(0), &replicas(&[0, 1, 2])), instant);
+        }
+        assert_eq!(primary.log(20, &cluster), (20, 0, false), "`EXPIRETIME` stays as it was");
+        let backed_up = LoggedTime::of(primary.1.last_record())
+            .in_unix_time(Value::new("v".into(), Deadline::new(1 << 50)));
+        assert_eq!(backed_up.unwrap().header.deadline, Deadline::new((1 << 50) + added));
+    }
 }
 
 #[test]

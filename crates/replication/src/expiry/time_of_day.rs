@@ -5,6 +5,7 @@
 //! wrong alike, so the orchestrator's clock counts too. That may be heard late or never, so it changes no record.
 
 use ebb_protocol::expiry::{Bounds, ClockRecord, Micros};
+use ebb_protocol::format::is_finalized;
 
 use super::{SECOND, agreed};
 
@@ -20,6 +21,10 @@ pub(super) struct Offset {
     pub millis: i64,
     /// Since when the replicas' clocks have been far from that, and by how many milliseconds.
     pub jump: Option<(Micros, i64)>,
+    /// How far those clocks are ahead of it otherwise, as after failovers, which each lose a round trip of the shard's time.
+    lag: Micros,
+    /// As in [`ClockRecord::lag_millis`].
+    noted_lag_millis: i64,
     /// How many of `millis` the orchestrator's clock denies.
     pub denied: Option<i64>,
 }
@@ -44,8 +49,22 @@ impl Offset {
         Self { denied: denied.filter(|it| *it > LARGE_JUMP / 1000), ..self }
     }
 
+    /// Returns whether the lag has grown.
+    pub fn note_lag(&mut self) -> bool {
+        let has_grown =
+            is_finalized() && self.jump.is_none() && self.lag > 1000 * self.noted_lag_millis + JITTER;
+        if has_grown {
+            self.noted_lag_millis = self.lag / 1000 + 1;
+        }
+        has_grown
+    }
+
+    pub fn jump_or_lag(self) -> Option<i64> {
+        self.jump.map(|(since, _)| since).or((self.noted_lag_millis > 0).then_some(-self.noted_lag_millis))
+    }
+
     pub fn is_in(self, record: &ClockRecord) -> bool {
-        self.millis == record.unix_offset_millis && self.jump.is_some() == record.jumped_at.is_some()
+        self.millis == record.unix_offset_millis && self.jump.is_some() == record.jump_began().is_some()
     }
 }
 
@@ -72,10 +91,10 @@ impl TimesOfDay {
     ) -> Option<Offset> {
         let expected = time + 1000 * record.unix_offset_millis;
         // A restart doesn't clear a doubt.
-        let is_explained = missed_an_outage && record.jumped_at.is_none();
+        let is_explained = missed_an_outage && record.jump_began().is_none();
         // What one clock denies of an outage is no jump, and counts as soon as all agree.
         let since =
-            record.jumped_at.unwrap_or(if is_explained && self.skew(expected) > 0 { 0 } else { time });
+            record.jump_began().unwrap_or(if is_explained && self.skew(expected) > 0 { 0 } else { time });
         let is_believed = |step: &Micros| step.abs() <= LARGE_JUMP || time - since >= JUMP_IS_DOUBTED_FOR;
         let skew = self.skew(expected);
         let least_step = |others: Vec<Bounds>| {
@@ -93,11 +112,25 @@ impl TimesOfDay {
             None
         };
         let step = step.unwrap_or(0);
-        Some(Offset {
+        let mut offset = Offset {
             millis: record.unix_offset_millis + step.div_euclid(1000),
             denied: None,
             jump: ((skew - step).abs() > LARGE_JUMP && skew != 0).then_some((since, (skew - step) / 1000)),
-        })
+            // Much more than `DRIFT` is the error of some clocks, or the offset would have followed.
+            lag: (skew.min(self.surely_reached() - expected) - step).min(DRIFT * 3 / 2),
+            noted_lag_millis: if step == 0 { record.lag_millis() } else { 0 },
+        };
+        // The record had no room for both.
+        if record.jump_began().is_some() {
+            offset.note_lag();
+        }
+        Some(offset)
+    }
+
+    /// By this machine, or by two. A slow answer adds nothing to it.
+    fn surely_reached(&self) -> Micros {
+        let by_two = agreed(None, self.replicas.iter().map(|it| Bounds::exactly(it.least)));
+        by_two.map_or(self.own, |it| it.max(self.own))
     }
 
     /// How far two replicas are from `expected`, on the same side.

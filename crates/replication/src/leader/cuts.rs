@@ -33,7 +33,7 @@ impl Leader {
             false => (log.last().index, self.overlay.clock.last_record()),
         };
         // A record doesn't say how far the time of day has jumped. The next heartbeat measures that.
-        let is_in_doubt = self.overlay.clock.last_record().is_some_and(|it| it.jumped_at.is_some());
+        let is_in_doubt = self.overlay.clock.last_record().is_some_and(|it| it.jump_began().is_some());
         let jump = self.overlay.clock.jump.or((!is_in_doubt).then_some(0))?;
         let shard = ShardCut {
             primary: local.me,

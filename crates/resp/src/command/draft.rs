@@ -156,6 +156,10 @@ impl<'a> Draft<'a> {
         self.keys.now().map_err(Stop::Unread)
     }
 
+    pub fn start_of_life(&mut self) -> Result<Now, Stop> {
+        self.keys.start_of_life().map_err(Stop::Unread)
+    }
+
     pub fn watch(&mut self, key: &[u8]) -> u64 {
         self.keys.watch(key)
     }

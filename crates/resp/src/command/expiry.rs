@@ -1,7 +1,7 @@
 //! How commands give a key its deadline, and ask for it.
 
 use bytes::Bytes;
-use ebb_protocol::expiry::{Deadline, Now};
+use ebb_protocol::expiry::Deadline;
 use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
@@ -75,14 +75,15 @@ impl When {
     }
 
     /// `None` if the time has come already.
-    pub fn deadline(self, now: Now) -> Result<Option<Deadline>, Reply> {
+    pub(super) fn deadline(self, keys: &mut Draft) -> Result<Option<Deadline>, Stop> {
+        let now = if self.is_unix { keys.now()? } else { keys.start_of_life()? };
         let millis = if self.is_unix {
             i128::from(self.millis) - i128::from(now.unix_offset_millis)
         } else {
             i128::from(self.millis) + i128::from(now.millis)
         };
         if millis + i128::from(now.unix_offset_millis) > i64::MAX.into() {
-            return Err(invalid(self.command));
+            return Err(invalid(self.command).into());
         }
         Ok(u64::try_from(millis).ok().filter(|millis| *millis > now.millis).and_then(Deadline::new))
     }
@@ -123,7 +124,7 @@ fn invalid(command: Data) -> Reply {
 }
 
 pub(super) fn expire(keys: &mut Draft, key: &Bytes, when: When, only_if: OnlyIf) -> Result<Reply, Stop> {
-    let deadline = when.deadline(keys.now()?)?;
+    let deadline = when.deadline(keys)?;
     let is_sure_to_rewrite = deadline.is_some() && only_if == OnlyIf::default();
     let old = if is_sure_to_rewrite { keys.get(key)? } else { keys.head(key, SHORT_VALUE_BYTES)? };
     if old.is_none_or(|old| !only_if.holds(old.header.deadline, deadline)) {
