@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After an upgrade that isn't finalized, a host's agent is killed every 5 s for as long as it runs the new program, as the kernel
 would kill one that leaks memory. `ebb up` starts it again, as systemd would.
 

@@ -60,6 +60,8 @@ pub fn enter(role: Role, path: &Path) -> Result<()> {
 }
 
 fn become_the_noted_program(unit: &Unit, upgrade: &Upgrade) -> Result<()> {
+    // A full disk is no reason not to start.
+    let _ = trial::note_start(unit, upgrade);
     let trial = unit.trial(upgrade);
     let release = if trial.has_passed() { unit.wanted(upgrade) } else { upgrade.settled() };
     // One that is missing or damaged is fetched again.

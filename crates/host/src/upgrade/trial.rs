@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use ebb_api::{Kills, Uid, Upgrade};
@@ -14,7 +14,7 @@ use signal_hook::consts::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
 use super::unit::Unit;
 use crate::files;
 use crate::format::FORMAT;
-use crate::process::Role;
+use crate::process::{self, Role};
 
 /// Anybody may kill a process once or twice.
 const MOST_FAILURES: u32 = 3;
@@ -30,6 +30,9 @@ pub(super) struct Trial {
     has_passed: bool,
     pub failures: u32,
     last_failure: String,
+    /// When the latest process passed or started, and the kills in a row before that.
+    #[serde(default)]
+    run: Option<(SystemTime, Option<Kills>)>,
 }
 
 impl Trial {
@@ -62,7 +65,11 @@ impl Trial {
 
     pub fn pass(self) -> Result<()> {
         self.open_abort_file()?.set_len(0)?;
-        Trial { has_passed: true, ..self }.save()
+        Trial { has_passed: true, run: Some((SystemTime::now(), None)), ..self }.save()
+    }
+
+    fn give_up_for_kills(self) -> Result<()> {
+        Trial { failures: MOST_FAILURES, ..self }.fail("keeps being killed, as for lack of memory".into())
     }
 
     pub fn fail(self, last_failure: String) -> Result<()> {
@@ -113,12 +120,35 @@ pub(crate) fn note_end(
     let upgrade = unit.programs().upgrade().filter(|it| !it.stage.is_final() && *unit.wanted(it) == it.to);
     let Some(trial) = upgrade.map(|it| unit.trial(&it)).filter(Trial::has_passed) else { return Ok(None) };
     let kills = Kills::after(earlier, life);
-    // The first may have been its predecessor's.
-    if kills.is_some_and(|it| it.count > Kills::SUSPICIOUS) {
-        Trial { failures: MOST_FAILURES, ..trial }
-            .fail("keeps being killed, as for lack of memory".into())?;
+    if kills.is_some_and(are_too_many) {
+        trial.give_up_for_kills()?;
     }
     Ok(kills)
+}
+
+/// Nothing of Ebb's sees an agent or a controller end, so the next one counts that.
+pub(super) fn note_start(unit: &Unit, upgrade: &Upgrade) -> Result<()> {
+    let trial = unit.trial(upgrade);
+    if !matches!(unit.role, Role::Agent | Role::Orchestrator) || !is_on_trial(upgrade) || !trial.has_passed {
+        return Ok(());
+    }
+    let running = process::find(|_, path| path == unit.path)?;
+    let runs = |role| running.iter().any(|it| it.role == role);
+    if runs(unit.role) {
+        return Ok(());
+    }
+    // A reboot and `ebb down` end the gateway too. An upgrade that is under way outlasts any kills.
+    let counts = (runs(Role::Gateway) || runs(Role::Endpoint)) && upgrade.stage.is_at_rest();
+    let last = trial.run.filter(|_| counts);
+    match last.and_then(|(began, earlier)| Kills::after(earlier, began.elapsed().ok()?)) {
+        Some(kills) if are_too_many(kills) => trial.give_up_for_kills(),
+        kills => Trial { run: Some((SystemTime::now(), kills)), ..trial }.save(),
+    }
+}
+
+/// The first may have been of the old program.
+fn are_too_many(kills: Kills) -> bool {
+    kills.count > Kills::SUSPICIOUS
 }
 
 /// For the panic hook. Only a parent could otherwise tell a late crash from a kill.
