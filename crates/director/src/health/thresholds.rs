@@ -14,6 +14,8 @@ pub(super) const WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// A member's links must be slow this many times as often as the median member's. Its partners share its trouble, so
 /// among four members the ratio is only three.
 pub(super) const LINKS_STAND_OUT_BY: f64 = 2.5;
+/// And its count of stalls must be this many standard deviations above what the other links lead one to expect.
+const DEVIATIONS_BEYOND_CHANCE: f64 = 4.0;
 /// A round trip that stands out from this one is no matter of distance.
 pub(super) const LONGEST_DISTANCE: Duration = Duration::from_millis(100);
 /// A hiccup of 2 s stays within it.
@@ -58,6 +60,13 @@ pub(super) const SHARDS_ON_TRIAL: usize = 2;
 
 pub(super) fn stands_out(own: Duration, usual: Duration, margin: Duration) -> bool {
     own > usual * STANDS_OUT_BY + margin
+}
+
+/// Whether chance can't explain so much time in stalls. The square root of a count of rare events has a standard deviation of a
+/// half, whatever their rate.
+pub(super) fn is_significant(own: Duration, expected: Duration) -> bool {
+    let [own, expected] = [own, expected].map(|it| it.div_duration_f64(WAIT_STANDS_FOR).sqrt());
+    own - expected > DEVIATIONS_BEYOND_CHANCE / 2.0
 }
 
 /// The lower of the two middle values.

@@ -93,6 +93,17 @@ fn nobody_is_blamed_for_stalls_all_over_the_network() {
     nobody_is_blamed(0);
 }
 
+/// Chance counts for most while there have been few stalls.
+#[test]
+fn nobody_is_blamed_for_the_first_stalls_whatever_the_seed() {
+    for (seed, chance) in (1..=40).flat_map(|seed| [0.003, 0.01].map(|chance| (seed, chance))) {
+        let mut cluster = Cluster::empty(seed, Default::default()).create(&[3; 5], 64, MIB);
+        let stalls = cluster.ids().into_iter().map(|member| (member, chance)).collect();
+        cluster.timing = Some(Timing { stalls, ..Timing::default() });
+        watch(&mut cluster, seconds(15), |cluster| cluster.epoch_changes() == 0);
+    }
+}
+
 fn nobody_is_blamed(seed: u64) {
     // Among 90, some members have so few partners that half of them often stall at once.
     for (in_a_zone, shards, chance) in

@@ -9,12 +9,15 @@ use ebb_protocol::{MemberId, Time};
 use super::{Evidence, Record};
 use crate::health::thresholds::{
     HOLD_DOWN, LINKS_STAND_OUT_BY, LONG_WAIT, LONGEST_DISTANCE, MEMORY, PEAK_MEMORY, SCORE_MARGIN,
-    WAIT_MARGIN, faded, median, stands_out,
+    WAIT_MARGIN, faded, is_significant, median, stands_out,
 };
 use crate::roster::Roster;
 
 /// Each slow link, lower id first, with the ends for which distance doesn't explain it.
 pub(super) type SlowLinks = BTreeMap<[MemberId; 2], BTreeMap<MemberId, Slowness>>;
+
+/// How long each member's links have lately been slow in all, and how many it has.
+pub(super) type LinkTroubles = BTreeMap<MemberId, (Duration, u32)>;
 
 impl Evidence {
     /// Finds what the network alone takes to each member and zone.
@@ -138,22 +141,43 @@ impl Evidence {
     /// Those whose links are each slow more often than the median member's. On a network that is bad all over, the
     /// member with the most links would otherwise be blamed for every one of them.
     fn unusually_troubled(&self) -> BTreeSet<MemberId> {
+        let troubles = self.link_troubles();
+        let usual =
+            median(troubles.values().map(|(trouble, links)| *trouble / *links).collect()).unwrap_or_default();
+        troubles
+            .into_iter()
+            .filter(|(_, (trouble, links))| *trouble / *links > usual.mul_f64(LINKS_STAND_OUT_BY))
+            .map(|(member, _)| member)
+            .collect()
+    }
+
+    /// Whether stalls that fall on all links alike could have given the member its share of them.
+    pub(super) fn may_be_unlucky(&self, member: MemberId, roster: &Roster, troubles: &LinkTroubles) -> bool {
+        if self.least_round_trip(member) > WAIT_MARGIN {
+            return false;
+        }
+        let Some(&(trouble, links)) = troubles.get(&member) else { return false };
+        // Its zone, and one other member, may be as bad.
+        let is_near = |it: &MemberId| roster.members[it].zone == roster.members[&member].zone;
+        let worst = troubles.keys().filter(|it| !is_near(it)).max_by_key(|it| troubles[it]);
+        let add = |sum: (Duration, u32), it: &(Duration, u32)| (sum.0 + it.0, sum.1 + it.1);
+        let suspects = troubles.keys().filter(|it| is_near(it)).chain(worst);
+        let suspect = suspects.map(|it| &troubles[it]).fold(Default::default(), add);
+        // Each link is counted at both ends.
+        let all = troubles.values().fold(Default::default(), add);
+        let elsewhere = (all.0 / 2).saturating_sub(suspect.0) / (all.1 / 2).saturating_sub(suspect.1).max(1);
+        !is_significant(trouble, elsewhere * links)
+    }
+
+    pub(super) fn link_troubles(&self) -> LinkTroubles {
         let mut links = BTreeMap::<MemberId, u32>::new();
         for (primary, record) in &self.members {
             for end in record.links.keys().flat_map(|follower| [primary, follower]) {
                 *links.entry(*end).or_default() += 1;
             }
         }
-        let each = |(member, links): (MemberId, u32)| {
-            Some((member, self.members.get(&member)?.link_trouble / links))
-        };
-        let troubles = Vec::from_iter(links.into_iter().filter_map(each));
-        let usual = median(troubles.iter().map(|(_, trouble)| *trouble).collect()).unwrap_or_default();
-        troubles
-            .into_iter()
-            .filter(|(_, trouble)| *trouble > usual.mul_f64(LINKS_STAND_OUT_BY))
-            .map(|(member, _)| member)
-            .collect()
+        let each = |(member, links)| Some((member, (self.members.get(&member)?.link_trouble, links)));
+        links.into_iter().filter_map(each).collect()
     }
 
     /// Links whose waits neither a disk nor load explains.

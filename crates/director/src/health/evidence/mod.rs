@@ -2,6 +2,7 @@
 
 mod links;
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -419,7 +420,7 @@ impl Evidence {
         if slow.is_empty() {
             return BTreeMap::new();
         }
-        let mut usual_outside = BTreeMap::new();
+        let (mut usual_outside, troubles) = (BTreeMap::new(), LazyCell::new(|| self.link_troubles()));
         let finding = |(member, slowness): (MemberId, Slowness)| {
             let usual = *usual_outside.entry(roster.members[&member].zone).or_insert_with_key(|zone| {
                 let others = self
@@ -436,7 +437,8 @@ impl Evidence {
             });
             let Record { score, spell, .. } = self.members[&member];
             let is_steady = 4 * spell >= 3 * SCORE_MARGIN;
-            let is_lasting = stands_out(score.max(spell), usual, SCORE_MARGIN);
+            let is_lasting = stands_out(score.max(spell), usual, SCORE_MARGIN)
+                && !(slowness.part == SlowPart::Answers && self.may_be_unlucky(member, roster, &troubles));
             stands_out(score, usual, Duration::ZERO)
                 .then_some((member, Finding { slowness, score, is_lasting, is_steady }))
         };
