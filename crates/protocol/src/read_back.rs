@@ -48,3 +48,14 @@ impl ReadBackForecast {
         copy_seconds.max(self.tables.as_secs_f64()) + self.logs.as_secs_f64()
     }
 }
+
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_dry_run_allows_for_a_disk_whose_reads_and_writes_share_a_limit() {
+    // The scrub measured the whole limit, since nothing was being written then.
+    let (limit, copied, read_back) = (100 << 20, 2 << 30, 3 << 30);
+    let tables = Duration::from_secs(read_back / limit);
+    let forecast = ReadBackForecast { bytes: read_back, tables, logs: Duration::ZERO };
+    let (estimate, least) = (forecast.seconds_with((copied / limit) as f64), (copied + read_back) / limit);
+    assert!(estimate >= 0.8 * least as f64, "{estimate} s for work that takes {least} s");
+}
