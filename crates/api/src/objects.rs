@@ -276,7 +276,7 @@ impl Objects {
         let (coordinators, lineage) = state.map(|state| (first(state), state.lineage)).unwrap_or_default();
         let users = self.secrets.get(cluster).map(|secret| secret.users.clone()).unwrap_or_default();
         let given_up = state.map(|state| state.given_up.clone()).unwrap_or_default();
-        Directory { format: LAUNCH_FORMAT, members, coordinators, lineage, given_up, users }
+        Directory { format: LAUNCH_FORMAT, members, coordinators, lineage, given_up, users, booted: None }
     }
 
     pub fn snapshot(&self, cluster: &str) -> Option<Snapshot> {

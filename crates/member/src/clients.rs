@@ -12,6 +12,8 @@ use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::traffic::{ClientInfo, Inquiry};
 use ebb_protocol::users::Verifier;
 use ebb_tls::Keyring;
+use procfs::sys::kernel::random::boot_id;
+use procfs::{Current, Uptime};
 use tokio::net::TcpStream;
 
 const USERS_POLL: Duration = Duration::from_millis(500);
@@ -64,12 +66,17 @@ impl Clients {
     }
 
     fn read_users(&self) {
+        // A countdown begins only as the file is read.
+        let mut wall = UNIX_EPOCH.elapsed().unwrap_or_default();
         if let Some(directory) = self.directory.borrow_mut().read_if_changed() {
+            wall = directory.booted.and_then(orchestrators_time).unwrap_or(wall);
             self.service.set_members(Members { users: directory.users, ..self.members.clone() });
         }
         let (meter, (countdowns, began)) = (self.service.meter(), &mut *self.overlaps.borrow_mut());
-        meter.end_passwords(|users| {
-            countdowns.passwords_due([users], UNIX_EPOCH.elapsed().unwrap_or_default(), began.elapsed())
-        });
+        meter.end_passwords(|users| countdowns.passwords_due([users], wall, began.elapsed()));
     }
+}
+
+fn orchestrators_time((boot, booted): (String, Duration)) -> Option<Duration> {
+    (boot == boot_id().ok()?).then_some(booted.checked_add(Uptime::current().ok()?.uptime_duration())?)
 }

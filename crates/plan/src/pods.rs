@@ -31,5 +31,6 @@ pub fn directory(snapshot: &Snapshot) -> Directory {
         lineage: snapshot.cluster.state.lineage,
         given_up: Default::default(),
         users: Default::default(),
+        booted: None,
     }
 }

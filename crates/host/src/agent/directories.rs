@@ -7,10 +7,14 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::Directory;
+use jiff::Timestamp;
+use procfs::sys::kernel::random::boot_id;
+use procfs::{Current, Uptime};
 use tracing::warn;
 
 use super::shared::Agent;
@@ -31,6 +35,11 @@ fn cluster_of(path: &Path) -> Option<ClusterId> {
 
 fn read(path: PathBuf) -> Option<(ClusterId, Directory)> {
     Some((cluster_of(&path)?, files::read_json(&path).ok()?))
+}
+
+fn booted(now: Timestamp) -> Option<(String, Duration)> {
+    let now = Duration::try_from(now.as_duration()).ok()?;
+    Some((boot_id().ok()?, now.checked_sub(Uptime::current().ok()?.uptime_duration())?))
 }
 
 impl Directories {
@@ -60,7 +69,11 @@ impl Directories {
         Some(Directory::copy_in(&folder, on_disk))
     }
 
-    pub fn publish(&mut self, cluster: ClusterId, directory: Option<Directory>) {
+    /// `now` is the orchestrator's time.
+    pub fn publish(&mut self, cluster: ClusterId, mut directory: Option<Directory>, now: Timestamp) {
+        if let Some(directory) = directory.as_mut().filter(|it| it.users.overlaps().next().is_some()) {
+            directory.booted = booted(now);
+        }
         let on_disk = self.host.directory(cluster);
         if let Some(copy) = self.in_memory(&on_disk)
             && directory.as_ref().is_none_or(|directory| files::write_json(&copy, directory).is_err())

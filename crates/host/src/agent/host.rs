@@ -134,7 +134,9 @@ impl Host {
                 Action::Release(uid) => {
                     self.ending.extend(self.folders.remove(&uid).map(|(name, folder)| (name, folder.stop())));
                 }
-                Action::Publish(cluster, directory) => self.directories.publish(cluster, directory),
+                Action::Publish(cluster, directory) => {
+                    self.directories.publish(cluster, directory, self.agent.client.now())
+                }
                 Action::Delete(volume) => self.delete(objects, volume),
                 Action::Spare(Volume { metadata, .. }) => {
                     self.ending
