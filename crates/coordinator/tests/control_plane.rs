@@ -393,8 +393,10 @@ fn a_second_bootstrap_changes_nothing_even_on_an_empty_disk() {
 #[test]
 fn a_quorum_is_restarted_by_force_only_once_it_is_lost() {
     let (mut cluster, lost) = (Cluster::new(), ids(1..=3));
-    let refusal =
-        cluster.runtime.block_on(cluster.admin.force_quorum(MemberId(5), Default::default())).unwrap();
+    let refusal = cluster
+        .runtime
+        .block_on(cluster.admin.force_quorum(MemberId(5), Default::default(), [].into()))
+        .unwrap();
     assert!(matches!(refusal, AdminReply::Refused(_)));
 
     cluster.stop(&ids(1..=MEMBERS));
@@ -403,7 +405,7 @@ fn a_quorum_is_restarted_by_force_only_once_it_is_lost() {
     let survivors = Vec::from_iter(cluster.runtime.block_on(cluster.admin.inspect()).into_values().flatten());
     assert_eq!(survivors.iter().map(|survivor| survivor.member).collect::<BTreeSet<_>>(), ids(4..=5));
     let best = survivors.iter().max().unwrap().member;
-    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(best, Default::default()));
+    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(best, Default::default(), [].into()));
     assert_eq!(reply.unwrap(), AdminReply::Done);
     cluster.move_voters(ids(1..=5));
     cluster.wait_for_sessions();
@@ -421,7 +423,7 @@ fn coordinators_that_were_only_cut_off_give_way_to_a_restarted_quorum_and_keep_t
     cluster.start(rest);
     let inventory =
         Inventory { members: ids(1..=MEMBERS).into_iter().map(spec).collect(), ..Default::default() };
-    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(MemberId(6), inventory));
+    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(MemberId(6), inventory, [].into()));
     assert_eq!(reply.unwrap(), AdminReply::Done);
     let lineage = cluster.wait_for("the new quorum answers", |_, _| true).quorum.lineage;
 

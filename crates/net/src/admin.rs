@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Refusal, Standing};
 use ebb_protocol::launch::Directory;
 use ebb_protocol::map::ShardRecord;
-use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, lineage};
+use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, format, lineage};
 use ebb_tls::Keyring;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -40,10 +40,24 @@ pub enum AdminError {
 /// What is asked of one member on the `Direct` channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DirectCall {
-    Bootstrap { seed: MemberSpec, fence: u64 },
+    Bootstrap {
+        seed: MemberSpec,
+        fence: u64,
+    },
     Inspect,
     ForceQuorum(Inventory),
     ReadMap,
+    /// Of format 2. With the lineages of the earlier recoveries that the caller's store made.
+    ForceQuorumAfter(Inventory, BTreeSet<Lineage>),
+}
+
+impl DirectCall {
+    pub fn force_quorum(inventory: Inventory, earlier: BTreeSet<Lineage>) -> Self {
+        match format::is_finalized() && !earlier.is_empty() {
+            true => Self::ForceQuorumAfter(inventory, earlier),
+            false => Self::ForceQuorum(inventory),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,10 +251,11 @@ impl AdminClient {
         &self,
         founder: MemberId,
         inventory: Inventory,
+        earlier: BTreeSet<Lineage>,
     ) -> Result<AdminReply, AdminError> {
         let known = inventory.lineage.max(self.highest.get());
         let lineage = lineage::to_pass(known, SystemTime::now(), rand::random());
-        self.order(founder, DirectCall::ForceQuorum(Inventory { lineage, ..inventory })).await
+        self.order(founder, DirectCall::force_quorum(Inventory { lineage, ..inventory }, earlier)).await
     }
 
     async fn order(&self, member: MemberId, call: DirectCall) -> Result<AdminReply, AdminError> {

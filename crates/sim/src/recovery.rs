@@ -126,11 +126,13 @@ impl World {
         }
         let given_up =
             GivenUp { members: plan.away(&GivenUp::default()), unknown: true, are_switched_off: true };
-        let QuorumRestart { founder, inventory, .. } = (plan.check(&given_up).and(plan.quorum_restart()))
-            .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
+        let QuorumRestart { founder, inventory, earlier, .. } = (plan
+            .check(&given_up)
+            .and(plan.quorum_restart()))
+        .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
         let log = self.take_seat(founder).0.core.survivor();
         info!("the quorum is restarted on member {founder}, from {log:?}");
-        self.call_directly(founder, Caller::NOBODY, DirectCall::ForceQuorum(inventory));
+        self.call_directly(founder, Caller::NOBODY, DirectCall::force_quorum(inventory, earlier));
         let lineage = self.take_seat(founder).0.core.survivor().map(|log| log.lineage);
         let Some(lineage) = lineage.filter(|_| lineage > log.as_ref().map(|log| log.lineage)) else {
             fail(Promise::Convergence, format!("member {founder} refuses to restart the quorum"));

@@ -25,6 +25,9 @@ pub struct OperatorState {
     pub coordinators: Vec<MemberId>,
     /// The highest that the coordinators have had. The orchestrator never lets it fall.
     pub lineage: Lineage,
+    /// Those that `ebb recover` began through this store, so that no clock orders them.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub recovered_lineages: BTreeSet<Lineage>,
     /// The members of forgotten hosts. The other hosts pass this on, since the coordinators may have no leader to tell.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub given_up: BTreeMap<MemberId, ForgetId>,
@@ -72,6 +75,7 @@ impl Default for OperatorState {
             presumed: false,
             coordinators: Vec::new(),
             lineage: 0,
+            recovered_lineages: BTreeSet::new(),
             given_up: BTreeMap::new(),
             returned: BTreeMap::new(),
             weighed: BTreeSet::new(),

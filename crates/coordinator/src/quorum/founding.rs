@@ -2,6 +2,8 @@
 //!
 //! Either kind of start makes this member a sole voter, so it must never happen beside a working quorum.
 
+use std::collections::BTreeSet;
+
 use ebb_director::{ClusterMap, Command, RequestId};
 use ebb_net::admin::{DirectCall, DirectReply, LastMap, Survivor};
 use ebb_protocol::admin::{Inventory, Refusal};
@@ -31,19 +33,29 @@ impl Coordinator {
                 self.quorum.found(now, Map(map));
                 return self.founders.push(id);
             }
-            DirectCall::ForceQuorum(_) if has_leader && Guard::NoForceBesideLeader.holds() => {
+            DirectCall::ForceQuorum(_) | DirectCall::ForceQuorumAfter(..)
+                if has_leader && Guard::NoForceBesideLeader.holds() =>
+            {
                 refusal("the coordinators have a leader, so their quorum isn't lost")
             }
             DirectCall::ForceQuorum(inventory) => {
-                tracing::warn!("restarting the coordinators from this member alone");
-                let parent = self.quorum.lineage();
-                self.quorum.restart_by_force(now, inventory.lineage, |Map(map), lineage| {
-                    map.restart(parent, Inventory { lineage, ..inventory })
-                });
-                return self.founders.push(id);
+                return self.force_quorum(now, id, inventory, BTreeSet::new());
+            }
+            DirectCall::ForceQuorumAfter(inventory, earlier) => {
+                return self.force_quorum(now, id, inventory, earlier);
             }
         };
         self.outputs.push(Output::Answer { id, reply });
+    }
+
+    fn force_quorum(&mut self, now: Time, id: RequestId, inventory: Inventory, earlier: BTreeSet<Lineage>) {
+        tracing::warn!("restarting the coordinators from this member alone");
+        let parent = self.quorum.lineage();
+        self.quorum.restart_by_force(now, inventory.lineage, |Map(map), lineage| {
+            map.restart(parent, Inventory { lineage, ..inventory });
+            map.note_earlier_recoveries(parent, &earlier);
+        });
+        self.founders.push(id);
     }
 
     pub(super) fn answer_founders(&mut self) {

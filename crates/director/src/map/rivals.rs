@@ -17,6 +17,15 @@ impl ClusterMap {
         self.known_counts.get_or_insert_default().extend(own.into_iter().chain(lineage::counts_in(parent)));
     }
 
+    /// One store made these in turn. They count only if no other restart has prevailed since.
+    pub fn note_earlier_recoveries(&mut self, parent: Lineage, earlier: &BTreeSet<Lineage>) {
+        if earlier.last() == Some(&parent) {
+            self.known_counts
+                .get_or_insert_default()
+                .extend(earlier.iter().copied().flat_map(lineage::counts_in));
+        }
+    }
+
     /// Whether the epoch is from an earlier restart by force that this map has never been shown.
     pub(crate) fn is_unheard_of(&self, epoch: EpochNumber) -> bool {
         let count = lineage::count_of(epoch);
@@ -105,7 +114,16 @@ mod tests {
         assert_eq!(epochs.map(|it| map.is_unheard_of(it)), [false; 2]);
     }
 
-    /// An open bug. Only the lost logs said that the parent's recovery went on from this one.
+    #[test]
+    fn the_stores_own_recoveries_are_no_rivals_unless_another_has_prevailed() {
+        let mut map = restarted();
+        map.note_earlier_recoveries(PARENT, &[PARENT / 2].into());
+        assert!(map.is_unheard_of(PARENT / 2));
+        map.note_earlier_recoveries(PARENT, &[PARENT / 2, PARENT].into());
+        assert!(!map.is_unheard_of(PARENT / 2) && map.is_unheard_of(PARENT / 4));
+    }
+
+    /// An open bug. Only the lost logs and a lost store said that the parent's recovery went on from this one.
     #[test]
     #[should_panic = "an ancestor passes for a rival"]
     fn a_recovery_from_no_log_takes_no_earlier_recovery_for_a_rival() {

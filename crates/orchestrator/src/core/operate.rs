@@ -99,7 +99,9 @@ impl Transaction<'_> {
                 let next_member = state.next_member.max(cluster.state.next_member);
                 let initialised = state.initialised || cluster.state.initialised;
                 let lineage = state.lineage.max(cluster.state.lineage);
-                cluster.state = OperatorState { next_member, initialised, lineage, ..*state };
+                let recovered_lineages = cluster.state.recovered_lineages.clone();
+                cluster.state =
+                    OperatorState { next_member, initialised, lineage, recovered_lineages, ..*state };
             }
             Write::CreateVolume { member, host } => self.create_volume(working, member, &host)?,
             Write::ResizeVolume { member, size } => {

@@ -91,6 +91,7 @@ impl Transaction<'_> {
     pub(super) fn raise_lineage(&mut self, name: &str, lineage: Lineage) -> Result<Outcome> {
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
         cluster.state.lineage = cluster.state.lineage.max(lineage);
+        cluster.state.recovered_lineages.insert(lineage);
         self.put_cluster(cluster);
         Ok(Outcome::default())
     }

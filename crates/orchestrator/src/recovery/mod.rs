@@ -222,8 +222,8 @@ impl Run<'_> {
     }
 
     async fn restart_quorum(&mut self, client: &AdminClient, plan: &Plan<'_>) -> Result<()> {
-        let QuorumRestart { founder, inventory, found } = plan.quorum_restart()?;
-        answered(self.name, client.force_quorum(founder, inventory).await)?;
+        let QuorumRestart { founder, inventory, earlier, found } = plan.quorum_restart()?;
+        answered(self.name, client.force_quorum(founder, inventory, earlier).await)?;
         self.command(Command::RaiseLineage { cluster: self.name.into(), lineage: client.lineage() }).await?;
         (self.has_restarted_quorum, self.deadline) = (true, Instant::now() + PATIENCE);
         let message = format!("{found}; they have started again on {}", member_name(self.name, founder));

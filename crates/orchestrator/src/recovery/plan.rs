@@ -105,6 +105,7 @@ pub struct ShardPlan {
 pub struct QuorumRestart {
     pub founder: MemberId,
     pub inventory: Inventory,
+    pub earlier: BTreeSet<ebb_protocol::Lineage>,
     /// What was found, for people.
     pub found: String,
 }
@@ -366,6 +367,7 @@ impl<'a> Plan<'a> {
         };
         let inventory = inventory(snapshot);
         Ok(QuorumRestart {
+            earlier: self.snapshot.cluster.state.recovered_lineages.clone(),
             founder,
             inventory,
             found: format!("the coordinators have no quorum, and {found}"),

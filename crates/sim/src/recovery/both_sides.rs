@@ -152,9 +152,10 @@ impl BothSides {
     }
 
     fn restart_quorum(&mut self, world: &mut World, cluster: &str, plan: &Plan) {
-        let QuorumRestart { founder, inventory, .. } = plan.quorum_restart().expect("members answer");
+        let QuorumRestart { founder, inventory, earlier, .. } =
+            plan.quorum_restart().expect("members answer");
         info!("the quorum is restarted on member {founder}");
-        world.call_directly(founder, Caller::NOBODY, DirectCall::ForceQuorum(inventory));
+        world.call_directly(founder, Caller::NOBODY, DirectCall::force_quorum(inventory, earlier));
         let lineage = world.take_seat(founder).0.core.survivor().map_or(0, |log| log.lineage);
         if lineage > 0 {
             world.checks.follow_lineage(lineage);
