@@ -150,3 +150,16 @@ Each column is one run, in this order, with the same load generator. Every key r
 - **Smaller runs had hidden it.** On one machine a gateway can use any idle core, and on 25 the same 15 gateways had 28% of this load. The design should have met 90 machines when it was chosen.
 - **The crowd is probably gone.** `--connections` counts for each node of a map, and a map now has one, so this build's runs had far fewer than 27,000 connections.
 - **The dry run said 82 s,** which is 113% too much. The time left was wrong by 8% in the median, and by 89% at worst.
+
+## The same question on one machine
+
+`gateways_on_small_machines.py` sends the load of 90 members through one gateway, and holds the gateways to a few cores. Each row is one run of 20 s on 6f9c3e53, beside some builds. No request got an error in any.
+
+| Cores | Requests/s | Write p50 in each 5 s, ms | Worst p99, ms |
+|---|---|---|---|
+| Not held | 180,000 | 80, 61, 74, 54 | 651 |
+| 4, as on those machines | 180,000 | 36, 42, 44, 36 | 147 |
+| 2 | 180,000 | 938, 766, 1,335, 1,901 | 7,504 |
+| 1 | 40,000, or four of the 18 load machines | 63, 58, 79, 55 | 358 |
+
+So a machine's share is enough here, and a gateway with less queues for seconds instead of refusing, which is the open `overloaded_gateway_times_requests_out`. This doesn't settle the 90 machines: here the links to members are Unix sockets, with no TLS and no tunnel.
