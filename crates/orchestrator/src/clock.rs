@@ -25,6 +25,7 @@ struct Inherited {
     reading: Option<(Timestamp, Instant)>,
     /// The controllers whose machines' clocks have since agreed with this one's.
     agreeing: BTreeSet<SocketAddr>,
+    is_overruled: bool,
 }
 
 impl WallClock {
@@ -45,11 +46,17 @@ impl WallClock {
             inherited.agreeing.clear();
         } else if theirs.is_some_and(|theirs| gap(theirs) < AGREEMENT) {
             inherited.agreeing.insert(follower);
-            if inherited.agreeing.len() + 1 > controllers / 2 {
-                *inherited = Inherited::default();
-            }
         } else {
             inherited.agreeing.remove(&follower);
+        }
+        inherited.is_overruled = inherited.agreeing.len() >= (controllers / 2).max(1);
+    }
+
+    /// Steps to this machine's clock if the last leader is overruled. That would move every stored deadline, so they come first.
+    pub fn settle(&self, has_deadlines_after: impl FnOnce(Timestamp) -> bool) {
+        let is_overruled = self.inherited().is_overruled;
+        if is_overruled && !has_deadlines_after(self.now().min(Timestamp::now())) {
+            *self.inherited() = Inherited::default();
         }
     }
 
@@ -77,6 +84,9 @@ mod tests {
             for &(port, hours) in answers {
                 clock.compare(([127, 0, 0, 1], port).into(), Some(ahead(hours)), 5);
             }
+            clock.settle(|_| true);
+            assert!(clock.now() > ahead(1), "a step would move the deadlines");
+            clock.settle(|_| false);
             clock.now() < ahead(1)
         };
         assert!(is_overruled(10_000, &[(1, 0), (2, 10_000), (3, 0)]));

@@ -35,7 +35,7 @@ mod watchdog;
 mod writer;
 
 pub use crate::core::{
-    Core, Entry, Evidence, Now, Observations, Page, Settings, clusters_in_turn, clusters_to_observe,
+    Author, Core, Entry, Evidence, Now, Observations, Page, Settings, clusters_in_turn, clusters_to_observe,
     last_look, select,
 };
 pub use process::{run, start};

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::{
     Evidence, Observations, clusters_to_observe,
     collector::Collector,
-    core::{not_joined, select},
+    core::{Author, not_joined, select},
     feed::{Feed, host_of},
     issuer::Issuer,
     last_look,
@@ -93,7 +93,7 @@ impl Service {
             if let Request::Report(report) = &request { report.users.clone() } else { Default::default() };
         let progress = match request {
             Request::User { by, dry_run, command } => {
-                return self.command(command, by, dry_run).await.map(Reply::Outcome);
+                return self.command(command, by.into(), dry_run).await.map(Reply::Outcome);
             }
             Request::AdvanceRollouts => return self.advance_rollouts().await,
             Request::Join(ref join) => Some((join.host.clone(), Cursor::default(), Serial::default())),
@@ -117,7 +117,7 @@ impl Service {
     }
 
     /// After a restart, a command waits here until the hosts have shown whether the store is current.
-    pub async fn command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
+    pub async fn command(&self, command: Command, by: Author, dry_run: bool) -> Result<Outcome> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             match self.try_command(command.clone(), by.clone(), dry_run).await {
@@ -129,7 +129,7 @@ impl Service {
         }
     }
 
-    async fn try_command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
+    async fn try_command(&self, command: Command, by: Author, dry_run: bool) -> Result<Outcome> {
         let kills =
             !dry_run && matches!(command.inner(), Command::DeletePods { .. } | Command::DeleteCluster { .. });
         if let Command::Forget { hosts } = &command {
@@ -162,7 +162,8 @@ impl Service {
         let observed = self.observe_all(clusters, deadline).await;
         let answering: BTreeSet<String> = observed.keys().cloned().collect();
         let must_last = !dry_run && !matches!(command, Command::DeletePods { .. } | Command::Note { .. });
-        let (reply, version) = self.writer.submit(Request::User { by, dry_run, command }, observed).await?;
+        let request = Request::User { by: by.name.clone(), dry_run, command };
+        let (reply, version) = self.writer.submit_for(Some(by), request, observed).await?;
         let Reply::Outcome(mut outcome) = reply else { unreachable!("a command gets an outcome") };
         if dry_run && !is_rollout {
             let previews = outcome.clusters.iter_mut().filter(|preview| answering.contains(&preview.name));

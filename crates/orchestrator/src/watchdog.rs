@@ -109,7 +109,7 @@ impl Service {
                 None => format!("the orchestrator, which had not heard from it for {stalled_for:?}"),
             };
             let pods = PodSelection::Named(vec![OPERATOR_POD.into()]);
-            let _ = self.command(Command::DeletePods { pods, new_addresses: false }, by, false).await;
+            let _ = self.command(Command::DeletePods { pods, new_addresses: false }, by.into(), false).await;
         }
     }
 }

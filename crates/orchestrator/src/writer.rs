@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use crate::{
     Core, Entry, Now, Observations,
     clock::WallClock,
+    core::Author,
     feed::Feed,
     replica::{Edits, edits_of},
 };
@@ -46,6 +47,7 @@ type Answer = oneshot::Sender<Result<(Reply, u64)>>;
 
 struct Job {
     request: Request,
+    author: Option<Author>,
     observed: Observations,
     answer: Answer,
 }
@@ -86,8 +88,17 @@ impl Writer {
 
     /// Returns once the writes are stored and visible to watches, unless the request is one that promises nothing.
     pub async fn submit(&self, request: Request, observed: Observations) -> Result<(Reply, u64)> {
+        self.submit_for(None, request, observed).await
+    }
+
+    pub async fn submit_for(
+        &self,
+        author: Option<Author>,
+        request: Request,
+        observed: Observations,
+    ) -> Result<(Reply, u64)> {
         let (answer, answered) = oneshot::channel();
-        let _ = self.jobs.send(Job { request, observed, answer });
+        let _ = self.jobs.send(Job { request, author, observed, answer });
         answered
             .await
             .unwrap_or_else(|_| Err(Error::failed("the orchestrator cannot write its store; see its log")))
@@ -102,7 +113,7 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
         let decision = match queue.recv_timeout(next_tick.saturating_duration_since(Instant::now())) {
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
             Err(mpsc::RecvTimeoutError::Timeout) => None,
-            Ok(Job { request, observed, answer }) => {
+            Ok(Job { request, author, observed, answer }) => {
                 let is_promise = !matches!(
                     request,
                     Request::Report(_)
@@ -110,10 +121,12 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
                         | Request::TakeTicket { .. }
                         | Request::User { dry_run: true, .. }
                 );
-                let (result, entries) = match core.handle(request, &observed, clock.now()) {
-                    Ok((reply, entries)) => (Ok((reply, core.objects().version)), entries),
-                    Err(error) => (Err(error), Vec::new()),
-                };
+                let checked = author.map_or(Ok(()), |it| core.check_author(&it));
+                let (result, entries) =
+                    match checked.and_then(|()| core.handle(request, &observed, clock.now())) {
+                        Ok((reply, entries)) => (Ok((reply, core.objects().version)), entries),
+                        Err(error) => (Err(error), Vec::new()),
+                    };
                 if is_promise {
                     Some(Decided { entries, reply: Some((answer, result)) })
                 } else {
@@ -124,6 +137,7 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
         };
         let tick = (Instant::now() >= next_tick).then(|| {
             next_tick = Instant::now() + TICK;
+            clock.1.settle(|time| core.has_deadlines_after(time));
             Decided { entries: core.tick(clock.now()), reply: None }
         });
         if decision.into_iter().chain(tick).any(|decision| decisions.send(decision).is_err()) {

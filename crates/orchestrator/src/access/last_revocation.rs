@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use ebb_api::{Home, Objects, RequestRecord, Serial, Subject, highest_serial};
+use ebb_api::{Home, Objects, Serial, Subject, highest_serial};
 
 pub struct LastRevocation {
     file: PathBuf,
@@ -27,7 +27,7 @@ impl LastRevocation {
     }
 
     pub fn is_in(&self, objects: &Objects) -> bool {
-        self.noted().is_some_and(|noted| noted <= highest_serial(tokens(objects, |_| true)))
+        self.noted().is_some_and(|noted| noted <= last_in(objects))
     }
 
     /// Only a store that `is_current` may begin a note.
@@ -49,11 +49,8 @@ impl LastRevocation {
     }
 }
 
+/// A valid token counts too, since it may have taken the place of a revoked one of its name.
 pub fn last_in(objects: &Objects) -> Serial {
-    highest_serial(tokens(objects, |is_revoked| is_revoked))
-}
-
-fn tokens(objects: &Objects, counts: fn(bool) -> bool) -> impl Iterator<Item = &RequestRecord> {
     let records = objects.records.range(ebb_api::RecordKey::Token(String::new())..).map(|(_, it)| it);
-    records.filter(move |it| matches!(&it.subject, Subject::Token(token) if counts(token.revoked)))
+    highest_serial(records.filter(|it| matches!(it.subject, Subject::Token(_))))
 }

@@ -16,7 +16,7 @@ pub use last_revocation::LastRevocation;
 pub use policy::{check, check_right, covers};
 pub use tokens::{Currency, HomeTokens};
 
-use crate::service::Service;
+use crate::{core::Author, service::Service};
 
 /// A caller's dealings with the leader.
 pub struct Access<'a> {
@@ -71,6 +71,11 @@ impl Access<'_> {
         result
     }
 
+    pub fn author(&self, grant: &Grant) -> Author {
+        let token = if let Caller::Bearer(token) = self.caller { Some(token.clone()) } else { None };
+        Author { name: grant.name.clone(), token }
+    }
+
     /// One that succeeds is audited by its own transaction.
     pub async fn command(&self, mut command: Command, dry_run: bool) -> Result<Outcome> {
         let need_of = |command: &Command| command.need(&self.service.feed.read().objects);
@@ -81,7 +86,7 @@ impl Access<'_> {
         let grant = self.permit(&need).await?;
         let makes_token = matches!(command.inner(), Command::Token(TokenCommand::Create { .. }));
         let needing_tls = self.service.clusters_that_need_tls();
-        let mut outcome = self.service.command(command.clone(), grant.name.clone(), dry_run).await;
+        let mut outcome = self.service.command(command.clone(), self.author(&grant), dry_run).await;
         // Its transaction judged the right again, and may have been what refused it.
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Refused) {
             self.permit(&need_of(&command)).await?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::{GatewayName, Request, State, Status, member_name, words};
+use ebb_api::{GatewayName, Host, Request, State, Status, member_name, words};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -21,7 +21,8 @@ impl Service {
     pub fn gateways_of(&self, cluster: &str) -> BTreeSet<GatewayName> {
         let objects = &self.feed.read().objects;
         let serving = objects.hosts.iter().filter(|(_, host)| {
-            host.gateway.clients_of(cluster).is_some() && !host.forgotten && !host.gateway.is_sealed()
+            let may_serve = host.gateway.clients_of(cluster).is_some() || is_unknown(host);
+            may_serve && !host.forgotten && !host.gateway.is_sealed()
         });
         let hosts = serving.map(|(name, _)| name).chain(objects.volumes_of(cluster).map(|(_, it)| &it.host));
         let mut gateways = BTreeSet::from_iter(hosts.cloned().map(GatewayName::Host));
@@ -46,7 +47,9 @@ impl Service {
         let saved = |gateway: &GatewayName| {
             let reported = reported.get(gateway).copied();
             let GatewayName::Host(host) = gateway else { return reported.or(if_silent) };
-            let stored = objects.hosts.get(host)?.gateway.held(cluster).map(|it| it.users);
+            let known = objects.hosts.get(host)?;
+            let stored =
+                known.gateway.held(cluster).map(|it| it.users).or(if_silent.filter(|_| is_unknown(known)));
             let by_agent = self.relay.saved_users(host, objects.clusters.get(cluster)?.id);
             let has_members = |_: &u64| objects.volumes_of(cluster).any(|(_, it)| it.host == *host);
             let by_agent = by_agent.or_else(|| if_silent.filter(has_members));
@@ -132,6 +135,11 @@ impl Service {
             status.warnings.push(lag(&behind));
         }
     }
+}
+
+/// What its gateway serves was lost with a store, and it has been silent since.
+fn is_unknown(host: &Host) -> bool {
+    host.unheard && host.gateway.status.is_none()
 }
 
 /// One that has saved nothing has no earlier users to go back to.

@@ -194,7 +194,14 @@ impl Transaction<'_> {
         };
         cluster.state.settled_config = record.settled_config.or(cluster.state.settled_config);
         cluster.state.previous_config = record.previous_config;
-        if known.as_ref() == Some(&cluster) && self.objects().secrets.get(name) == Some(&secret) {
+        // No record says which ports have saved its users.
+        let stored = self.objects().secrets.get(name);
+        (secret.are_users_awaited, secret.is_tls_awaited) = match stored {
+            Some(it) if it.users == secret.users => (it.are_users_awaited, it.is_tls_awaited),
+            _ if record.endpoint.is_none() => (false, false),
+            _ => (true, secret.users.need_tls),
+        };
+        if known.as_ref() == Some(&cluster) && stored == Some(&secret) {
             return;
         }
         // A person may have accepted the latency since this store noted it.

@@ -66,6 +66,7 @@ pub use rollouts::clusters_in_turn;
 pub use saved::Entry;
 pub(crate) use saved::RECORDS;
 pub use specs::LAST_APPLIED;
+pub use tokens::Author;
 use transaction::Transaction;
 pub(crate) use upgrade::check_host_version;
 
@@ -236,6 +237,13 @@ impl Core {
     /// Whether the host has shown its volumes since the start.
     pub fn has_joined(&self, host: &str) -> bool {
         self.heard.contains_key(host)
+    }
+
+    /// Whether a token, a password or a maintenance has yet to end at a stored time of day.
+    pub fn has_deadlines_after(&self, time: jiff::Timestamp) -> bool {
+        self.objects.tokens().any(|it| !it.revoked && it.expires.is_some())
+            || self.objects.secrets.values().any(|it| it.users.overlaps().next().is_some())
+            || self.objects.hosts.values().any(|it| it.in_maintenance(time))
     }
 
     /// A request that fails changes nothing and writes nothing.

@@ -11,8 +11,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ebb_api::{
-    Cluster, Drain, Halt, Objects, Result, Rollout, RolloutState, RolloutStep, StepChange, StepStage,
-    UpgradeStage,
+    Cluster, Command, Drain, Halt, Need, Objects, Result, Right, Rollout, RolloutState, RolloutStep,
+    StepChange, StepStage, TokenState, UpgradeStage,
 };
 use ebb_plan::gate::{self, Verdict};
 use ebb_protocol::{Time, guard::Guard};
@@ -162,7 +162,8 @@ impl Transaction<'_> {
                 self.objects().clusters.get(&cluster).is_some_and(|it| it.requests.stays_on.contains(host))
             };
             let left_anyway = Vec::from_iter(change.leaves().iter().filter(|it| !stays(it)).cloned());
-            match self.attempt(|attempt| attempt.carry_out(&cluster, &change, asker)) {
+            let right = self.check_right_to(&rollout.steps[index], &rollout.by);
+            match right.and_then(|()| self.attempt(|attempt| attempt.carry_out(&cluster, &change, asker))) {
                 Ok(preview) => {
                     let step = &mut rollout.steps[index];
                     step.change.forget_hosts(&left_anyway);
@@ -173,6 +174,35 @@ impl Transaction<'_> {
                     self.core.streaks.remove(&cluster);
                 }
                 Err(refusal) => self.halt(rollout, &cluster, format!("its change is refused: {refusal}")),
+            }
+        }
+    }
+
+    /// A step takes effect in its turn, so it needs the right then. A rollout outlasts a token that only expires.
+    pub(super) fn check_right_to(&self, step: &RolloutStep, by: &str) -> Result<()> {
+        let need = match change_for(step, self.objects().clusters.get(&step.cluster)) {
+            // It took effect when the machines were given the program, and its way back must stay open.
+            StepChange::Upgrade => return Ok(()),
+            StepChange::Apply(manifest) => {
+                Command::Apply { manifests: vec![*manifest], if_generation: None }.need(self.objects())
+            }
+            _ => Need::new(Right::Operate, "rollout").on(&step.cluster),
+        };
+        if self.token_state(by) == TokenState::Revoked {
+            return TokenState::Revoked.check(by);
+        }
+        self.check_grant(by, &need)
+    }
+
+    /// At a revocation, since the name may belong to a new token by the next step's turn.
+    pub(super) fn halt_rollouts_of(&mut self, by: &str) {
+        for mut rollout in Vec::from_iter(self.objects().rollouts.values().filter(|it| it.by == by).cloned())
+        {
+            if let Some(next) = rollout.steps.iter().find(|it| it.stage == StepStage::Waiting).cloned()
+                && let Err(refusal) = self.check_right_to(&next, by)
+            {
+                self.halt(&mut rollout, &next.cluster, format!("its change is refused: {refusal}"));
+                self.save_rollout(rollout);
             }
         }
     }

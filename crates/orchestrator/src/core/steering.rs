@@ -53,7 +53,7 @@ impl Transaction<'_> {
                 _ => {}
             }
         }
-        let was_still = std::mem::take(&mut rollout.paused) | self.lift_halt(&mut rollout);
+        let was_still = std::mem::take(&mut rollout.paused) | self.lift_halt(&mut rollout, by);
         if was_still {
             self.notice(None, "RolloutResumed", format!("{name} is resumed, by {by}"));
         }
@@ -67,9 +67,13 @@ impl Transaction<'_> {
         Ok(Outcome { messages, warnings, ..Default::default() })
     }
 
-    /// Whoever lifts a halt accepts the present latency. Returns whether there was one.
-    fn lift_halt(&mut self, rollout: &mut Rollout) -> bool {
+    /// Whoever lifts a halt accepts the present latency, and takes over from an author who has lost the right. Returns whether there was one.
+    fn lift_halt(&mut self, rollout: &mut Rollout, by: &str) -> bool {
         let Some(halt) = rollout.halt.take() else { return false };
+        let mut waiting = rollout.steps.iter().filter(|step| step.stage == StepStage::Waiting);
+        if waiting.any(|step| self.check_right_to(step, &rollout.by).is_err()) {
+            rollout.by = by.into();
+        }
         let halted = rollout.steps.iter_mut().filter(|step| step.cluster == halt.cluster);
         halted.for_each(|step| step.usual_micros = None);
         self.core.streaks.remove(&halt.cluster);
@@ -85,7 +89,7 @@ impl Transaction<'_> {
         let (mut outcome, rollout_name) = (Outcome::default(), rollout.name().to_owned());
         if !paused
             && rollout.halt.as_ref().is_some_and(|it| it.cluster == name)
-            && self.lift_halt(&mut rollout)
+            && self.lift_halt(&mut rollout, by)
         {
             self.notice(None, "RolloutResumed", format!("{rollout_name} is no longer halted, by {by}"));
             outcome.messages.push(format!("{rollout_name} is no longer halted"));

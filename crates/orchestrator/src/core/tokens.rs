@@ -8,7 +8,9 @@ use ebb_api::{
 };
 use rand::distr::{Alphanumeric, SampleString};
 
-use super::{Transaction, commands::said};
+use ebb_protocol::users::Verifier;
+
+use super::{Core, Transaction, commands::said};
 
 /// Keepers save them all with each request, and a revoked one's name must stay.
 const MOST_NAMES: usize = 2000;
@@ -18,6 +20,32 @@ const IN_HOMES: [(&str, CallerRole); 3] =
 
 fn grant_in_homes(name: &str) -> Option<Grant> {
     IN_HOMES.iter().find(|(reserved, _)| name == *reserved).map(|(_, role)| Grant::new(name, *role))
+}
+
+/// Who sent a command.
+#[derive(Clone)]
+pub struct Author {
+    pub name: String,
+    /// `None` for a machine.
+    pub token: Option<Verifier>,
+}
+
+impl From<String> for Author {
+    fn from(name: String) -> Author {
+        Author { name, token: None }
+    }
+}
+
+impl Core {
+    /// Just before a command, whose transaction goes by the name. That may have been given to a new token meanwhile.
+    pub fn check_author(&self, Author { name, token }: &Author) -> Result<()> {
+        match (self.objects.token(name), token) {
+            (Some(stored), Some(shown)) if stored.verifier != *shown && !stored.revoked => {
+                TokenState::Revoked.check(name)
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Transaction<'_> {
@@ -40,13 +68,17 @@ impl Transaction<'_> {
 
     /// The caller was let in by the state of an earlier moment, and what counts is this transaction's.
     pub(super) fn check_token(&self, name: &str, need: &Need) -> Result<()> {
-        let grant = match self.objects().token(name) {
-            Some(token) => {
-                token.state(&self.core.settings.root_key, self.now.wall).check(name)?;
-                Some(token.grant.clone())
-            }
-            None => grant_in_homes(name),
-        };
+        self.token_state(name).check(name)?;
+        self.check_grant(name, need)
+    }
+
+    pub(super) fn token_state(&self, name: &str) -> TokenState {
+        let token = self.objects().token(name);
+        token.map_or(TokenState::Valid, |it| it.state(&self.core.settings.root_key, self.now.wall))
+    }
+
+    pub(super) fn check_grant(&self, name: &str, need: &Need) -> Result<()> {
+        let grant = self.objects().token(name).map(|it| it.grant.clone()).or_else(|| grant_in_homes(name));
         grant.map_or(Ok(()), |grant| crate::access::check(&grant, need, self.objects()))
     }
 
@@ -127,6 +159,7 @@ impl Transaction<'_> {
             Error::not_found(format!("there is no token named {name:?}; `ebb get tokens` lists them"))
         })?;
         self.renumber(Subject::Token(token.revoke().into()));
+        self.halt_rollouts_of(name);
         Ok(())
     }
 }

@@ -158,6 +158,11 @@ impl View {
                 if let (Change::Cluster(_, None), Change::Cluster(name, Some(_))) = (&before, &*change) {
                     self.topics.review_followers(&self.objects, name, version);
                 }
+                if let (Change::Host(name, before), Change::Host(_, Some(host))) = (&before, &*change)
+                    && before.as_ref().is_none_or(|it| it.forgotten && !host.forgotten)
+                {
+                    self.topics.review_host(&self.objects, name, version);
+                }
                 self.topics.note_followers(&self.objects, &change, version);
                 self.topics.add(&topics, version, self.dropped + self.recent.len() as u64);
                 let (created, removed) = (before.is_removal(), change.is_removal().then_some(before));

@@ -62,6 +62,17 @@ impl Topics {
             .for_each(|change| self.note_followers(objects, &change, version));
     }
 
+    /// For a host that is new to the store. It follows nothing for having an earlier one's name.
+    pub fn review_host(&mut self, objects: &Objects, host: &str, version: u64) {
+        let folders = || objects.volumes.values().chain(objects.tombstones.values());
+        let Some(followed) = self.followed.get_mut(host) else { return };
+        let is_foreign =
+            |cluster: &String, _: &mut u64| !folders().any(|it| it.host == host && it.cluster == *cluster);
+        if followed.extract_if(.., is_foreign).count() > 0 {
+            self.logs.entry(Topic::Host(host.into())).or_default().complete_after = version;
+        }
+    }
+
     /// A follower is sent the cluster's key.
     pub fn note_followers(&mut self, objects: &Objects, change: &Change, version: u64) {
         let (host, clusters) = match change {

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::copies::are_all_copies;
 pub use self::plan::{Answer, Answers, GivenUp, Plan, QuorumRestart, inventory};
 use crate::{
+    core::Author,
     observer::answered,
     service::{Service, unexpected_reply},
 };
@@ -37,7 +38,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 struct Run<'a> {
     service: &'a Service,
     name: &'a str,
-    by: &'a str,
+    by: &'a Author,
     given_up: GivenUp,
     shown: Option<Shown>,
     /// Retired members that it has started again.
@@ -52,7 +53,7 @@ struct Run<'a> {
 }
 
 impl Service {
-    pub async fn recover(&self, name: &str, request: RecoveryRequest, by: &str) -> Result<Recovery> {
+    pub async fn recover(&self, name: &str, request: RecoveryRequest, by: &Author) -> Result<Recovery> {
         let mut run = Run {
             service: self,
             name,
@@ -177,7 +178,7 @@ impl Run<'_> {
         }
         let (members, unknown) = (plan.passed_over(), plan.lacks_names);
         let keep = Command::KeepVolumes { cluster: name.into(), members, unknown };
-        let kept = self.service.command(keep, self.by.into(), false).await?;
+        let kept = self.service.command(keep, self.by.clone(), false).await?;
         let about_the_mark = |warning| format!("of the order to keep what is passed over: {warning}");
         self.recovery.messages.extend(kept.unsaved.iter().map(about_the_mark));
         self.recovery.messages.dedup();
@@ -258,7 +259,7 @@ impl Run<'_> {
     }
 
     async fn command(&self, command: Command) -> Result<()> {
-        self.service.command(command, self.by.into(), false).await.map(drop)
+        self.service.command(command, self.by.clone(), false).await.map(drop)
     }
 }
 

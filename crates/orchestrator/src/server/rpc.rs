@@ -158,7 +158,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(service.endpoint(&cluster, &app.controller.settings.root_key).await?)
         }
         Query::Recover { cluster, request } => {
-            json(service.recover(&cluster, request, &app.grant.name).await?)
+            json(service.recover(&cluster, request, &app.access().author(&app.grant)).await?)
         }
         Query::Export { cluster, pattern } => json(service.begin_export(&cluster, pattern).await?),
         Query::ExportPage { cluster, id, page } => json(service.export_page(cluster, id, page).await?),

@@ -140,3 +140,73 @@ fn an_unsaved_change_of_users_neither_undoes_a_saved_one_at_a_gateway_nor_stays_
         }
     }
 }
+
+fn revoke_token(story: &mut Story, name: &str) {
+    story.command(Command::Token(TokenCommand::Revoke { name: name.into() })).unwrap();
+}
+
+#[test]
+fn a_new_token_does_not_vouch_for_a_revoked_one_of_its_name() {
+    let mut story = Story::with_hosts();
+    create_token(&mut story, "lee", CallerRole::Admin, None);
+    let token = Some(story.objects().token("lee").unwrap().verifier.clone());
+    let author = ebb_orchestrator::Author { name: "lee".into(), token };
+    story.core.check_author(&author).unwrap();
+    revoke_token(&mut story, "lee");
+    create_token(&mut story, "lee", CallerRole::Admin, None);
+    assert_fails(story.core.check_author(&author), ErrorKind::Refused, "was revoked");
+}
+
+#[test]
+fn a_rollouts_step_needs_its_authors_right_until_another_resumes_it() {
+    let labelled = |tier: &str| {
+        let mut manifest = Manifest::new("db", ClusterSpec::new(10));
+        manifest.metadata.labels.insert("tier".into(), tier.into());
+        manifest
+    };
+    for event in ["revoked", "reissued", "relabelled", "expired"] {
+        let mut story = Story::with_cluster();
+        story.command(Command::Relabel { manifest: labelled("silver").into(), if_generation: None }).unwrap();
+        let grant = Grant { selector: Some("tier=silver".into()), ..Grant::new("lee", CallerRole::Admin) };
+        story
+            .command(Command::Token(TokenCommand::Create { grant, ttl: Some(Duration::from_secs(2)) }))
+            .unwrap();
+        let mut protected = labelled("silver");
+        protected.spec.deletion_protection = true;
+        let command = Command::Apply { manifests: vec![protected], if_generation: None }.into();
+        let command =
+            Command::Rollout { command, pace: RolloutPace { at_once: 1, soak: Period(Duration::ZERO) } };
+        story.send(Request::User { by: "lee".into(), dry_run: false, command }).unwrap();
+        match event {
+            "expired" => story.pass(3, &[]),
+            "relabelled" => drop(
+                story
+                    .command(Command::Relabel { manifest: labelled("gold").into(), if_generation: None })
+                    .unwrap(),
+            ),
+            _ => revoke_token(&mut story, "lee"),
+        }
+        if event == "reissued" {
+            create_token(&mut story, "lee", CallerRole::Admin, None);
+        }
+        story.send(Request::AdvanceRollouts).unwrap();
+        assert_eq!(story.cluster().spec.deletion_protection, event == "expired", "{event}");
+        assert_eq!(story.objects().rollouts["rollout-1"].halt.is_some(), event != "expired", "{event}");
+        let clusters = Selection::Named(vec!["rollout-1".into()]);
+        story.command(Command::Each { clusters, action: Action::Resume }).unwrap();
+        story.send(Request::AdvanceRollouts).unwrap();
+        assert!(story.cluster().spec.deletion_protection, "{event}");
+    }
+}
+
+#[test]
+fn a_lost_store_does_not_know_that_every_port_has_the_users() {
+    let mut story = Story::with_cluster();
+    let address = ([127, 0, 0, 1], 1).into();
+    story.send(Request::SetEndpoint { cluster: "db".into(), address, replaces: None }).unwrap();
+    let disks = story.objects().clone();
+    story.disk.clear();
+    story.restart();
+    ZONES.iter().for_each(|zone| drop(story.send(Request::Join(join_with(zone, &disks))).unwrap()));
+    assert!(story.objects().secrets["db"].are_users_awaited);
+}
