@@ -28,7 +28,7 @@ impl Command {
     }
 }
 
-/// Part of the stored format: add variants at the end.
+/// Part of the stored format: add variants at the end. Logs are replayed, so a new rule for a step needs a new variant too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Step {
     /// `ProveAndRetire` is proposed only once its proof has passed.
@@ -93,7 +93,7 @@ pub(crate) enum Step {
     Returned(MemberId, Vec<ShardId>),
     /// The member has these entries of proposed epochs, which a lost commit may have activated.
     MustReach(MemberId, Vec<(ShardId, Position)>),
-    /// Today's members are to keep the notes of the map's version.
+    /// Today's members are to keep the notes of the map's version. Leavers do so until their proof.
     NameNoters,
     /// Those who keep them now have noted this version, which named the next.
     SeatNoters(u64),
@@ -107,6 +107,13 @@ pub(crate) enum Step {
     Sourced(ShardId, CopyOrder),
     /// A member whose rows differed has put a sound replica's in their place. From format 2.
     Refilled(ShardId, MemberId),
+    /// `NameNoters`, without the leavers that can be spared. From format 2.
+    NameStayingNoters,
+    /// The `Change` that ends a proof. It is refused while a leaver is needed as a noter. From format 2.
+    Proved {
+        fence: u64,
+        change: Change,
+    },
 }
 
 /// A shard that goes on without witnesses.

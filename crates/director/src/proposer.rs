@@ -53,7 +53,7 @@ impl Proposer {
         let sequel = match &step {
             Step::Shard(shard, _) | Step::GoBack(ForcedEpoch { shard, .. }, _) => Sequel::Steer(*shard),
             Step::Plan { .. } => Sequel::Planned,
-            Step::NameNoters => Sequel::NotersNamed,
+            Step::NameNoters | Step::NameStayingNoters => Sequel::NotersNamed,
             _ => Sequel::Nothing,
         };
         self.gathered.push((step, sequel));

@@ -73,7 +73,7 @@ impl ClusterMap {
                 Ok(())
             }
             Change::MarkProved(leavers) => {
-                leavers.iter().try_for_each(|leaver| self.check_unneeded(*leaver))?;
+                leavers.iter().try_for_each(|leaver| self.check_drained(*leaver))?;
                 self.proved.extend(leavers.iter().filter(|leaver| self.members.contains_key(leaver)));
                 Ok(())
             }
@@ -209,7 +209,7 @@ impl ClusterMap {
         self.check_drained(id).is_ok() && held.all(|shard| !self.shard(*shard).record.former.contains(&id))
     }
 
-    fn check_unneeded(&self, id: MemberId) -> Result<(), Refusal> {
+    pub(super) fn check_unneeded(&self, id: MemberId) -> Result<(), Refusal> {
         self.check_drained(id)?;
         if self.is_needed_as_noter(id) {
             return Err(Refusal::Waiting(format!("too few members have noted that {} leaves", named(id))));
@@ -252,7 +252,7 @@ impl ClusterMap {
 
     fn retire(&mut self, leavers: &BTreeSet<MemberId>, outcome: &mut Outcome) -> Result<(), Refusal> {
         for &leaver in leavers {
-            self.check_unneeded(leaver)?;
+            self.check_drained(leaver)?;
             let short = self.shards_held(leaver).into_iter().find(|shard| !self.is_whole(*shard));
             if let Some(shard) = short.filter(|_| Guard::FreshProof.holds()) {
                 return Err(Refusal::Waiting(format!("shard {shard} lost a full replica during the proof")));

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
+use ebb_protocol::admin::{Change, MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::comparison::{Comparisons, Mismatches};
 use ebb_protocol::lease::Weights;
 use ebb_protocol::lineage::Count;
@@ -311,7 +311,15 @@ impl ClusterMap {
             Step::PassOver(replicas) => self.pass_over(replicas, outcome),
             Step::Returned(member, shards) => self.clear_passed_over(member, shards, outcome),
             Step::MustReach(holder, entries) => self.require_entries(holder, entries, outcome),
-            Step::NameNoters => self.name_noters(),
+            Step::NameNoters => self.name_noters(false),
+            Step::NameStayingNoters => self.name_noters(true),
+            Step::Proved { fence, change } => {
+                self.check_fence(fence)?;
+                if let Change::MarkProved(leavers) | Change::ProveAndRetire(leavers) = &change {
+                    leavers.iter().try_for_each(|leaver| self.check_unneeded(*leaver))?;
+                }
+                self.apply_change(fence, change, outcome)?
+            }
             Step::SeatNoters(named_at) => self.seat_noters(named_at, outcome),
             Step::Disown => self.disown_shards(outcome),
             Step::HeardOf(count) => self.hear_of(count, outcome),

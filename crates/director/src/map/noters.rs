@@ -42,14 +42,15 @@ fn are_enough(set: &Set, test: impl Fn(MemberId) -> bool) -> bool {
 impl ClusterMap {
     /// Leavers go at once, so that no proof waits. But beside a zone of one noter a restart may need a person, so there
     /// they stay until they are drained.
-    fn fit_noters(&self) -> impl Iterator<Item = MemberId> {
+    fn fit_noters(&self, spares_leavers: bool) -> impl Iterator<Item = MemberId> {
         let mut stayers = BTreeMap::<&str, usize>::new();
         for id in self.active_members().filter(|id| self.may_have_weight(*id)) {
             *stayers.entry(&self.members[&id].spec.zone).or_default() += 1;
         }
         let can_go = move |id: MemberId| {
             let Member { spec, standing, .. } = &self.members[&id];
-            *standing != Standing::Active
+            spares_leavers
+                && *standing != Standing::Active
                 && !self.is_newcomer(id)
                 && (stayers.get(spec.zone.as_str()) > Some(&1) || self.is_drained(id))
         };
@@ -65,21 +66,21 @@ impl ClusterMap {
             && (present.contains_key(&leaver) || next.iter().any(|(_, set)| set.contains_key(&leaver)))
     }
 
-    fn new_noters(&self) -> Set {
-        self.fit_noters().map(|id| (id, self.members[&id].spec.zone.clone())).collect()
+    fn new_noters(&self, spares_leavers: bool) -> Set {
+        self.fit_noters(spares_leavers).map(|id| (id, self.members[&id].spec.zone.clone())).collect()
     }
 
-    pub(crate) fn needs_new_noters(&self) -> bool {
+    pub(crate) fn needs_new_noters(&self, spares_leavers: bool) -> bool {
         let is_outdated = |it: &Noters| {
             it.next.is_none()
-                && (self.fit_noters().ne(it.present.keys().copied())
+                && (self.fit_noters(spares_leavers).ne(it.present.keys().copied())
                     || it.newcomers.keys().any(|id| it.present.contains_key(id)))
         };
         !self.shards.is_empty() && self.unconfirmed.is_none() && self.noters.as_ref().is_none_or(is_outdated)
     }
 
-    pub(super) fn name_noters(&mut self) {
-        let set = self.new_noters();
+    pub(super) fn name_noters(&mut self, spares_leavers: bool) {
+        let set = self.new_noters(spares_leavers);
         match &mut self.noters {
             Some(noters) => _ = noters.next.get_or_insert((self.version, set)),
             None => self.noters = Some(Noters { present: set, ..Noters::default() }),
@@ -138,7 +139,33 @@ impl ClusterMap {
             Some(Noters { present, next, .. }) => {
                 are_enough(present, test) || next.iter().any(|(_, set)| are_enough(set, test))
             }
-            None => are_enough(&self.new_noters(), test),
+            None => are_enough(&self.new_noters(false), test),
         }
     }
+}
+
+#[test]
+fn the_steps_of_format_1_are_replayed_by_its_rules() {
+    use crate::command::{Command, Step};
+    use ebb_protocol::admin::{Change, MemberSpec};
+
+    let leaver = MemberId(2);
+    let mut map = ClusterMap::default();
+    for id in [MemberId(1), leaver] {
+        let spec = MemberSpec { id, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
+        let address = ([127, 0, 0, 1], 1).into();
+        let start =
+            Some(crate::command::Start { boot: Default::default(), disk: Default::default(), address });
+        let standing = if id == leaver { Standing::Excluded } else { Standing::Active };
+        map.members.insert(id, Member { start, standing, ..Member::new(spec) });
+    }
+    let after = |steps: [Step; 2]| {
+        let mut map = map.clone();
+        map.apply(Command { id: 0, steps: steps.into() });
+        (map.noters.unwrap().present.contains_key(&leaver), map.proved.contains(&leaver))
+    };
+    let change = || Change::MarkProved([leaver].into());
+    assert_eq!(after([Step::NameNoters, Step::Change { fence: 1, change: change() }]), (true, true));
+    assert_eq!(after([Step::NameNoters, Step::Proved { fence: 1, change: change() }]), (true, false));
+    assert_eq!(after([Step::NameStayingNoters, Step::Proved { fence: 1, change: change() }]), (false, true));
 }
