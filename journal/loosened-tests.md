@@ -11,7 +11,7 @@ A reading of the history up to 200e88c9, by a model, found eleven. Another model
 | T5 | c4d64770 | The old test was ignored, and asked Raft to bear two rolled-back voters, which it can't. The excuses need two old logs, and begin only once commits are seen to be lost. They cover comparisons with the lost map. The checks of answers, and those at each destruction, stay on. | As strict about every promise, and looser about Raft's own invariants |
 | T6 | 9750c34d, fdc6dad9 | Each of the four has a twin, `plain_...`, without tokens. Three pass. `plain_gateway_dies` is expected to fail, and is a known issue. The 1,500 connections stay: without them the client raises `MaxConnectionsError` itself, probably since the script's 60 ports leave no room for side ports. More connections put more writes at risk. | Restored |
 | T7 | be055e2e | Both demand the wait, its reason and `ebb recover`, and then the same 60 s and read-back. Both pass. Emptied disks prove nothing about a rebooted one. | Replaced by the same rule as T2 |
-| T8 | cfb892e2 | See [its own entry](bugs/judge-of-stalls-holds-only-for-its-seed.md). | Not judged here |
+| T8 | cfb892e2 | See [its own entry](bugs/judge-of-stalls-holds-only-for-its-seed.md). | One of its two tests now holds for 40 seeds. The other is open |
 | T9 | 13845521 | `waiting_reader_is_cut_off` still accepted a refusal. It demands again that every counter is 1, and also that every reply is. Three runs and a control pass. | Restored now |
 | T10 | 88498798 | `secured_fleet` had become looser still, and excused any library's failed scan. Until the host is switched off, it now excuses only those of node-redis and ioredis, which are a known issue with scripts that are expected to fail. After that a scan may fail, as the manual says. It passed one run with its upgrades left out. | Tightened. The rest of the first demand is in those scripts |
 | T11 | 4a386847 | The first case is `growth_leaves_one_address_on_an_old_gateway`, which is expected to fail, and is a known issue. | The case is kept, and the bug is open |

@@ -13,6 +13,16 @@ Smaller arenas alone still left 426 MiB.
 **Cost.** A member with thousands of replicas flushes smaller tables, and so takes fewer writes a second. With 1,000 replicas the window is 5% smaller.
 
 **Still open.** One member peaks at 308 to 317 MiB, and reached 341 and 346 MiB on an overloaded machine. It is probably the coordinators' leader, whose own state for each shard counts toward no
-limit. No further fix was tried, and the script is marked as expected to fail.
+limit. These were tried, in single runs at a load of 130 to 190:
+
+| Change | Highest peak, MiB |
+|---|---|
+| None, in a release build | 345 |
+| Freed memory goes back at once, from the start | 329 |
+| None, in a debug build | 378 |
+| The replicas' state may take more of the window, leaving 14 MiB for 20 | 362 |
+| Both, and no huge pages, in a debug build | 320 |
+
+Even all three leave no margin, and two of them would slow every member. None was kept, and the script is marked as expected to fail. The leader's own state, 30 to 55 MiB more than the others', is what must shrink.
 
 **Tests.** `a_member_with_many_replicas_keeps_less_unflushed` in `crates/storage/tests/storage/space.rs`, and `regressions/outage/many_shards_pass_memory_bound.py`.

@@ -6,12 +6,8 @@
 |---|---|---|
 | [A power cut during creation](power-cut-during-creation.md), with two zones away | Letting the sole voter do without two zones | It leads. But so does an old log beside a quorum that had grown, and `the_seeds_old_log_waits_for_a_silent_member_...` fails |
 | [A power cut just after `ebb recover`](reboot-beside-lost-disks.md) | Not taking members' shards as a sign that the quorum had grown | It leads. But so does an old log, and `a_member_with_shards_stops_the_seed_...` fails |
-| [No writes after a recovery with a zone gone](recovery-writes-under-one-coordinator.md) | Nothing new. An earlier release took those writes | The guarantee of zone spread rules them out. `recovery_with_a_zone_gone` demands the wait, and its way out |
-| [A member that slept through two recoveries](old-coordinator-wipes-recovered-quorum.md) stops every shard | Nothing new. A failing test now shows it | See below |
-
-In the last, the map of a recovery from no log knows only its parent. The sleeper's data is of a lower lineage, which is either the parent's own ancestor or a recovery that the parent never met. Only the lost
-logs said which, and the second has acknowledged writes that a person must choose about. A fix would keep the list of ancestors in the store and on every volume. That wasn't built.
-The test is `a_recovery_from_no_log_takes_no_earlier_recovery_for_a_rival`.
+| [No writes after a recovery with a zone gone](recovery-writes-under-one-coordinator.md) | Nothing new. An earlier release took those writes | The guarantee of zone spread rules them out. `recovery_with_a_zone_gone` demands the wait, and its way out. `recovery_with_a_zone_gone_takes_no_writes` demands the writes, and is expected to fail |
+| [A member that slept through two recoveries](old-coordinator-wipes-recovered-quorum.md) stops every shard | Keeping the list of recoveries in the store | [Fixed while the store has it](sleeper-through-two-recoveries.md) |
 
 ## A log that grows beside a bad block
 

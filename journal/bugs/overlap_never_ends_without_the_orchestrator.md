@@ -7,7 +7,7 @@
 **Cause.** It was a choice, so that no host's wrong clock could end a password early.
 
 **Fix.** A gateway counts down from when it first sees the overlap, by the orchestrator's time. It acts on that once it has been out of touch for 5 s, and only in memory, so the orchestrator's word wins again on its return.
-A member counts down by its own machine's clock.
+A member [counts down too](slow-members-port-keeps-an-ended-password.md).
 
 **What can't be done.** A gateway that is cut off sees the same whether or not a user has been removed since. Refusing everyone in both cases would stop a cluster with its orchestrator. So the command and `status` name it instead.
 

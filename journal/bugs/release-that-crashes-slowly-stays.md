@@ -8,6 +8,6 @@
 
 **Fix.** A pod counts its crashes for as long as it runs the release. Three regular kills in a row count too, as the kernel's do. Daemons on trial turn segmentation faults and their kin into aborts, which they already count.
 
-**Cost.** A person who keeps killing members in two zones rolls an unfinalized upgrade back. A daemon that the kernel kills for memory still isn't counted.
+**Cost.** A person who keeps killing members in two zones rolls an unfinalized upgrade back. Daemons that the kernel kills [came later](release-whose-daemons-are-killed-stays.md).
 
 **Test.** The script `release_that_crashes_slowly_stays`.

@@ -6,8 +6,11 @@
 
 **Cause.** A process counted its own crashes, and can't count a kill.
 
-**Fix.** The agent counts the ends of a gateway or an endpoint by the rule for members, and gives the program up at the fourth in a row after similar runs. **It is open for agents and controllers.** Nothing of Ebb's sees them end, and counting their starts would take a few rounds of `ebb down` and `ebb up` for a bad release. The kernel's count of kills for memory might tell those apart, and wasn't tried.
+**Fix.** The agent counts the ends of a gateway or an endpoint by the rule for members, and gives the program up at the fourth in a row after similar runs.
 
-**Cost.** A person who keeps killing one gateway at a steady pace sends it back too.
+Nothing of Ebb's sees an agent or a controller end, so each start notes its time, and counts by the same rule. A start counts only if the machine's gateway or endpoint is still running, which rules out a reboot and `ebb down`, even by the `ebb` of 0.4.0.
+It counts only once the upgrade is at rest, so that kills never undo one that is under way.
 
-**Tests.** The scripts `release_whose_gateways_are_killed_stays`, and `release_whose_agents_are_killed_stays`, which is expected to fail.
+**Cost.** A person who keeps killing or restarting one such process at a steady pace sends it back too. An agent with no gateway running isn't judged.
+
+**Tests.** The scripts `release_whose_gateways_are_killed_stays` and `release_whose_agents_are_killed_stays`. None kills a controller.

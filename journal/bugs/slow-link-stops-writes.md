@@ -25,7 +25,10 @@ hold reads up that long behind a cut link.
 [were dealt with later](../grey-failures.md), and do stretch the proof's time.
 
 `a_zones_only_member_keeps_its_place_until_a_link_that_has_just_slowed_can_be_timed` shows the first of these in the director's model, and is expected to fail.
-An untried fix: while the leader hears a member that nobody can replace, leave it out only after a stall of 3 s. Reads behind a cut link would wait 2 s longer.
+We tried leaving a member that nobody can replace out only after a stall of 3 s, while the leader hears it. That test then passed, but `a_zones_only_member_that_stalled_once_is_left_out_and_taken_back_once` failed.
+Until the first answer comes, a slow link and a cut one look alike. So reads behind a cut would wait 3 s instead of 1, which is longer than some clients are kept waiting. It wasn't kept.
+
+`slow_links_stall_writes_for_seconds` shows what is left of the longer round trips, and is expected to fail: two members behind links of 900 ms stalled a write for 10.1 s.
 
 **Tests.** The script of this name, `slow_link_costs_shards_a_zone`, `answers_that_are_often_late_on_a_slow_link_cost_no_shard_its_third_zone` and
 `a_replica_vouches_while_the_nonce_is_being_committed_and_the_proof_waits_for_both`.
