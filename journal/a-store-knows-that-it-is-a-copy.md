@@ -29,6 +29,11 @@ None was built.
 | Members that run when their host joins are originals | A trial's agents may start before its controller. |
 | The exception also without a stamp | A snapshot that was first started without the flag knows its own members. |
 
+## Before an upgrade is finalized
+
+Release 0.4.0 neither writes nor reads the note. So by reading, a snapshot can still write to its original's place if that release's `ebb up` starts it, or its controller leads first.
+A copy of files that was made in mid-upgrade was tried, and wrote nothing, since its recovery disowns the places too.
+
 ## What can't be told apart
 
 The control machine is put back from files, and every member has restarted since they were copied. The storage machines are production's in one history, and snapshots of their blocks in the other.
