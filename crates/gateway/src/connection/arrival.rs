@@ -97,12 +97,15 @@ impl<S> Connection<S> {
         let (caller, parsed_bytes) = (self.caller(backend.source()), self.parsed_bytes());
         let Library { is_pooled, patience, .. } = self.current_library();
         let has_time = now + TO_RUN < self.hold.since.unwrap_or(self.last_read) + patience.usual;
-        let mut series = self.stopover.series;
+        let (mut series, myself) = (self.stopover.series, backend.moves(|moves, _| moves.myself));
+        let is_a_new_call = self.side_port.is_none()
+            && !(request.is_watch() || request.is_transaction())
+            && self.resends_at_the_unlisted_port(myself, backend);
         let (standing, is_over) = backend.moves(|moves, now| {
             let mut sources = moves.sources(caller.source, !self.has_run_requests(), now);
             // A pool's connection is free again only once it has all its replies.
             sources.retain(|_, tie| Guard::SuccessorWaits.holds() && (!is_pooled || *tie == Tie::Notifying));
-            if !wait.is_past_pilots {
+            if !(wait.is_past_pilots || is_a_new_call) {
                 let carried = may_stop_over.then_some(&mut series);
                 match moves.pilots.look_up(caller, || digest(request), wait.pilot.as_ref(), carried) {
                     Match::None => {

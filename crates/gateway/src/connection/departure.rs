@@ -460,7 +460,9 @@ impl<S> Connection<S> {
                 && !self.may_be_amid_a_pipeline(now);
             let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
             // A client that has moved may keep it for its standby, and would find it closed only in its next hand-over.
-            let is_spare = departure.is_redirected && !departure.order.is_seal && !self.library.stops_over;
+            let is_spare = (departure.is_redirected || self.was_pinged_as_a_spare)
+                && !departure.order.is_seal
+                && !self.library.stops_over;
             // A busy client may only be standing still. It would resend on a closed connection, behind its later requests.
             let may_wake = self.is_its_clients_only()
                 && self.may_send_a_pilot(departure)

@@ -116,7 +116,7 @@ impl<S> Connection<S> {
             (pilot.end, pilot.is_before_a_short_send) = (Some(self.bytes_read), false);
         }
         (pilot.is_open, pilot.is_cut_short) = (true, is_alone && parsed < pilot.end);
-        let to = self.pilots_goal(*order).map(|to| pilot.port_at(to));
+        let to = self.pilots_goal(*order, backend).map(|to| pilot.port_at(to));
         if is_alone || parsed == pilot.end || pilot.digests.len() >= LONGEST_PILOT {
             self.announce(departure, backend, now);
         }
@@ -132,8 +132,17 @@ impl<S> Connection<S> {
         }
     }
 
-    fn pilots_goal(&self, order: Order) -> Option<SocketAddr> {
-        if self.library.resends_in_any_order { order.detour } else { order.to }
+    /// Whether redirects take its plain commands to that gateway's unlisted port, where it has no connection and sends no others.
+    pub(super) fn resends_at_the_unlisted_port(&self, gateway: SocketAddr, backend: &impl Backend) -> bool {
+        self.current_library().resends_in_any_order
+            && format::is_finalized()
+            && backend.has_side_ports(gateway)
+    }
+
+    /// If a detour fails, the client queues the pilot again, and it comes to a successor that doesn't know it.
+    fn pilots_goal(&self, order: Order, backend: &impl Backend) -> Option<SocketAddr> {
+        let has_its_own_port = order.to.is_some_and(|to| self.resends_at_the_unlisted_port(to, backend));
+        if self.library.resends_in_any_order && !has_its_own_port { order.detour } else { order.to }
     }
 
     fn announce(
@@ -146,7 +155,7 @@ impl<S> Connection<S> {
         let Pilot { digests, sent, is_open, series, .. } = pilot;
         let (caller, shorter) = (self.caller(backend.source()), sent.map(|(number, _)| number));
         let to = Route {
-            gateway: self.pilots_goal(*order).unwrap_or(order.from),
+            gateway: self.pilots_goal(*order, backend).unwrap_or(order.from),
             series: *series,
             is_late: false,
         };

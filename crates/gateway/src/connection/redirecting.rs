@@ -30,6 +30,9 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// A client that sends here this long after a refusal has read that, and no notice has moved it.
 const STAYS_AFTER: Duration = Duration::from_millis(500);
 
+/// node-redis closes its connection within 5 s of a notice. Until then, what comes may have been sent before that.
+const TO_HEED_A_NOTICE: Duration = Duration::from_secs(10);
+
 /// Where a request is redirected to.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Target {
@@ -77,8 +80,7 @@ impl<S> Connection<S> {
     ) {
         backend.metrics().moved += 1;
         let footprint = Footprint::of(request, self.caller(backend.source()).hash());
-        let resends_in_any_order = self.current_library().resends_in_any_order;
-        let must_reload = resends_in_any_order && request.is_watch();
+        let must_reload = self.current_library().resends_in_any_order && request.is_watch();
         // Release 0.4.0 issues no tickets.
         if footprint.keys.is_empty() || !format::is_finalized() || !Guard::RedirectsNeedTickets.holds() {
             return self.replies.push(moved(request.slot(), target.node, must_reload));
@@ -86,7 +88,7 @@ impl<S> Connection<S> {
         // A redirect doesn't change its map, so none of its new calls can pass for a redirected one there.
         // But a watch is on its connection to the main port.
         let needs_no_watch = !(request.is_watch() || request.is_transaction());
-        if resends_in_any_order && needs_no_watch && backend.has_side_ports(target.gateway) {
+        if needs_no_watch && self.resends_at_the_unlisted_port(target.gateway, backend) {
             target.node = SidePort::UNLISTED.at(target.gateway);
         }
         let held = Held {
@@ -118,6 +120,10 @@ impl<S> Connection<S> {
 
     /// For how long it has gone on sending here since its first refusal in this move.
     fn has_stayed_for(&self, since: Time) -> Option<Duration> {
+        let notified_at = self.departure.as_ref().and_then(|it| it.notified_at);
+        if !self.library.is_pooled && notified_at.is_some_and(|at| self.last_read < at + TO_HEED_A_NOTICE) {
+            return None;
+        }
         self.last_read.checked_sub(self.redirects.as_ref()?.first_refused_at.filter(|at| *at >= since)?)
     }
 

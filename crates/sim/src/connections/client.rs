@@ -155,6 +155,9 @@ impl Client {
             self.workers.iter_mut().for_each(|worker| worker.close(1 - mapped, true));
         }
         for worker in &mut self.workers {
+            if self.library == "redis-rs" && !worker.redirected.is_empty() {
+                worker.follow_redirects(gateways, (self.source, self.library, false), self.path, now);
+            }
             let is_waiting = worker.lines.iter().flatten().any(|line| !line.awaited.is_empty())
                 || self.follows_at.is_some();
             if !is_waiting && worker.wanted > 0 && worker.sent == worker.wanted {
@@ -277,6 +280,19 @@ impl Client {
 }
 
 impl Worker {
+    fn follow_redirects(
+        &mut self,
+        gateways: &mut [Gateway],
+        who: (IpAddr, &str, bool),
+        path: Path,
+        now: Time,
+    ) {
+        let (to, increment) = (self.redirected_to, ["INCR", &self.key]);
+        let sends = Vec::from_iter(self.redirected.drain(..).map(|place| (&increment[..], Some(place))));
+        self.sent += sends.len();
+        self.lines[to].get_or_insert_with(|| Line::open(gateways, to, who, path, now)).send(&sends, now);
+    }
+
     /// Returns whether its client loads a new map.
     fn receive(&mut self, is_stream: bool, timeout: Duration, habit: Habit, crowd: Crowd, now: Time) -> bool {
         let mut reloads = false;
