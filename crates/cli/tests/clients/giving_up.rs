@@ -47,6 +47,23 @@ fn a_gateway_that_wakes_runs_nothing_from_the_connections_that_were_closed_meanw
 }
 
 #[test]
+fn a_gateway_that_wakes_after_long_refuses_what_lay_in_an_open_connection() {
+    let (ebb, url) = crate::small_cluster();
+    let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let mut waiters = Vec::from_iter(all.iter().map(|&address| log_in(address, &url)));
+    ebb.ok("chaos freeze a-1/gateway b-1/gateway c-1/gateway");
+    // Until every thread has stopped.
+    thread::sleep(Duration::from_secs(1));
+    waiters.iter_mut().for_each(|waiter| waiter.send_bytes(b"SET k old\r\n").unwrap());
+    thread::sleep(Duration::from_secs(6));
+    ebb.ok("chaos heal");
+    for waiter in &mut waiters {
+        let reply = waiter.receive().unwrap();
+        assert!(is_error(&reply, "UNCERTAIN not run"), "{reply:?}");
+    }
+}
+
+#[test]
 fn a_client_that_ends_its_stream_with_its_requests_gets_their_replies() {
     let (_ebb, url) = crate::small_cluster();
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();

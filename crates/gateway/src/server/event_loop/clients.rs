@@ -168,6 +168,9 @@ impl EventLoop {
             {
                 return self.close_client(key, None);
             }
+            if *now < self.thawing_until {
+                client.connection.note_thaw(*now);
+            }
         }
         if client.connection.has_given_up(*now) {
             return self.close_client(key, None);

@@ -89,6 +89,8 @@ pub struct EventLoop {
     polled_at: Time,
     /// Until then, what it reads may have arrived while it stood still.
     wary_until: Time,
+    /// The same, if that lasted long enough for its clients to have been sent elsewhere.
+    thawing_until: Time,
     /// How many requests the client that is being served may start.
     steps: usize,
     logged: FxHashMap<&'static str, Time>,
@@ -133,6 +135,7 @@ impl EventLoop {
             last_sweep: Time::ZERO,
             polled_at: Time::ZERO,
             wary_until: Time::ZERO,
+            thawing_until: Time::ZERO,
             steps: steps_for_each(0),
             logged: FxHashMap::default(),
             scratch: vec![0; LINK_READ_BYTES],
@@ -171,6 +174,9 @@ impl EventLoop {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             }
             self.sockets.now = self.started.elapsed();
+            if self.sockets.now > self.polled_at + SWEEP + PAUSE {
+                self.thawing_until = self.sockets.now + URGENT_SWEEP;
+            }
             let are_stale =
                 self.sockets.now > std::mem::replace(&mut self.polled_at, self.sockets.now) + PAUSE;
             if are_stale {
