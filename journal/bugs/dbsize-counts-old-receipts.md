@@ -19,3 +19,4 @@ writes the real one.
 **Settled.** What is left is at most one key for each lane that the first release opened, and never grows. It stays, since `DBSIZE` is an estimate, and an exact count would scan every shard.
 
 **Later.** The search now passes up to 64 unused lanes in a shard that has a first one, at as many lookups for each `DBSIZE`. The script has two such gaps, and gave 3 for one key before.
+A shard of up to 256 rows is now [read whole](dbsize-miscounts-unflushed-rows.md), which leaves out every receipt and any other shard's rows. That doesn't help a larger one with a wider gap: `large_shard_counts_old_receipts` is expected to fail.

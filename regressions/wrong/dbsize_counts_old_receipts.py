@@ -7,7 +7,8 @@ The script writes such keys through the build in EBB_PREVIOUS, which still takes
 import harness
 from harness import *
 
-LANES = [*range(1, 51), 53, 90]
+LANES = [*range(1, 51), 53, 90, 300]
+KEYS = 300 if "--large" in sys.argv else 1
 
 
 def connect():
@@ -21,7 +22,7 @@ with Lab() as lab:
     harness.EBB = os.environ["EBB_PREVIOUS"]
     lab.ebb("up", "--hosts", "a=1,b=1,c=1")
     lab.create(members=3, coordinators=3, shards=1)
-    link, keys = connect(), [b"mine"]
+    link, keys = connect(), [b"mine %d" % number for number in range(KEYS)]
     if "--control" not in sys.argv:
         # That release took the highest two-byte tag of the shard's first slot.
         tags = (number.to_bytes(2, "big") for number in range(1 << 16))
@@ -33,5 +34,5 @@ with Lab() as lab:
     lab.ebb("up")
     lab.converges(30)
     count = connect().call("DBSIZE")
-    lab.expect(count == 1, "DBSIZE counts the user's one key")
+    lab.expect(count == KEYS, "DBSIZE counts only the user's keys")
     lab.figure = f"DBSIZE is {count}"

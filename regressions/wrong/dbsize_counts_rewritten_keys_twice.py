@@ -23,7 +23,7 @@ with Lab() as lab:
             lab.figure = f"DBSIZE is {size} with {count} keys"
             return abs(size - count) <= count / 10
 
-        held = lab.until(is_near, 30, 1)
+        held = lab.until(is_near, 6, 0.5)
         lab.say(lab.figure)
         return held
 
