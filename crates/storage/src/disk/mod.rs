@@ -326,11 +326,19 @@ impl DiskStore {
         self.replaced_tables.extend(replaced.map(|table| (self.log.pending(), table)));
     }
 
+    /// A sound log stays in its segment on a full disk, since the room that is set aside there is all that it has.
+    fn may_roll_early(&self) -> bool {
+        let is_unfit = self.housekeeping.log_scrub.newest_unfit >= (self.log.segment - 1).max(1);
+        is_unfit || self.free_bytes() >= self.limits.roll_room_bytes
+    }
+
     fn submit(&mut self) {
         for shard in std::mem::take(&mut self.unlogged_commits) {
             self.log.push(&Record::Commit(shard, self.state(shard).committed));
         }
-        if self.log.segment_bytes() >= self.segment_bytes() || self.housekeeping.early_rolls > 0 {
+        let length = self.log.segment_bytes();
+        let is_wanted = length >= self.segment_bytes() || self.housekeeping.early_rolls > 0;
+        if length >= self.limits.segment_bytes || (is_wanted && self.may_roll_early()) {
             self.housekeeping.early_rolls = self.housekeeping.early_rolls.saturating_sub(1);
             self.log.push(&checkpoint(self.mark.disk, self.sharding, &self.replicas));
             self.log.roll();

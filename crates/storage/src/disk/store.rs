@@ -390,7 +390,8 @@ impl Store for DiskStore {
             table.remove_name();
         }
         self.keep_up();
-        if (self.log.has_records() || self.housekeeping.early_rolls > 0) && !self.must_wait_for_flush() {
+        let is_due = self.log.has_records() || (self.housekeeping.early_rolls > 0 && self.may_roll_early());
+        if is_due && !self.must_wait_for_flush() {
             self.submit();
         }
         std::mem::take(&mut self.damage_news)

@@ -211,6 +211,23 @@ fn a_store_whose_log_was_waiting_for_room_starts_again_while_the_disk_is_full() 
 }
 
 #[test]
+fn a_segment_ends_early_only_if_the_disk_has_room_for_the_next() {
+    let reasons: [fn(&mut DiskStore); 2] = [|it| it.keep_compact([SHARD].into()), |it| it.set_log_room(0)];
+    for (reason, has_room) in reasons.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (home, roll_room_bytes) = (Home::in_memory(), if has_room { 0 } else { u64::MAX });
+        let mut running = home.open(Limits { segment_bytes: 1 << 20, roll_room_bytes, ..Limits::default() });
+        let (log, mut last) = (home.files("log").remove(0), 0);
+        while crate::support::layout(&log).1.start < 512 << 10 {
+            running.write(SHARD, last + 1..=last + 200);
+            last += 200;
+        }
+        reason(&mut running.store);
+        running.write(SHARD, last + 1..=last + 30);
+        assert_eq!(home.files("log") != [log], has_room);
+    }
+}
+
+#[test]
 fn writes_do_not_wait_for_the_manifest_file_but_the_removal_of_a_table_does() {
     let home = Home::in_memory();
     let device = Device::under(home.data());
