@@ -2,7 +2,9 @@
 """After `ebb recover`, shards serve reads while the other coordinators can't be seated. All three members that are left have a full
 copy of each. Two of them then lose their disks, and the third stays up.
 
-Once the seats are filled, every shard must go on from that copy without a second recovery. With --control the disks are lost one at a time.
+No replica of some shards has stayed up, and the two dead machines may know of a later map, so `status` must ask for those or for
+`ebb forget`. After that every shard must go on from that copy without a second recovery.
+With --control the disks are lost one at a time, which needs no person.
 """
 
 from harness import *
@@ -27,7 +29,13 @@ with Lab() as lab:
         lab.ebb("chaos", "wipe", *lot)
         time.sleep(8)
     seat()
-    held = lab.until(lambda: writable() == 12, 25)
+    deadline, hosts = time.monotonic() + 25, [members[name]["host"] for name in gone]
+    if "--control" not in sys.argv:
+        wanted = [f"after a reboot; waiting for {', '.join(gone)}.", f"`ebb forget {' '.join(hosts)}`"]
+        is_told = lab.until(lambda: all(words in lab.complaints() for words in wanted), 10)
+        lab.expect(is_told, "status says whom the shards wait for and why, and gives the command")
+        lab.ebb("forget", *hosts)
+    held = lab.until(lambda: writable() == 12, deadline - time.monotonic())
     lab.show()
     lab.figure = f"{writable()} of 12 shards take writes"
     if not lab.expect(held, "every shard takes writes"):

@@ -106,6 +106,12 @@ impl Situation<'_> {
         unheard.map(|member| PassedOver { member, reached: inherited.position, epoch }).collect()
     }
 
+    /// Whether a learner's log will do, since the epoch took no writes and all its replicas can answer.
+    fn needs_no_witness(&self) -> bool {
+        self.active().is_some_and(|epoch| !epoch.takes_writes())
+            && self.replicas().iter().all(|replica| self.roster.is_up(replica.member))
+    }
+
     /// Why the proposed primary has too few witnesses. `None` if that is about to pass.
     fn want_of_witnesses(&self, silent: &[MemberId]) -> Option<String> {
         const LACKS: &str = "too few replicas can vouch for the latest writes";
@@ -133,7 +139,8 @@ impl Situation<'_> {
         if awaited.is_empty() && spoilt.is_empty() && !self.roster.has_heard_enough {
             return None;
         }
-        if awaited.is_empty() || !spoilt.is_empty() || witnesses == 0 {
+        let has_enough = spoilt.is_empty() && witnesses > 0 || self.needs_no_witness();
+        if awaited.is_empty() || !has_enough {
             return Some(format!("{LACKS}; {}", needs(silent)));
         }
         let hosts =
