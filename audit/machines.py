@@ -114,7 +114,8 @@ def separate_machines(home: Home, seed: int) -> None:
     """During resizes, machines are unplugged and rebooted. Copies of their disks take over, though three originals live."""
     rng, changes, faults = cast(home, seed)
     ip("link set lo up")
-    ip("link add switch type bridge")
+    # Or it takes its lowest port's card, and machines lose it whenever that changes.
+    ip("link add switch address 02:00:00:00:00:01 type bridge")
     ip(f"address add {NETWORK}.1/24 dev switch")
     ip("link set switch up")
     home.run(f"up --hosts none --listen {CONTROL} --ports 12000-12999")

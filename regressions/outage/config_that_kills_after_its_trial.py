@@ -5,6 +5,8 @@ the cache has filled. The script kills those processes itself.
 The config must be rolled back. With `--control` they are killed after 0.3 s.
 """
 
+import re
+
 from harness import *
 
 spared, lifetime = ["a-1"], 0.3 if "--control" in sys.argv else 10
@@ -16,10 +18,11 @@ def kill_those_on_small_machines():
         for launch in lab.home.glob("hosts/*/pods/db-*/launch.json"):
             try:
                 if launch.parts[-4] not in spared and str(33 * MIB) in launch.read_text():
-                    for pid in subprocess.run(
-                        ["pgrep", "-f", f"internal member {launch}"], capture_output=True
-                    ).stdout.split():
-                        if time.monotonic() - first_seen.setdefault(pid, time.monotonic()) > lifetime:
+                    # A search of a busy machine's processes would add up to a second to each life.
+                    started = re.findall(r"started pod db-\d+ with pid (\d+)", (launch.parents[2] / "log").read_text())
+                    for pid in started[-1:]:
+                        is_due = time.monotonic() - first_seen.setdefault(pid, time.monotonic()) > lifetime
+                        if is_due and str(launch) in pathlib.Path(f"/proc/{pid}/cmdline").read_text():
                             os.kill(int(pid), signal.SIGKILL)
             except OSError:
                 pass

@@ -38,7 +38,9 @@ with Lab() as lab:
         tracer.terminate()
         tracer.wait()
     calls = [line for trace in traces.values() for line in trace.read_text().splitlines() if is_on_volume(line)]
-    # A tmpfs refuses that flag, and the read is then made without it.
+    # strace prints a read's flags when it returns, so one that it left in the middle shows none.
+    calls = [call for call in calls if not re.fullmatch(r"preadv2\(.*<detached \.\.\.>", call)]
+    # A tmpfs refuses RWF_NOWAIT, and the read is then made without it.
     waiting = [
         call for last, call in zip(["", *calls], calls) if not HARMLESS.search(call) and "EOPNOTSUPP" not in last
     ]

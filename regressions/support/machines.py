@@ -18,7 +18,8 @@ class Machines:
 
     def __init__(self, lab):
         self.lab, self.entries = lab, {}
-        run(f"ip link add lan type bridge && ip address add {CONTROL_IP}/24 dev lan && ip link set lan up")
+        # A bridge with no card of its own takes its lowest port's. A new port would then cut earlier machines off from it.
+        run(f"ip link add lan address {card(1)} up type bridge && ip address add {CONTROL_IP}/24 dev lan")
 
     def add(self, name):
         holder, number = subprocess.Popen(["unshare", "--net", "sleep", "900"]), len(self.entries) + 2
