@@ -9,13 +9,15 @@ from harness import *
 from machines import CONTROL_IP, Machines, run
 
 HOSTS, KEYS = ["a-1", "b-1", "c-1", "d-1", "e-1"], [f"{{model}}:{n}" for n in range(60)]
-replies = []
+replies, sent_at = [], []
 
 
 def fetch(host):
     link = Link(gateways[host], password, 40)
     for _ in range(2):
+        began = time.monotonic()
         got = [link.call("GET", key) for key in KEYS] if "--control" in sys.argv else link.call("MGET", *KEYS)
+        sent_at.extend([] if isinstance(got, Refusal) else [began])
         replies.append(got[:90] if isinstance(got, Refusal) else "whole" if got == [value] * len(KEYS) else "other")
 
 
@@ -50,4 +52,7 @@ with Lab() as lab:
         all(it == "whole" or "overloaded" in it for it in replies),
         "each client gets its values, or hears of an overload",
     )
+    if "--control" not in sys.argv:
+        lead = max((began - min(sent_at[place:]) for place, began in enumerate(sent_at)), default=0)
+        lab.expect(lead < 10, f"no request is overtaken by one that was sent 10 s later: the most was {lead:.1f} s")
     lab.figure = f"replies {dict(collections.Counter(replies))}"

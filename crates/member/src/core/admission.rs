@@ -101,6 +101,8 @@ struct Waiting<C> {
     wanted_room: usize,
     /// When the request reached the socket.
     arrived: Time,
+    /// Its wait for the disk counts from then, or from the end of a wait for room.
+    reads_from: Time,
 }
 
 struct Started {
@@ -111,6 +113,8 @@ struct Started {
     read_bytes: usize,
     may_write: Option<bool>,
     arrived: Time,
+    reads_from: Time,
+    wanted_room: usize,
     arrival: u64,
     queued: Duration,
     /// Before it arrived.
@@ -166,7 +170,14 @@ impl<C: Command> Admission<C> {
         let sent = forward.sent.or(forward.stamp.turn.map(|turn| turn.lifetime.sent)).unwrap_or_default();
         let arrived = node.now().saturating_sub(self.unread_for.min(self.clock.now().saturating_sub(sent)));
         let (earlier_reads, _) = self.unfinished.remove(&(link, forward.id.request)).unwrap_or_default();
-        let mut request = Waiting { forward, reads: Vec::new(), earlier_reads, wanted_room: 0, arrived };
+        let mut request = Waiting {
+            forward,
+            reads: Vec::new(),
+            earlier_reads,
+            wanted_room: 0,
+            arrived,
+            reads_from: arrived,
+        };
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
             return self.start(node, link, request);
         }
@@ -187,7 +198,9 @@ impl<C: Command> Admission<C> {
         for Deferred { cookie, operation: Forwarded { stamp, command, wanted_room, .. }, reads } in
             node.take_deferred().into_iter().rev()
         {
-            let Started { link, id, arrived, age, reads: earlier, earlier_reads, .. } = self.end(cookie);
+            let started = self.end(cookie);
+            let Started { link, id, arrived, reads_from, age, reads: earlier, earlier_reads, .. } = started;
+            let lacks_room = wanted_room.get() > 0;
             let mut request = Waiting {
                 forward: Forward {
                     id,
@@ -198,12 +211,14 @@ impl<C: Command> Admission<C> {
                 },
                 reads: earlier,
                 earlier_reads,
-                wanted_room: wanted_room.get(),
+                // It keeps its turn while it reads its values again.
+                wanted_room: if lacks_room { wanted_room.get() } else { started.wanted_room },
                 arrived,
+                reads_from,
             };
             let kept_bytes: usize = request.earlier_reads.iter().map(|read| read.held_bytes()).sum();
             // If it waits for room, they take as much memory as its reply would.
-            if request.wanted_room > 0 || kept_bytes > KEPT_READ_BYTES {
+            if lacks_room || kept_bytes > KEPT_READ_BYTES {
                 (request.reads, request.earlier_reads) = Default::default();
             }
             let Some(open) = self.links.get_mut(&link) else { continue };
@@ -315,7 +330,7 @@ impl<C: Command> Admission<C> {
         };
         (!request.awaits_disk() || request.is_overdue(node.now()))
             && !self.is_backed_up(link)
-            && request.wanted_room <= self.reply_room(request)
+            && (!request.awaits_room() || request.wanted_room <= self.reply_room(request))
             && (self.started_bytes < busy_bytes || has_share())
             || node.now() >= request.arrived + LONGEST_WAIT
     }
@@ -323,6 +338,7 @@ impl<C: Command> Admission<C> {
     fn start<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>, link: LinkId, request: Waiting<C>) {
         let (bytes, arrived, awaits_disk) = (request.bytes(), request.arrived, request.awaits_disk());
         let reply_room = self.reply_room(&request);
+        let reads_from = if request.awaits_room() { node.now() } else { request.reads_from };
         let Forward { id, stamp, age_micros, operation: command, .. } = request.forward;
         let (may_write, queued) = (command.as_ref().map(C::may_write), node.now().saturating_sub(arrived));
         let arrival = stamp.turn.unwrap_or_default().serials.arrived;
@@ -377,6 +393,8 @@ impl<C: Command> Admission<C> {
             read_bytes,
             may_write,
             arrived,
+            reads_from,
+            wanted_room: request.wanted_room,
             arrival,
             queued,
             age,
@@ -429,13 +447,17 @@ impl<C: Command> Waiting<C> {
         self.arrived.saturating_sub(Duration::from_micros(self.forward.age_micros.into()))
     }
 
+    fn awaits_room(&self) -> bool {
+        self.wanted_room > 0 && self.reads.is_empty()
+    }
+
     fn awaits_disk(&self) -> bool {
         self.reads.iter().rev().any(|read| !read.is_done())
     }
 
     /// The oldest go first, so in an overload every read begins only just in time. It is given as long again to end.
     fn is_overdue(&self, now: Time) -> bool {
-        let waited = now.saturating_sub(self.arrived);
+        let waited = now.saturating_sub(self.reads_from);
         waited >= 2 * HOLD || waited >= HOLD && self.reads.iter().any(|read| read.is_queued())
     }
 
