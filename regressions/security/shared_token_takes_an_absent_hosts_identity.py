@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""An installation comes from EBB_OLD by the changelog's steps. A machine that was handed back still has the old token, and joins under the
-name of a spare host that is switched off. The admin then revokes `shared`.
+"""An installation comes from 735e710f (EBB_OLD) by the changelog's steps. A machine that was handed back still has the old token, and
+joins under the name of a spare host that is switched off. The admin then revokes `shared`.
 
 That token adds no machine, so this one must be no host. With `--control` it joins under a name of its own.
 """
