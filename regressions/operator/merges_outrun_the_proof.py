@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """Five members shrink to four on slow disks, under overwrites that keep them merging. The removal must end.
 
 Each merge gives a replica new tables, which take longer to read back than a proof lasts.
