@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A cluster is recovered, and then a member goes away. Two more recoveries follow, each from no coordinator's log. The member returns.
 
-Its copies are of the cluster's own past, so it must stop no shard. With --control it stays away.
+Its copies are of the cluster's own past, so it must stop no shard. With --control it misses only one recovery.
 """
 
 from harness import *
@@ -29,12 +29,11 @@ with Lab() as lab:
     sleeper = next(name for name in members if name not in lab.status()["coordinators"])
     lab.ebb("pause", "db")  # Or it would be removed before it could show its copies.
     lab.ebb("chaos", "down", sleeper)
-    for _ in range(2):
+    for _ in range(1 if "--control" in sys.argv else 2):
         assert lab.until(lambda: not lab.short_without([sleeper]), 30)
         lose_logs_and_recover([sleeper])
-    if "--control" not in sys.argv:
-        lab.ebb("chaos", "revive", sleeper)
-        assert lab.until(lambda: lab.get("pods").get(sleeper, {}).get("pid"), 20), "it runs again"
+    lab.ebb("chaos", "revive", sleeper)
+    assert lab.until(lambda: lab.get("pods").get(sleeper, {}).get("pid"), 20), "it runs again"
     time.sleep(3)
     lab.ebb("resume", "db")
     lab.converges(30)

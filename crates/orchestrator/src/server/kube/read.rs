@@ -274,6 +274,11 @@ pub async fn log(
     let first = app.service.log(&pod, from).await?;
     let rest = stream::unfold((app, pod, first.next), move |(app, pod, offset)| async move {
         let chunk = app.service.log(&pod, LogPosition::Offset(offset)).await.ok()?;
+        // The cluster's labels may have changed.
+        if app.grant.selector.is_some() {
+            let need = Need::new(Right::View, "logs").on_members(std::slice::from_ref(&pod));
+            app.access().permit(&need).await.ok()?;
+        }
         if chunk.text.is_empty() {
             options.follow.then(|| tokio::time::sleep(LOG_POLL))?.await;
         }
