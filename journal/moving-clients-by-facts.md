@@ -64,6 +64,9 @@ It was redis-py with RESP2, waking after a rebalance. It wasn't captured, and fi
 | node-redis/resp2 | 70 | 69 | 0 |
 | ioredis-5 | 24 | 2 | 0 |
 
+[Split pipelines](bugs/split-pipeline-takes-its-own-ticket.md), [scattered calls](bugs/waking-redis-rs-swaps-equal-calls.md) and [redis-rs's pilot](bugs/rebalance-reorders-redis-rs.md) were then mended. Seeds 9 and 11 to 15 made 1,092 moves at a load of up to 320, of which 272 had a failed write.
+None doubled a write, and **[one reordered a stream](bugs/slow-move-reorders-equal-calls.md), so the goal was missed again.** [One scan](bugs/waking-asyncio-scans-twice.md) was wrong, valkey-glide stalled in one run, and every run had workers that took over 20 s.
+
 ## Cost
 
 - Neighbours cost each other errors. A client that wakes after a move is refused if another at its address, with its library, has used the key since. Blocking redis-py [is spared](bugs/neighbours-cost-idle-redis-py-its-calls.md) after a seal.

@@ -11,4 +11,7 @@ But `misjudged_library_resends_a_pipeline` then ran an `INCR` and a `DEL` twice.
 
 **Not tried.** Ending the refusals at the resender's first pause has the same flaw: a resend that stalls would run its tail twice. Forgetting a gathered send only when the next repeats it exactly would narrow that risk, but not end it.
 
+**Two histories.** In one, a client sends 700 equal pipelines, cancels the last, and goes on. In the other, one pipeline of 700 equal parts is cut at its end, and sent again. If the sender or a proxy pauses after each part,
+the gateway gets the same bytes at the same times. Holding a reply back tells them apart only if it outlasts every such pause, and the first client times out before that. So Ebb refuses in both.
+
 **Test.** The script `one_cancel_refuses_writes_for_15_s`, which is expected to fail.

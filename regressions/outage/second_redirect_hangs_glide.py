@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """valkey-glide goes on after a maintenance through which it was idle. With --control it is never idle."""
 
 import runpy
