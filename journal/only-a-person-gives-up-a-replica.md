@@ -30,3 +30,4 @@ A primary that is found to be a copy was first counted as no witness, which stop
 ## What is left
 
 Three snapshots that lack only the last 2 s or so leave the same bytes as a power cut a moment earlier, which must need no person. So do three whose neighbours were cut off, went back too, or stay away.
+If other members stay up, [the gap is much shorter](bugs/three-snapshots-of-the-last-moment.md).

@@ -1,17 +1,36 @@
 # Three snapshots that lack only the last moment
 
-**Open, and no fix is possible. Found by** independent tests of old disks, by models.
+**Narrowed, and still open. Found by** independent tests of old disks, by models.
 
-Ebb can't tell these two histories apart:
+**What is impossible.** Ebb can't tell these two histories apart:
 
 1. The power fails everywhere at time T. Every machine boots with a sound disk.
-2. A shard's three disks are snapshotted at T. It acknowledges one more write, and the power fails before any other machine has stored word of that. The three boot from the snapshots.
+2. A shard's three disks are snapshotted at T. It acknowledges one more write, and the power fails everywhere before any other machine has stored word of that. The three boot from the snapshots.
 
 Every disk then has the same bytes in both, and no memory is left. The first must go on with no person, by the promise of convergence. So the second goes on too, without its write.
 
-Waiting for a fourth machine before each acknowledgement would only make it four snapshots, and a cluster of three has no fourth. Refusing after every power cut would break the first history.
+Waiting for a fourth machine's disk before each acknowledgement would only make it four snapshots, and a cluster of three has no fourth. Refusing after every power cut would break the first history.
 The same holds for two snapshots beside a machine that a person gave up, and for a last log block that is spoilt on all three, which looks like a torn write.
 
-What can be narrowed is how long other machines take to hear of a write, which is [about 2 s](../only-a-person-gives-up-a-replica.md#evidence).
+**What wasn't.** This entry used to say that no fix was possible at all. But the argument needs every memory gone. With six other members up, a shard still served an old value from three snapshots,
+because nobody had told them: a primary reported its commits every 250 ms to the leader, and once a second to its [neighbours](../only-a-person-gives-up-a-replica.md#evidence).
 
-**Test.** `three_disks_that_lack_only_the_last_moments_write_are_noticed`, which is ignored.
+**Fix.** A primary now tells one neighbour outside the shard, in another zone if it can, in the same batch as it acknowledges the write. A busy one does so every 50 ms. The neighbour reports that once the primary counts as down.
+Any one commit after the snapshots exposes them. The shard then waits, and `status` says that its disks are old.
+
+**Cost.** Up to 20 more small messages a second from a member to each of four neighbours, once an upgrade from 0.4.0 is finalized. No write waits for them. We didn't time it.
+Two snapshots beside a dead third are now more often known to be old, and then need `ebb recover` where `ebb forget` went on.
+
+**What is left, and isn't impossible.** Each would take a change that we haven't built.
+
+| Case | It would take |
+|---|---|
+| The neighbour is cut off or reboots too, or the snapshots lack only the last 50 to 100 ms | Waiting for other members before each acknowledgement |
+| The three are back before the primary has counted as down and that is reported, in about 2 s | Asking the neighbours before a shard goes on, and waiting for one that can't be reached |
+| Only a gateway stays up, as in a cluster of three members | A position in each reply, which gateways would keep and hand back |
+
+**Tests.** `three_disks_that_lack_the_last_moments_write_are_noticed_by_a_member_that_stays_up`, and the script `three_snapshots_beside_a_member_that_stays_up`.
+`three_disks_that_lack_only_the_last_moments_write_are_noticed` has the rest, and is expected to fail.
+
+The model's tests of two old disks rested on nobody else knowing of the write. They now cut the links to outsiders while it is made, and demand what they did before.
+On real processes either reason for the wait may come. So `late_third.py`, `forgotten_third_loses_its_copy` and one test in `old_disks.rs` accept both, and disks that are known to be old must serve nothing until `ebb recover`.

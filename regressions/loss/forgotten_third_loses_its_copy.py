@@ -8,6 +8,7 @@ With --control the host returns only after the removal has ended. --recover uses
 """
 
 from harness import *
+from late_third import KNOWN_OLD
 
 control, pause = "--control" in sys.argv, "--pause" in sys.argv
 with Lab() as lab:
@@ -33,11 +34,15 @@ with Lab() as lab:
     lab.ebb("chaos", "restore", *old)
     lab.ebb("chaos", "drop-marks", *members)
     lab.ebb("chaos", "revive", *(name for name in members if name != third))
-    assert lab.until(lambda: f"ebb forget {host}" in lab.complaints() and not lab.get("hosts")[host]["ready"], 30)
+    is_awaited = lambda: f"ebb forget {host}" in lab.complaints() or KNOWN_OLD in lab.complaints()
+    assert lab.until(lambda: is_awaited() and not lab.get("hosts")[host]["ready"], 30)
     if "--recover" in sys.argv:
         lab.recover([third])
     else:
+        is_known = KNOWN_OLD in lab.complaints()
         lab.say(lab.ebb("forget", host).stderr)
+        if is_known:
+            lab.recovery()
     assert Client(lab.url).insist([("GET", key)], time.monotonic() + 20) == [None]
 
     def finish():

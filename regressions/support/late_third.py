@@ -3,16 +3,27 @@
 from harness import *
 
 
+# If another member has reported the last writes.
+KNOWN_OLD = "on old disks, and lack acknowledged writes"
+
+
 def expect_the_wait(lab, third):
-    reason = f"after a reboot; waiting for {third}"
-    lab.expect(lab.until(lambda: reason in lab.complaints(), 20), "status says whom the shards wait for")
+    is_said = lambda: any(f"{why}; waiting for {third}" in lab.complaints() for why in ("after a reboot", KNOWN_OLD))
+    lab.expect(lab.until(is_said, 20), "status says whom the shards wait for")
 
 
 def forget(lab, third, host, keys):
     """The new values are only on the third's disk. They may go unread, but it must be kept, and a person told."""
-    lab.expect(lab.until(lambda: f"`ebb forget {host}`" in lab.complaints(), 20), "status gives the command")
+    is_known = KNOWN_OLD in lab.complaints()
+    if not is_known:
+        lab.expect(lab.until(lambda: f"`ebb forget {host}`" in lab.complaints(), 20), "status gives the command")
     assert lab.until(lambda: not lab.get("hosts")[host]["ready"], 20)
     lab.ebb("forget", host)
+    if is_known:
+        [early] = Client(lab.url, 1).insist([("GET", keys[0])], time.monotonic() + 5)
+        lab.expect(isinstance(early, Refusal), "disks that are known to be old serve nothing")
+        lab.expect(lab.until(lambda: "ebb recover" in lab.complaints(), 20), "status names `ebb recover`")
+        lab.recovery()
     seen = Client(lab.url, 5).insist([("GET", key) for key in keys], time.monotonic() + 15)
     lab.expect(not any(isinstance(value, Refusal) for value in seen), "the shard goes on")
     lab.ebb("chaos", "heal")

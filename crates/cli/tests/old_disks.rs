@@ -131,7 +131,10 @@ fn after_a_reboot_two_replicas_wait_for_the_third_until_a_person_forgets_its_hos
     chaos("down", &format!("{old} {third}"));
     ["restore", "drop-marks", "revive"].into_iter().for_each(|verb| drop(chaos(verb, &old)));
     eventually("status to say why it waits", || {
-        ebb.ok("status db").contains("too few replicas can vouch").then_some(())
+        // Another member may have reported the write.
+        let reasons = ["too few replicas can vouch", "are on old disks, and lack acknowledged writes"];
+        let status = ebb.ok("status db");
+        reasons.iter().any(|reason| status.contains(reason)).then_some(())
     });
     chaos("revive", third);
     ebb.wait("db");

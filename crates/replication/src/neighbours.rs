@@ -2,16 +2,21 @@
 //!
 //! The coordinators' record stands still while they are down, and may be on the very disks that went back. These notes
 //! are neither, so they expose old disks even if a shard has no others left. Every leader hears them.
+//!
+//! All three replicas may fail before the next round. So a primary also tells one neighbour outside the shard as it
+//! acknowledges a write.
 
 use std::collections::BTreeMap;
 
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
+use ebb_protocol::map::{Epoch, Peer};
 use ebb_protocol::store::Store;
-use ebb_protocol::{COPIES, ShardId, Time, format};
+use ebb_protocol::{COPIES, MemberId, ShardId, Time, format};
 
 use crate::local::{Local, Output};
 use crate::message::{Body, Message};
+use crate::timing;
 
 /// So that two are not replicas of the shard.
 const NEIGHBOURS: usize = COPIES + 1;
@@ -26,9 +31,20 @@ pub struct Neighbours {
     told: BTreeMap<ShardId, Position>,
     told_at: Time,
     repeated_at: Time,
+    /// The shards that it leads whose last commit only their replicas know of, each with whom to tell.
+    untold: BTreeMap<ShardId, MemberId>,
+    outsiders_are_due: Time,
+}
+
+fn are_told() -> bool {
+    format::is_finalized() && Guard::NeighboursKeepCommits.holds()
 }
 
 impl Neighbours {
+    pub(crate) fn has_untold(&self) -> bool {
+        !self.untold.is_empty()
+    }
+
     pub fn hear(&mut self, commits: impl IntoIterator<Item = (ShardId, Position)>) {
         for (shard, committed) in commits {
             let known = self.heard.entry(shard).or_default();
@@ -49,9 +65,41 @@ impl Neighbours {
 
 impl<S: Store, Reply> Local<S, Reply> {
     /// They are the next in the order of ids.
+    fn neighbours(&self) -> impl Iterator<Item = &Peer> {
+        self.routing.peers_after(self.me).filter(|it| it.up && !it.leaving).take(NEIGHBOURS)
+    }
+
+    /// For a shard that it leads in this epoch.
+    pub fn note_own_commit(&mut self, shard: ShardId, epoch: &Epoch) {
+        if !are_told() || self.neighbours.untold.contains_key(&shard) {
+            return;
+        }
+        let shares_a_zone = |peer: &&Peer| {
+            let mut replicas = epoch.replicas.iter().filter_map(|it| self.routing.peer(it.member));
+            replicas.any(|it| it.weighs_in == peer.weighs_in)
+        };
+        let outsiders = self.neighbours().filter(|it| epoch.replica(it.id).is_none());
+        let outsider = outsiders.min_by_key(shares_a_zone).map(|it| (shard, it.id));
+        self.neighbours.untold.extend(outsider);
+    }
+
+    /// Due with each flush. A busy primary sends once a tick.
+    pub fn tell_outsiders(&mut self) {
+        if !self.neighbours.has_untold() || self.now < self.neighbours.outsiders_are_due {
+            return;
+        }
+        self.neighbours.outsiders_are_due = self.now + timing::TICK;
+        let mut news = BTreeMap::<_, Vec<_>>::new();
+        for (shard, outsider) in std::mem::take(&mut self.neighbours.untold) {
+            news.entry(outsider).or_default().push((shard, self.commits.of(shard)));
+        }
+        let tell = |(to, commits)| Output::Send(to, Message::about_no_shard(Body::Commits(commits)));
+        self.outputs.extend(news.into_iter().map(tell));
+    }
+
     pub fn tell_neighbours(&mut self) {
         let is_due = self.since(self.neighbours.told_at) >= TELL_EVERY;
-        if !(is_due && format::is_finalized() && Guard::NeighboursKeepCommits.holds()) {
+        if !(is_due && are_told()) {
             return;
         }
         self.neighbours.told_at = self.now;
@@ -64,9 +112,8 @@ impl<S: Store, Reply> Local<S, Reply> {
         if news.is_empty() {
             return;
         }
-        let others = || self.routing.peers().filter(|it| it.up && !it.leaving).map(|it| it.id);
-        let ring = others().filter(|id| *id > self.me).chain(others().filter(|id| *id < self.me));
+        let neighbours = Vec::from_iter(self.neighbours().map(|it| it.id));
         let tell = |to| Output::Send(to, Message::about_no_shard(Body::Commits(news.clone())));
-        self.outputs.extend(ring.take(NEIGHBOURS).map(tell));
+        self.outputs.extend(neighbours.into_iter().map(tell));
     }
 }

@@ -503,6 +503,7 @@ impl<S: Store, O: Operation> Node<S, O> {
     pub fn is_idle(&self) -> bool {
         self.unrouted.is_empty()
             && self.copies_reported_at.is_none()
+            && !self.local.neighbours.has_untold()
             && self.shards.active().all(|(_, shard)| shard.is_idle())
     }
 
@@ -538,6 +539,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             }
             self.local.shared_windows.take_due().into_iter().for_each(|id| _ = self.shards.touch(id));
             if self.shards.touched.is_empty() {
+                self.local.tell_outsiders();
                 return self.local.outputs.drain(..);
             }
             for id in self.shards.touched.drain(..) {
@@ -547,7 +549,13 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.local.await_reads(id);
                 self.deferred.append(&mut shard.deferred);
                 let state = self.local.store.state(id);
-                self.local.commits.note(id, state.log.position_at(state.committed).unwrap_or_default());
+                let committed = state.log.position_at(state.committed).unwrap_or_default();
+                if committed > self.local.commits.of(id)
+                    && let Some(leader) = shard.serving_leader()
+                {
+                    self.local.note_own_commit(id, &leader.epoch);
+                }
+                self.local.commits.note(id, committed);
                 if shard.is_idle() && !shard.watches_routing() {
                     self.shards.active.remove(&id);
                 } else {

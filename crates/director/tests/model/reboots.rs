@@ -18,15 +18,28 @@ fn power_cut(old: usize) -> (Cluster, [MemberId; 3], Position) {
     power_cut_after(millis(100), old, [1, 2, 0])
 }
 
-/// `places` orders the replicas, of which the primary is 0.
+/// `places` orders the replicas, of which the primary is 0. The primary's first word of the write reaches no outsider.
 fn power_cut_after(pause: Duration, old: usize, places: [usize; 3]) -> (Cluster, [MemberId; 3], Position) {
+    power_cut_with(pause, old, places, true)
+}
+
+fn power_cut_with(
+    pause: Duration,
+    old: usize,
+    places: [usize; 3],
+    loses_first_word: bool,
+) -> (Cluster, [MemberId; 3], Position) {
     let mut cluster = Cluster::new(&[2; 5], 1, MIB);
     let replicas = &cluster.epochs().next().unwrap().replicas;
     let members = places.map(|place| replicas[place].member);
     cluster.run_for(seconds(1));
     let disks = members.map(|member| cluster.store(member).disk().clone());
+    let outsiders = cluster.ids().into_iter().filter(|it| loses_first_word && !members.contains(it));
+    cluster.cut_links = outsiders.flat_map(|outsider| members.map(|it| [it, outsider])).collect();
     cluster.write_after(0, millis(1));
-    cluster.run_for(pause);
+    cluster.run_for(millis(30));
+    cluster.cut_links.clear();
+    cluster.run_for(pause - millis(30));
     let written = cluster.members[&members[0]].state(SHARD).log.last();
     assert!(written > disks[0].state(SHARD).log.last());
     members.into_iter().for_each(|member| cluster.kill(member));
@@ -103,6 +116,17 @@ fn two_disks_go_on_once_a_person_gives_up_the_third() {
     assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
     assert!(primary_has(&cluster, written));
     cluster.settle();
+}
+
+#[test]
+fn three_disks_that_lack_the_last_moments_write_are_noticed_by_a_member_that_stays_up() {
+    let (mut cluster, members, _) = power_cut_with(millis(30), 3, ORDERS[0], false);
+    // Their machines boot.
+    cluster.run_for(seconds(1));
+    members.into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(60));
+    assert!(!cluster.is_readable());
+    cluster.assert_blocked_by("old disks");
 }
 
 /// Every disk then has the bytes that a power cut just before the write would have left.
