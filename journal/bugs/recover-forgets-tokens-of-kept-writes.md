@@ -6,7 +6,7 @@
 
 **Cause.** The salvage gave up a block of tokens, and their writes were in another. A lost token looks like a new one.
 
-**Fix.** The epoch's first entry gives each such slot a token that no client can name. While that lasts, every unknown token of the slot gets `ERR`. It ages, splits and is backed up like
+**Fix.** The entry after the new tree gives each such slot a token that no client can name. While that lasts, every unknown token of the slot gets `ERR`. It ages, splits and is backed up like
 any other, so it needs no new format. `UNCERTAIN` wouldn't do, since clients resend on that, and would go on until the write ran again.
 
 **Cost.** Those slots take no new `ONCE` for one `onceWindow`, which the dry run says. Each new token costs one more lookup.

@@ -79,12 +79,12 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// Opens the epoch with an entry that writes no key, so that its log outranks every older one.
-    pub fn open<S: Store, R>(local: &mut Local<S, R>, candidate: &Candidate, receipts: &[Effect]) -> Self {
+    pub fn open<S: Store, R>(local: &mut Local<S, R>, candidate: &Candidate) -> Self {
         let (term, epoch) = (candidate.term, candidate.proposal.epoch.clone());
         let log = local.log(term.shard);
-        // A salvage leaves an empty log that starts in this epoch.
+        let is_salvaged = log.base.epoch == term.epoch && log.last().index == log.base.index + 1;
         assert!(
-            log.ends.last().is_none_or(|last| last.epoch < term.epoch),
+            is_salvaged || log.ends.last().is_none_or(|last| last.epoch < term.epoch),
             "an epoch is opened once, after every epoch in the log"
         );
         assert!(local.is_full(term.shard), "only a full replica leads");
@@ -119,7 +119,7 @@ impl Leader {
             wants_commit_shared: false,
             committed_at: local.now,
         };
-        leader.append(local, Vec::new(), None, receipts);
+        leader.append(local, Vec::new(), None, &[]);
         candidate.testimonies.values().for_each(|theirs| leader.note_committed(local, theirs));
         expiry::prepare(local, term.shard, &leader.epoch);
         let mut parts: Vec<_> =

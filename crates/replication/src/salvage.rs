@@ -7,8 +7,8 @@
 //! position that no other log has. Every other holder then needs a copy, and sets its own aside. The coordinators give
 //! the shard no stand-ins meanwhile, so it takes no writes until two of those copies are in.
 //!
-//! Receipts may be among the rows that go. So the epoch's first entry, which shares a sync with the new tree, starts the
-//! receipts of those slots again, and notes which slots may have lost tokens.
+//! Receipts may be among the rows that go. So an entry that shares a sync with the new tree starts the receipts of those
+//! slots again, and notes which slots may have lost tokens. It is committed at once, so that every copy has it.
 //!
 //! A member keeps the permission only in memory. If it is lost, or more is unreadable than was shown, the epoch opens with
 //! the holes as they are, and the person decides again.
@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use ebb_protocol::log::{Effect, Position};
+use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::slots::slot_of_rank;
@@ -48,8 +48,6 @@ pub(crate) struct Salvage {
     asking: Asking,
     hole: Option<(Place, Time)>,
     remains: Remains,
-    /// For the epoch's first entry, once rows have been given up.
-    pub receipts: Vec<Effect>,
 }
 
 impl Salvage {
@@ -63,7 +61,6 @@ impl Salvage {
             asking: Asking::default(),
             hole: None,
             remains: Remains::default(),
-            receipts: Vec::new(),
         }
     }
 
@@ -83,6 +80,17 @@ impl Salvage {
         if self.hole.as_ref().is_some_and(|(place, _)| *place == layer.page.from) {
             self.remains.add_layer(member, layer.clone());
         }
+    }
+
+    fn note_the_loss<S: Store, R>(&self, local: &mut Local<S, R>, Term { shard, epoch }: Term) {
+        let tokens = Tokens::new(shard, local.routing.sharding(), local.now);
+        let mut rows = tokens.rows_for_a_loss(&mut local.store, &self.permitted, local.now);
+        rows.extend(self.slots().into_iter().map(receipts::restart));
+        let index = local.log(shard).last().index + 1;
+        let entry =
+            Entry::after(local.checksum(shard, index - 1), Position { epoch, index }, &[], None, &rows);
+        local.store.append(shard, &[entry]);
+        local.store.commit(shard, index);
     }
 
     /// For a candidate that has the best log. Returns whether it has ended, one way or the other.
@@ -108,10 +116,7 @@ impl Salvage {
                 store::SalvageProgress::Ready(copy) => {
                     if local.store.set_aside(shard) {
                         local.store.install(shard, copy);
-                        let slots = self.slots();
-                        let tokens = Tokens::new(shard, local.routing.sharding(), local.now);
-                        self.receipts = tokens.rows_for_a_loss(&mut local.store, &self.permitted, local.now);
-                        self.receipts.extend(slots.into_iter().map(receipts::restart));
+                        self.note_the_loss(local, term);
                     }
                     return true;
                 }

@@ -634,9 +634,8 @@ impl<O: Operation> Shard<O> {
             && self.salvage.as_mut().is_none_or(|salvage| salvage.advance(local, candidate, &self.record))
         {
             // An epoch of an older map may open between the permission and its decision.
-            let salvage = self.salvage.take_if(|_| candidate.proposal.decision().is_some());
-            let receipts = salvage.map_or(Vec::new(), |salvage| salvage.receipts);
-            self.role = Role::Leader(Box::new(Leader::open(local, candidate, &receipts)));
+            self.salvage.take_if(|_| candidate.proposal.decision().is_some());
+            self.role = Role::Leader(Box::new(Leader::open(local, candidate)));
         }
         if let Role::Leader(leader) = &mut self.role
             && !self.waiters.predate(leader.term.epoch)

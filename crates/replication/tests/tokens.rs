@@ -55,6 +55,24 @@ fn a_slot_whose_tokens_were_given_up_takes_no_unknown_one_for_a_window() {
 }
 
 #[test]
+fn no_copy_of_a_salvaged_tree_lacks_the_note_of_its_lost_tokens() {
+    let mut cluster = with_window(60);
+    cluster.wait_seconds(1);
+    for member in 1..=3 {
+        cluster.store(member).damage_ranks(SHARD, Token::ranks(0));
+        cluster.store(member).scrub();
+        cluster.store(member).overflow_log(SHARD);
+    }
+    // So the epoch commits nothing. A copy has only what is committed.
+    cluster.hung_disks.insert(5);
+    let decision = cluster.permit_salvage(1, FromIterator::from_iter(Some(Token::ranks(0))));
+    cluster.decide(&[1, 4, 5], decision);
+    assert!(!cluster.store(1).has_holes(SHARD));
+    let page = cluster.store(1).rows(SHARD, &(0, Bytes::new()), usize::MAX).unwrap();
+    assert!(page.rows.iter().any(|((_, key), _)| *key == Token::of_a_loss(0).key()));
+}
+
+#[test]
 fn a_token_goes_soon_after_its_window_and_the_shard_then_writes_nothing_more() {
     let mut cluster = with_window(60);
     cluster.wait_seconds(30);
