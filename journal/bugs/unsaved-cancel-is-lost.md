@@ -23,8 +23,12 @@ Everything within reach is then as in a run in which nobody asked, so Ebb does t
 | Hold every cluster after any restart beside a silent host | A dead host would stop its own replacement. It doesn't help either if no host saved the request. |
 | Refuse a request that 3 zones can't save | A cluster in 3 zones could be neither paused nor cancelled with one down, and `ebb forget` of that zone's host could never succeed. |
 
+**The attempt.** We built a narrower form of the first: after a restart, no live host's volume is destroyed until every keeper has rejoined or was forgotten. That leaves a dead host's replacement alone.
+The test below still lost its cancel, and shrank from 15 members to 9, since no host had saved it. The rule can help only where a silent keeper did. In return, any restart beside one dead keeper
+would hold a shrink for a person, against the promise of convergence. So we took it out. The command has exited 1, and volumes still go only on proof.
+
 Several controllers remove the cause, since their log doesn't go back when one disk does.
 With [the record of requests](../record-of-requests.md), such a command exits 1, which `regressions/operator/request_that_only_the_store_has.py` checks.
 
 **Test.** `a_cancel_that_only_the_coordinators_have_heard_of_holds_the_shrink`, and
-`request_dropped_with_old_store.py --cancel`, which no longer accepts a warning.
+`request_dropped_with_old_store.py --cancel`, which no longer accepts a warning. `a_cancel_that_only_the_store_had_holds_the_shrink` has the rest, and is expected to fail.

@@ -37,6 +37,8 @@ with Lab() as lab:
     put = lambda value: set(Client(lab.url, 10).insist([("SET", key, value) for key in keys], time.monotonic() + 10))
     is_spared = lambda shard: any(it["member"] not in old and it["zone"] != late for it in shard["replicas"])
     spared = [shard["slots"] for shard in lab.json("shards", "db") if is_spared(shard)]
+    unspared = [it for shard in lab.json("shards", "db") if not is_spared(shard) for it in shard["replicas"]]
+    holders = {it["member"] for it in unspared} - set(old)
     assert put(0) == {"OK"}
     time.sleep(4)
     lab.ebb("chaos", "snapshot", *old)
@@ -51,7 +53,8 @@ with Lab() as lab:
     away = [host for host in hosts if host[0] == late]
     if "--forget" in sys.argv:
         forget_awaited(lab, *away)
-        keys = [key for key in keys if any(first <= slot(key) <= last for first, last in spared)]
+        at_risk = [key for key in keys if not any(first <= slot(key) <= last for first, last in spared)]
+        keys = [key for key in keys if key not in at_risk]
     elif "--control" not in sys.argv:
         expect_wait(lab, *away)
     lab.ebb("wait", "db", "--timeout", "45s", check=False)
@@ -66,3 +69,13 @@ with Lab() as lab:
     )
     lab.expect(not stale, "no read is stale")
     lab.expect(set(seen) == {b"4"}, "with every machine back, every key reads back")
+    if "--forget" in sys.argv:
+        rest = Client(lab.url, 3).insist([("GET", key) for key in at_risk], time.monotonic() + 10)
+        lab.expect(set(rest) <= {b"0", b"4"}, f"the rest are as last written, or as on the snapshots: {set(rest)}")
+        for name in holders if b"0" in rest else []:
+            aside = lab.home / "hosts" / members[name]["host"] / "volumes" / "set-aside"
+            lab.expect(lab.until(lambda: any(aside.rglob("*.log")), 15), f"the disk of {name} is kept")
+            events = lambda: lab.ebb("events").stdout.splitlines()
+            lab.expect(
+                lab.until(lambda: any(f"{name} " in it and "set-aside" in it for it in events()), 10), "and reported"
+            )

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """One of three control machines dies, and `ebb status` warns of it. Then another of them reboots.
 
-The installation can't lose one more controller, so `ebb status` must go on warning. With `--control` that controller restarts without a reboot.
+The two must wait for a person, and say why. After that the installation can't lose one more controller, so `ebb status` must go on warning.
+With `--control` that controller restarts without a reboot.
 """
 
 from backups import *
@@ -25,6 +26,15 @@ with Lab() as lab:
     if "--control" not in sys.argv:
         drop_marks(second)
         # Its disk could be an old snapshot, so the two wait for the third, or for a person.
+        boot = subprocess.Popen([EBB, "--home", second, "up"], stdout=subprocess.DEVNULL)
+        lab.children.append(boot)
+        status = lambda: lab.ebb("status", "db", check=False)
+        time.sleep(5)
+        lab.expect(not lab.until(lambda: not status().returncode, 25, 1), "no timer ends the wait")
+        reason = status().stderr
+        advice = "after a power cut one more", "Bring them back", "ebb up --recover-controllers"
+        lab.expect(all(words in reason for words in advice), f"`ebb status` says why they wait: {reason}")
+        boot.kill()
         assert lab.until(lambda: lab.ebb("up", "--recover-controllers", check=False).returncode == 0, 20)
     lab.ebb("up", home=second)
     lab.ebb("up")

@@ -44,6 +44,10 @@ with Lab() as lab:
     lab.show()
     seen = Client(lab.url, 5).insist([("GET", key) for key in keys], time.monotonic() + 8)
     lab.expect(set(seen) == {b"x"}, "every key reads back")
+    lab.ebb("chaos", "heal")
+    time.sleep(5)
+    seen = Client(lab.url, 5).insist([("GET", key) for key in keys], time.monotonic() + 8)
+    lab.expect(set(seen) == {b"x"}, "and again with every machine back")
     lab.figure = (
         f"after 45 s the coordinators spanned {len(zones)} of 4 zones; in the end {writable()} of 32 shards take writes"
     )

@@ -48,6 +48,24 @@ fn a_pause_reaches_the_coordinators_without_the_operator_and_a_resumption_does_n
     assert_eq!(urgent(&model), None);
 }
 
+/// The command exits 1. See journal/bugs/unsaved-cancel-is-lost.md.
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_cancel_that_only_the_store_had_holds_the_shrink() {
+    let mut model = Model::cluster("members: 15, shards: 1024");
+    let before = model.members();
+    model.ask(scale(9));
+    model.run_until_stage(Stage::Excluded);
+    let old_copy = model.saved.len();
+    (model.operator_runs, model.saves_labels) = (false, false);
+    model.ask(cancel());
+    model.restore_store(old_copy);
+    model.kill_operator();
+    (model.operator_runs, model.saves_labels) = (true, true);
+    model.run_for(60);
+    assert_eq!(model.members(), before);
+}
+
 #[test]
 fn a_cancel_that_only_the_coordinators_have_heard_of_holds_the_shrink() {
     for operator_runs in [true, false] {

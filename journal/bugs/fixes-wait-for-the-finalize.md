@@ -1,0 +1,11 @@
+# Open: two fixed losses remain until an upgrade from 0.4.0 is finalized
+
+**Found by** an independent test of recovery and upgrades, by a model.
+
+**How it shows.** Every process runs 0.5.0. Two coordinators on old disks still outrun late members, and 30 of 30 writes are lost. A returning member still frees the last sound copy of a key.
+
+**Cause.** Both fixes are off until the finalize. A candidate ignores `Caveat::CommitsLag`, since a leader of 0.4.0 lifts it only once the shard serves. A member frees a spare copy with no reading back.
+
+**Fix.** None has been tried. A leader of 0.5.0 could itself hold back proposals until it has heard enough members. A member could keep such a copy until the finalize, unless room is short.
+
+**Tests.** The scripts `unfinalized_old_coordinators_outrun_late_members` and `unfinalized_member_frees_the_last_sound_copy`, which are expected to fail.
