@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The power fails everywhere, and zone c's machine is dead. A person runs the `ebb forget` that `status` prints. A second later, a new
 machine with an empty disk joins under the same name.
 

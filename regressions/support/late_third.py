@@ -2,7 +2,6 @@
 
 from harness import *
 
-
 # If another member has reported the last writes.
 KNOWN_OLD = "on old disks, and lack acknowledged writes"
 

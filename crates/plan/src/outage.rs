@@ -64,7 +64,7 @@ fn is_gone(world: &World, member: &MemberId) -> bool {
 }
 
 /// So many coordinators were on hosts that a person has given up on that the rest can't elect a leader.
-fn are_most_gone(world: &World) -> bool {
+pub fn are_most_gone(world: &World) -> bool {
     let voters = world.voters();
     !voters.is_empty() && 2 * voters.iter().filter(|id| is_gone(world, id)).count() >= voters.len()
 }

@@ -15,6 +15,7 @@ pub fn missing_pods(snapshot: &Snapshot) -> Vec<Write> {
     let needs_a_pod = |member| {
         (snapshot.stage(member).is_none() || Guard::RestartMarkedMembers.holds())
             && !snapshot.pods.contains_key(&member)
+            && !snapshot.cluster.state.held_back.contains_key(&member)
             && snapshot.host_of(member).is_some_and(|host| !host.is_gone())
     };
     let members = snapshot.volumes.keys().copied().filter(|&member| needs_a_pod(member));

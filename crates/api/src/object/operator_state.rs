@@ -34,6 +34,10 @@ pub struct OperatorState {
     /// Members that have been back since this command gave them up.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub returned: BTreeMap<MemberId, ForgetId>,
+    /// Members that this command gave up, and whose hosts have since joined without their volumes. They get no pods yet,
+    /// since an empty disk would end the absence before the shards had gone on.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub held_back: BTreeMap<MemberId, ForgetId>,
     /// The members to which every member gives weight in its lease. `ebb recover` can count only on these.
     pub weighed: BTreeSet<MemberId>,
     /// The number of shards as last observed, for requests that come while the database doesn't answer.
@@ -78,6 +82,7 @@ impl Default for OperatorState {
             recovered_lineages: BTreeSet::new(),
             given_up: BTreeMap::new(),
             returned: BTreeMap::new(),
+            held_back: BTreeMap::new(),
             weighed: BTreeSet::new(),
             shards: 0,
             configs: BTreeMap::new(),
@@ -100,7 +105,8 @@ impl OperatorState {
     /// The `ebb forget` that was given for the member's present absence, if one was.
     pub fn forget_covering(&self, member: MemberId, host: &Host) -> Option<ForgetId> {
         let id = host.forget_id.unwrap_or_default();
-        (host.is_gone() && self.returned.get(&member) != Some(&id)).then_some(id)
+        let is_away = host.is_gone() && self.returned.get(&member) != Some(&id);
+        is_away.then_some(id).or(self.held_back.get(&member).copied())
     }
 
     /// What the latency under a config on trial is compared with.

@@ -43,6 +43,7 @@ impl Transaction<'_> {
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
+        self.hold_back_emptied_members(&before, &volumes);
         let host = Host {
             zone,
             ip,

@@ -64,6 +64,28 @@ impl Transaction<'_> {
         set_aside
     }
 
+    /// A person gave up the disks, so a machine that lacks them is not their return. The operator ends the hold. So does
+    /// a later join that shows the folder, which may be the old one, mounted late.
+    pub(super) fn hold_back_emptied_members(&mut self, host: &Host, labels: &[VolumeLabel]) {
+        for Volume { metadata, cluster, member, .. } in
+            Vec::from_iter(self.volumes_on(&host.metadata.name).cloned())
+        {
+            let Some(cluster) = self.objects().clusters.get(&cluster) else { continue };
+            let is_shown = labels.iter().any(|label| label.volume.metadata.uid == metadata.uid);
+            let has_run = cluster.state.initialised && !cluster.state.presumed;
+            let forget = cluster.state.forget_covering(member, host).filter(|_| has_run && !is_shown);
+            if forget.as_ref() != cluster.state.held_back.get(&member) {
+                let mut cluster = cluster.clone();
+                cluster.state.held_back.remove(&member);
+                if let Some(forget) = forget {
+                    cluster.state.held_back.insert(member, forget);
+                    self.remove_pod(&metadata.name);
+                }
+                self.put_cluster(cluster);
+            }
+        }
+    }
+
     /// Another host may yet bring its cluster's record, and this one then joins again.
     pub(super) fn leave_stranger_alone(&mut self, host: &Host, volume: Volume) -> Option<SetAside> {
         let why =

@@ -163,6 +163,24 @@ fn a_silent_hosts_name_passes_only_on_evidence_or_a_persons_word() {
 }
 
 #[test]
+fn a_forget_covers_a_member_until_its_host_shows_its_volume() {
+    let mut story = Story::with_cluster();
+    let state = OperatorState { initialised: true, ..story.cluster().state.clone() };
+    story.write([Write::SetState(Box::new(state))]).unwrap();
+    let disks = story.objects().clone();
+    story.pass(6, &["b-1"]);
+    story.command(Command::Forget { hosts: vec!["b-1".into()] }).unwrap();
+    let member = disks.volumes.values().find(|volume| volume.host == "b-1").unwrap().member;
+    for (join, is_covered) in [(join_of("b"), true), (join_with("b", &disks), false)] {
+        story.send(Request::Join(join)).unwrap();
+        let snapshot = story.objects().snapshot("db").unwrap();
+        let forget = snapshot.cluster.state.forget_covering(member, &snapshot.hosts["b-1"]);
+        let may_run = snapshot.pods.contains_key(&member) || !ebb_plan::missing_pods(&snapshot).is_empty();
+        assert_eq!((forget.is_some(), may_run), (is_covered, !is_covered));
+    }
+}
+
+#[test]
 fn a_forgotten_host_that_joins_again_is_taken_back_if_its_zone_has_no_other() {
     for has_another in [false, true] {
         let mut story = Story::with_cluster();
