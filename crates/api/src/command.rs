@@ -75,6 +75,9 @@ pub enum Command {
         members: BTreeSet<MemberId>,
         /// And any volume that the store has yet to learn of.
         unknown: bool,
+        /// It also gives up tokens of `ONCE`.
+        #[serde(default)]
+        loses_tokens: bool,
     },
     /// From `ebb recover`: the coordinators have started again in this lineage, so earlier ones count no more.
     RaiseLineage {

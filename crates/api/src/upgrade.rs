@@ -1,11 +1,17 @@
 //! Releases, and the record of which one each process is to run.
 
-use std::{collections::BTreeSet, fmt, net::SocketAddr, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    net::SocketAddr,
+    ops::RangeInclusive,
+};
 
 use ebb_protocol::{
     ClusterId,
     format::{self, Format},
 };
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::{Objects, RecordKey, RequestRecord, RolloutPace, Selection, Subject, Uid};
@@ -67,6 +73,9 @@ pub struct Upgrade {
     /// The releases before `from`, oldest first, back to the last that was finalized.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier: Vec<Release>,
+    /// When `ebb recover` last gave up tokens of `ONCE`. Release 0.4.0 would run their repeats.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tokens_lost_at: BTreeMap<String, Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +164,7 @@ impl Upgrade {
             failure,
             signatures: Vec::new(),
             earlier: Vec::new(),
+            tokens_lost_at: BTreeMap::new(),
         }
     }
 

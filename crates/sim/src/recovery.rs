@@ -305,7 +305,12 @@ impl World {
             info!("the bits flip back in {lost:?}");
             return self.flip_back(&lost);
         }
-        self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
+        self.command(Command::KeepVolumes {
+            cluster,
+            members: plan.passed_over(),
+            unknown: false,
+            loses_tokens: false,
+        });
         self.take_stock();
         self.check_salvage(&plan);
         info!("`ebb recover` shows {:?}", plan.rows());

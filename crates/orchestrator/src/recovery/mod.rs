@@ -177,7 +177,8 @@ impl Run<'_> {
             }
         }
         let (members, unknown) = (plan.passed_over(), plan.lacks_names);
-        let keep = Command::KeepVolumes { cluster: name.into(), members, unknown };
+        let loses_tokens = !plan.lost_tokens().is_empty();
+        let keep = Command::KeepVolumes { cluster: name.into(), members, unknown, loses_tokens };
         let kept = self.service.command(keep, self.by.clone(), false).await?;
         let about_the_mark = |warning| format!("of the order to keep what is passed over: {warning}");
         self.recovery.messages.extend(kept.unsaved.iter().map(about_the_mark));

@@ -449,6 +449,14 @@ impl<'a> Plan<'a> {
         self.shards.iter().map(row).collect()
     }
 
+    fn lost(&self) -> Ranks {
+        self.shards.iter().flat_map(|shard| shard.lost.ranges()).cloned().collect()
+    }
+
+    pub fn lost_tokens(&self) -> Ranks {
+        self.lost().shared_with(&(0..SLOTS as u16).map(Token::ranks).collect())
+    }
+
     /// What a person should know besides the rows.
     pub fn remarks(&self, given_up: &GivenUp) -> Vec<String> {
         let (stopped, recalled) = (self.stopped(given_up), self.recalled());
@@ -456,8 +464,7 @@ impl<'a> Plan<'a> {
         let about = |members: &BTreeSet<MemberId>, text: &dyn Fn(String) -> String| {
             (!members.is_empty()).then(|| text(self.list(members)))
         };
-        let lost = Ranks::from_iter(self.shards.iter().flat_map(|shard| shard.lost.ranges()).cloned());
-        let tokens = lost.shared_with(&(0..SLOTS as u16).map(Token::ranks).collect());
+        let (lost, tokens) = (self.lost(), self.lost_tokens());
         let unless_back = match lost.is_empty() {
             true => "",
             false => "; one that is back before the keys are deleted may give them its older values",

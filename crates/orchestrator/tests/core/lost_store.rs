@@ -270,7 +270,14 @@ fn a_folder_that_was_away_during_a_recovery_is_kept_whether_or_not_the_store_cou
     ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &away));
     story.pass(20, &["a-1"]);
     assert!(story.cluster().requests.adopted && story.cluster().state.next_member > MemberId(11));
-    story.command(Command::KeepVolumes { cluster: "db".into(), members: [].into(), unknown: false }).unwrap();
+    story
+        .command(Command::KeepVolumes {
+            cluster: "db".into(),
+            members: [].into(),
+            unknown: false,
+            loses_tokens: false,
+        })
+        .unwrap();
 
     let present = story.objects().clone();
     rejoin_unevenly(&mut story, &away, &present);
@@ -282,7 +289,14 @@ fn a_folder_that_was_away_during_a_recovery_is_kept_whether_or_not_the_store_cou
 fn a_folder_that_was_away_during_a_recovery_is_kept_though_it_is_the_first_to_join_a_lost_store() {
     let mut story = Story::with_cluster();
     let away = story.objects().clone();
-    story.command(Command::KeepVolumes { cluster: "db".into(), members: [].into(), unknown: false }).unwrap();
+    story
+        .command(Command::KeepVolumes {
+            cluster: "db".into(),
+            members: [].into(),
+            unknown: false,
+            loses_tokens: false,
+        })
+        .unwrap();
     let present = story.objects().clone();
 
     let mut story = Story::empty();

@@ -184,3 +184,33 @@ fn finalizing_takes_no_silence_for_a_yes() {
     fleet.story.observed.insert("db".into(), Default::default());
     fleet.ask(UpgradeCommand::Finalize, &ZONES[1..]).unwrap();
 }
+
+#[test]
+fn no_cluster_goes_back_to_a_release_that_would_run_its_lost_tokens_again() {
+    let mut fleet = Fleet { story: Story::with_cluster(), disks: BTreeMap::new() };
+    let UpgradeCommand::To { release, clusters, pace } = to_next() else { unreachable!() };
+    let old = Release { hash: "1".into(), formats: 1..=1, ..release.clone() };
+    fleet.story.settings.release = old;
+    fleet.story.restart();
+    fleet.run(3, &ZONES);
+    fleet.ask(UpgradeCommand::To { release, clusters, pace }, &ZONES).unwrap();
+    // No members answer here, so the record is what a finished rollout would leave.
+    let mut record = fleet.story.objects().records[&RecordKey::Upgrade].clone();
+    let Subject::Upgrade(upgrade) = &mut record.subject else { unreachable!() };
+    (upgrade.stage, upgrade.clusters) = (UpgradeStage::Upgraded, Scope::All);
+    let (daemon, runs) = (Daemon::Agent("a-1".into()), upgrade.to.clone());
+    record.serial.sequence += 1;
+    record.sign(&fleet.story.settings.root_key);
+    let report = DaemonReport { daemon, runs, record, state: DaemonState::Ready, has_gateway: false };
+    fleet.story.send(Request::Daemon(report.into())).unwrap();
+    fleet.run(3, &ZONES);
+
+    let (cluster, members) = ("db".into(), [].into());
+    fleet
+        .story
+        .command(Command::KeepVolumes { cluster, members, unknown: false, loses_tokens: true })
+        .unwrap();
+    assert_fails(fleet.ask(UpgradeCommand::RollBack, &ZONES), ErrorKind::Refused, "tokens of ONCE");
+    fleet.story.advance(fleet.story.cluster().spec.once_window().0);
+    fleet.ask(UpgradeCommand::RollBack, &ZONES).unwrap();
+}

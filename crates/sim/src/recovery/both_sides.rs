@@ -145,7 +145,7 @@ impl BothSides {
         world.take_stock();
         world.checks.history.raise_floors(&shown);
         let (cluster, members) = (snapshot.cluster.name().to_owned(), plan.passed_over());
-        world.command(Command::KeepVolumes { cluster, members, unknown: false });
+        world.command(Command::KeepVolumes { cluster, members, unknown: false, loses_tokens: false });
         world.deliver(leader, None, Input::Admin(Caller::PERSON, plan.request()));
         // The leader may refuse it, and then the story runs the command again.
         (self.stage, world.story.person.may_be_overturned) = (Stage::Decided, true);

@@ -141,7 +141,13 @@ impl Transaction<'_> {
                 let old =
                     earlier.iter().chain([&running]).map(sign).filter(|it| last.signatures.contains(it));
                 let signatures = old.chain([sign(&to)]).collect();
-                Upgrade { signatures, earlier, ..Upgrade::new(self.new_uid(), running, to, last.format) }
+                let tokens_lost_at = last.tokens_lost_at;
+                Upgrade {
+                    signatures,
+                    earlier,
+                    tokens_lost_at,
+                    ..Upgrade::new(self.new_uid(), running, to, last.format)
+                }
             }
             stage => {
                 let is_listed = |name: &String| {
@@ -214,6 +220,9 @@ impl Transaction<'_> {
         by: &str,
     ) -> Result<()> {
         if !upgrade.stage.is_undone() {
+            if let Some(why) = self.obstacle_to_rollback(&upgrade).filter(|_| failure.is_none()) {
+                return Err(Error::refused(why));
+            }
             upgrade.stage = UpgradeStage::RollingBack;
             let why = failure.as_ref().map_or(format!(", by {by}"), |why| format!(": {why}"));
             self.warn(

@@ -10,6 +10,7 @@
 
 mod commands;
 mod laggards;
+mod lost_tokens;
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
@@ -99,7 +100,10 @@ impl Transaction<'_> {
             (UpgradeStage::RollingBack, _)
                 if laggard.is_none() || self.now.monotonic >= stepped_at + ROLLBACK_PATIENCE =>
             {
-                self.narrow(&mut upgrade)
+                match self.narrow(&mut upgrade) {
+                    Ok(news) => news,
+                    Err(obstacle) => return Some(obstacle),
+                }
             }
             (_, Some(rollout)) if rollout.paused => return Some(format!("{} is paused", rollout.name())),
             (UpgradeStage::Clusters, Some(rollout)) => {
@@ -142,23 +146,27 @@ impl Transaction<'_> {
         format!("the controllers, agents and gateways run {}", upgrade.to)
     }
 
-    fn narrow(&self, upgrade: &mut Upgrade) -> String {
+    fn narrow(&self, upgrade: &mut Upgrade) -> Result<String, String> {
         let (objects, from) = (self.objects(), upgrade.from.clone());
-        if let Some(id) = upgrade.clusters.listed(objects.clusters.values().map(|it| it.id)).pop_last() {
+        let all = || objects.clusters.values().map(|it| it.id);
+        let moved = upgrade.clusters.listed(all()).clone();
+        if let Some(id) = moved.into_iter().rfind(|id| self.stays_until(upgrade, *id).is_none()) {
+            upgrade.clusters.listed(all()).remove(&id);
             let name = self.cluster_by_id(id).map_or("a destroyed cluster", |cluster| cluster.name());
-            return format!("moving {name} back to {from}");
+            return Ok(format!("moving {name} back to {from}"));
         }
+        self.obstacle_to_rollback(upgrade).map_or(Ok(()), Err)?;
         if let Some(zone) = upgrade.zones.listed(objects.hosts.values().map(|it| it.zone.clone())).pop_last()
         {
-            return format!("moving the agents and gateways of zone {zone} back to {from}");
+            return Ok(format!("moving the agents and gateways of zone {zone} back to {from}"));
         }
         if let Some(address) =
             upgrade.controllers.listed(self.core.upgrade.controllers.keys().copied()).pop_last()
         {
-            return format!("moving the controller at {address} back to {from}");
+            return Ok(format!("moving the controller at {address} back to {from}"));
         }
         upgrade.stage = UpgradeStage::RolledBack;
-        format!("the installation is back on {from}")
+        Ok(format!("the installation is back on {from}"))
     }
 
     fn is_handing_over(&self, host: &Host) -> bool {
@@ -212,6 +220,9 @@ impl Transaction<'_> {
         let Some((upgrade, cluster)) = self.objects().upgrade().zip(self.objects().clusters.get(name)) else {
             return;
         };
+        if !is_forward && self.stays_until(upgrade, cluster.id).is_some() {
+            return;
+        }
         let (mut upgrade, all) = (upgrade.clone(), self.objects().clusters.values().map(|it| it.id));
         match is_forward {
             true => upgrade.clusters.insert(cluster.id),
