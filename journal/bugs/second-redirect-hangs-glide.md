@@ -9,6 +9,6 @@ though every request had been answered. So the hang is the library's, but ticket
 
 **Cost.** The first waits for a few more letters. A call that crosses the redirects on the wire can still get a late one.
 
-**It is open again.** With debug builds at a load of 130 to 220, the script later failed three runs of three, so it is expected to fail. A release build of earlier code passed. We had no debug build of that code, so [the rules for scattered calls](waking-redis-rs-swaps-equal-calls.md) aren't ruled out as a cause.
+**It is open again.** With debug builds at a load of 130 to 220, the script later failed three runs of three, so it is expected to fail. Release builds of that code and of earlier code each passed once. We had no debug build of the earlier, so [the rules for scattered calls](waking-redis-rs-swaps-equal-calls.md) aren't ruled out as a cause.
 
 **Test.** The script `second_redirect_hangs_glide`, with a debug build. A release build answered too quickly to show the bug in one run.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open, though it seldom shows.
 """A scan of asyncio redis-py has each key once, or fails, when it wakes after a rebalance. With --control it is never idle."""
 
 import runpy

@@ -239,7 +239,8 @@ impl<S> Connection<S> {
         // Its next map may lack this gateway, or it may have both this and its successor for a moment.
         let is_moving =
             self.takes_notices() && self.departure.as_ref().is_some_and(|it| it.has_another_map());
-        let has_a_mixed_map = self.is_redis_py() && (is_moving || self.side_port == Some(SidePort::UNLISTED))
+        let has_a_mixed_map = self.current_library().may_split_a_pipeline && is_moving
+            || self.is_redis_py() && self.side_port == Some(SidePort::UNLISTED)
             || self.is_stopping_over();
         match (has_a_mixed_map || self.has_two_masters()) && page.begins_a_scan() {
             true => Gate::SendAway(Bytes::from_static(OLD_MAP)),
