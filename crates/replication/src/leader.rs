@@ -14,7 +14,7 @@
 mod cuts;
 mod restore;
 
-use ebb_protocol::comparison::Marker;
+use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, Entry, EntryId, Position};
@@ -451,6 +451,9 @@ impl Leader {
         }
         if let (Answer::Digest(theirs), Some(comparison)) = (&answer, &mut self.comparison) {
             comparison.hear(from, theirs.0, theirs.1);
+            if theirs.1 == Digest::Pending {
+                other.repeat_commit();
+            }
         }
         if let Answer::Vouched { nonce } = answer {
             self.proofs.iter_mut().filter(|proof| proof.nonce == nonce).for_each(|proof| proof.vouched(from));

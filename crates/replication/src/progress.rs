@@ -130,6 +130,11 @@ impl Progress {
         self.ack.full && self.caught_up_at.is_some_and(|index| self.ack.durable >= index)
     }
 
+    /// A digest waits for the commit index, which nobody acknowledges.
+    pub fn repeat_commit(&mut self) {
+        self.sent_committed = 0;
+    }
+
     pub fn is_idle(&self, committed: u64) -> bool {
         self.owing_since.is_none() && self.copy_source.is_none() && self.sent_committed == committed
     }

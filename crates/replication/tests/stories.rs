@@ -742,3 +742,17 @@ fn a_candidate_that_reported_a_silent_replica_reports_round_trips_once_the_link_
     assert!(round_trips_in_20_s(&mut cluster) > 1);
     assert_eq!(round_trips_in_20_s(&mut cluster), 0, "a sound link is sent no pings");
 }
+
+#[test]
+fn a_comparison_of_an_idle_shard_ends_though_word_of_its_commit_is_lost() {
+    let mut cluster = Cluster::new();
+    let epoch = cluster.state(1).log.last().epoch;
+    cluster.node(1).order(ebb_protocol::control::Order::Compare { shard: SHARD, epoch, round: 1 });
+    cluster.run();
+    cluster.cut_links.insert((1, 3));
+    cluster.wait_seconds(1);
+    assert!(cluster.state(3).committed < cluster.state(1).committed);
+    cluster.cut_links.clear();
+    cluster.wait_seconds(10);
+    assert!(cluster.news.iter().any(|it| matches!(it, ShardNews::Compared { odd, .. } if odd.is_empty())));
+}
