@@ -66,6 +66,7 @@ impl<S> Connection<S> {
     pub(super) fn is_a_scaled_read(&self, request: &Request) -> bool {
         self.session.reads_from_replicas()
             && self.current_library().stops_over
+            && self.follows_redirects()
             && !(request.may_write() || self.is_stopping_over())
             && format::is_finalized()
     }
