@@ -303,7 +303,7 @@ impl Front {
                 never = sealer.keep_reporting(client, (home.clone(), &host, ip), meters.clone(), &logins), if self.host.is_some() => never,
                 () = maintenance::follow_hosts(is_closed, home.clone(), client, meters.clone()), if self.host.is_none() => {}
                 never = self.follow_objects(client) => never,
-                never = logins.end_overlaps(client, meters.clone()) => never,
+                never = logins.end_overlaps(client, crate::host_dir::HostDir(home.hosts_dir().join(&host)), meters.clone()) => never,
                 never = logins.keep_certificate(&home) => never,
                 never = keep_reporting(client, name.clone(), &logins, meters.clone(), closed) => never,
             }

@@ -135,7 +135,10 @@ impl LoggedTime {
     /// The value with its deadline in Unix time, unless the shard had found it expired.
     pub fn in_unix_time(self, mut value: Value) -> Option<Value> {
         if let Some(deadline) = value.header.deadline {
-            let unix = Deadline::new(deadline.get().saturating_add_signed(self.unix_offset_millis));
+            // No server takes a later `PXAT`.
+            let unix = Deadline::new(
+                deadline.get().saturating_add_signed(self.unix_offset_millis).min(i64::MAX as u64),
+            );
             value.header.deadline = Some(unix.filter(|_| !value.has_expired(self.millis))?);
         }
         Some(value)
@@ -227,6 +230,14 @@ mod tests {
         {
             assert!(Location::parse(url).is_err(), "{url}");
         }
+    }
+
+    #[test]
+    fn the_latest_deadline_leaves_as_it_came() {
+        let latest = Deadline::new(i64::MAX as u64);
+        let value =
+            LoggedTime { millis: 100, unix_offset_millis: 648 }.in_unix_time(Value::new("v".into(), latest));
+        assert_eq!(value.unwrap().header.deadline, latest);
     }
 
     #[test]

@@ -11,6 +11,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Served;
+use crate::agent::directories::orchestrators_time;
+use crate::host_dir::HostDir;
 use crate::runtime::off_thread;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -42,15 +44,17 @@ impl Logins {
     }
 
     /// Only in memory, since the orchestrator knows better whether a clock has jumped.
-    pub(super) async fn end_overlaps(&self, client: &Client, mut meters: Meters) -> ! {
+    pub(super) async fn end_overlaps(&self, client: &Client, host: HostDir, mut meters: Meters) -> ! {
+        let noted = off_thread(move || Ok(orchestrators_time(&host))).await.ok().flatten();
         let (mut overlaps, began) = (BTreeMap::<_, Overlaps>::new(), Instant::now());
         loop {
             let reported_at = self.reported_at.get();
             let is_alone = reported_at.is_none_or(|at| at.elapsed() > OUT_OF_TOUCH_AFTER);
             for (name, meter) in meters.borrow_and_update().iter() {
-                // Until its first report it has only its own clock.
+                // Until its first report it has only its agent's note, or else its own clock.
                 let overlaps = overlaps.entry((name.clone(), reported_at.is_some())).or_default();
-                let wall = client.now().as_duration().unsigned_abs();
+                let noted = noted.filter(|_| reported_at.is_none()).map(|it| it + began.elapsed());
+                let wall = noted.unwrap_or(client.now()).as_duration().unsigned_abs();
                 meter.end_passwords(|users| overlaps.ended(users, wall, began.elapsed(), is_alone));
             }
             let _ = timeout(LOOK_EVERY, meters.changed()).await;

@@ -30,6 +30,9 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// How often a step's progress is stored, for views.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Follows the name of a rollout's author, so that no later token has that name.
+const REVOKED: &str = " (revoked)";
+
 /// What has been seen of a cluster since its step, or the orchestrator, last started.
 #[derive(Default)]
 pub(super) struct Streak {
@@ -188,7 +191,9 @@ impl Transaction<'_> {
             }
             _ => Need::new(Right::Operate, "rollout").on(&step.cluster),
         };
-        if self.token_state(by) == TokenState::Revoked {
+        if let Some(name) = by.strip_suffix(REVOKED) {
+            return TokenState::Revoked.check(name);
+        } else if self.token_state(by) == TokenState::Revoked {
             return TokenState::Revoked.check(by);
         }
         self.check_grant(by, &need)
@@ -198,8 +203,9 @@ impl Transaction<'_> {
     pub(super) fn halt_rollouts_of(&mut self, by: &str) {
         for mut rollout in Vec::from_iter(self.objects().rollouts.values().filter(|it| it.by == by).cloned())
         {
+            rollout.by += REVOKED;
             if let Some(next) = rollout.steps.iter().find(|it| it.stage == StepStage::Waiting).cloned()
-                && let Err(refusal) = self.check_right_to(&next, by)
+                && let Err(refusal) = self.check_right_to(&next, &rollout.by)
             {
                 self.halt(&mut rollout, &next.cluster, format!("its change is refused: {refusal}"));
                 self.save_rollout(rollout);

@@ -164,7 +164,7 @@ fn a_rollouts_step_needs_its_authors_right_until_another_resumes_it() {
         manifest.metadata.labels.insert("tier".into(), tier.into());
         manifest
     };
-    for event in ["revoked", "reissued", "relabelled", "expired"] {
+    for event in ["revoked", "reissued", "relabelled", "expired", "revoked late"] {
         let mut story = Story::with_cluster();
         story.command(Command::Relabel { manifest: labelled("silver").into(), if_generation: None }).unwrap();
         let grant = Grant { selector: Some("tier=silver".into()), ..Grant::new("lee", CallerRole::Admin) };
@@ -177,6 +177,9 @@ fn a_rollouts_step_needs_its_authors_right_until_another_resumes_it() {
         let command =
             Command::Rollout { command, pace: RolloutPace { at_once: 1, soak: Period(Duration::ZERO) } };
         story.send(Request::User { by: "lee".into(), dry_run: false, command }).unwrap();
+        if event == "revoked late" {
+            story.pass(3, &[]);
+        }
         match event {
             "expired" => story.pass(3, &[]),
             "relabelled" => drop(
@@ -196,6 +199,7 @@ fn a_rollouts_step_needs_its_authors_right_until_another_resumes_it() {
         story.command(Command::Each { clusters, action: Action::Resume }).unwrap();
         story.send(Request::AdvanceRollouts).unwrap();
         assert!(story.cluster().spec.deletion_protection, "{event}");
+        assert_eq!(story.objects().rollouts["rollout-1"].by == "ana", event != "expired", "{event}");
     }
 }
 
