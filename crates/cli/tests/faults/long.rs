@@ -112,12 +112,27 @@ fn every_pod_is_deleted_while_two_zones_are_down() {
 #[test]
 fn a_whole_zone_returns_on_old_disks_while_everything_restarts() {
     let trial = Trial::start(TEN_MEMBERS);
+    let before = trial.ebb.list("shards db");
     trial.chaos("snapshot b");
     trial.serves();
     for fault in ["kill all", "restore b", "drop-marks a b c d e"] {
         trial.chaos(fault);
     }
     trial.ebb.ok("up");
+    // The pause for a snapshot can cause a failover. A disk from before its shard's epoch proves nothing, so only such shards wait.
+    let waiting = eventually("each shard to serve, or to say why not", || {
+        let status = trial.ebb.status("db");
+        let is_it = |it: &&serde_json::Value| it.to_string().contains("came back without its latest writes");
+        let shards = items(&status["blockers"]).iter().filter(is_it).flat_map(|it| items(&it["shards"]));
+        let waiting = Vec::from_iter(shards.map(|it| it.as_u64().unwrap() as usize));
+        (status["shards"]["writable"].as_u64()? as usize + waiting.len() == before.len()).then_some(waiting)
+    });
+    if !waiting.is_empty() {
+        let now = trial.ebb.list("shards db");
+        waiting.iter().for_each(|&shard| assert_ne!(now[shard]["epoch"], before[shard]["epoch"]));
+        eprintln!("shards {waiting:?} wait for a person");
+        trial.ebb.ok("recover db --accept-data-loss db");
+    }
     trial.finish(10);
 }
 
