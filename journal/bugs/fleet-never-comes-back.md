@@ -21,6 +21,9 @@ A new leader waits up to 10 s for as many absent members.
 **A wrong guess.** Every cluster chose its lowest ids as coordinators, so five hosts ran all 200, and one had 22 of the leaders. We took that host's starvation for the cause. Spreading them made it worse by itself:
 leaders that had time to judge did so sooner, and the collapse began before the deletion. We kept it, since the run that ended had it, and since one host's death cost every cluster an election. The budget wasn't tried without it.
 
+**What is left.** On 6f9c3e53 the whole scene ran once, beside some builds. It freed 36 hosts in 76 s, moved 0.998 times the least bytes, and its rolling reboot copied nothing. The script still failed: besides 143 `UNCERTAIN` replies that it excuses,
+eight came outside that window, and one of those had run. Every cluster answered after 23 s, in which the machine spent 668 s of processor time. Even idle, the 3,600 members take ten cores.
+
 **Cost.** If that many members really freeze or are cut off in three or more zones at once, failover takes 10 s instead of 1 to 5. Processes that end are noticed at once, as before.
 
 **Tests.** `crates/director/tests/model/starvation.rs`, `forty_clusters_on_the_same_hosts_seat_their_coordinators_on_different_ones`, and the script.
