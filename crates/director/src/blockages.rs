@@ -45,6 +45,12 @@ impl Situation<'_> {
         self.sources().filter(move |member| is_late(*member) && !self.is_unrecovered())
     }
 
+    /// The holders that a person may choose against, if the shard waits for that.
+    pub fn awaiting_a_choice(&self) -> BTreeSet<MemberId> {
+        let waits = matches!(self.hindrance(), Some((Hindrance::Disputed, _)));
+        self.best_holders().into_iter().filter(|it| waits && !self.is_overruled(*it)).collect()
+    }
+
     fn hindrance(&self) -> Option<(Hindrance, String)> {
         if let Some(impasse) = self.impasse() {
             if self.unresponsive().next().is_some() {
@@ -225,9 +231,7 @@ impl Observer<'_> {
                         entry.members.extend(situation.best_holders());
                     }
                 }
-                Hindrance::Disputed => {
-                    entry.members.extend(&situation.best_holders() - &self.view.map.overruled)
-                }
+                Hindrance::Disputed => entry.members.extend(situation.awaiting_a_choice()),
                 kind => entry.members.extend(situation.absent(kind)),
             }
         }

@@ -114,6 +114,12 @@ pub(crate) enum Step {
         fence: u64,
         change: Change,
     },
+    /// `Change::Overrule`, in each shard that was waiting for it. From format 2.
+    Overrule {
+        fence: u64,
+        members: BTreeSet<MemberId>,
+        holders: Vec<(ShardId, MemberId)>,
+    },
 }
 
 /// A shard that goes on without witnesses.

@@ -23,11 +23,15 @@ impl Situation<'_> {
         self.map.odd_holders(self.record.id).any(|odd| odd == member)
     }
 
+    pub fn is_overruled(&self, member: MemberId) -> bool {
+        self.map.overruled.get(&member).is_some_and(|shards| shards.contains(&self.record.id))
+    }
+
     pub fn doubt(&self, member: MemberId) -> Doubt {
         // Before format 2, the coordinators aren't told why a member leaves.
         let may_be_overruled = || !format::is_finalized() && self.is_leaving(member);
         match self.is_odd(member) {
-            _ if self.map.overruled.contains(&member) && self.has_odd_holders() => Doubt::Overruled,
+            _ if self.is_overruled(member) && self.has_odd_holders() => Doubt::Overruled,
             true if may_be_overruled() => Doubt::Overruled,
             true => Doubt::Odd,
             false => Doubt::None,

@@ -29,15 +29,15 @@ pub fn in_question(seen: &Observation) -> BTreeSet<MemberId> {
     seen.comparisons.mismatches.values().chain(disputes).flatten().copied().collect()
 }
 
-/// Passes that choice on, if a shard waits for it.
+/// Passes that choice on, if a shard waits for it. It goes whole, as it replaces the one before, which may be cancelled.
 pub fn ruling(world: &World) -> Option<Change> {
     let is_awaited = |id: &MemberId| {
         let view = world.members.get(id).and_then(|member| member.view);
         view.is_some_and(|it| it.standing == Standing::Excluded)
             && world.reported(Hindrance::Disputed, *id).is_some()
     };
-    let members = BTreeSet::from_iter(world.cluster.requests.overruled.iter().copied().filter(is_awaited));
-    (!members.is_empty()).then_some(Change::Overrule(members))
+    let members = &world.cluster.requests.overruled;
+    members.iter().any(is_awaited).then(|| Change::Overrule(members.clone()))
 }
 
 pub fn status(world: &World, seen: &Observation) -> ComparisonStatus {

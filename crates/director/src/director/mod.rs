@@ -353,6 +353,15 @@ impl Director {
                 };
                 AdminReply::Refused(refusal)
             }
+            AdminRequest::Change { fence, change: Change::Overrule(members) } => {
+                let mut holders = Vec::new();
+                for shard in map.records().map(|record| record.id) {
+                    let parties = self.facts.view(map).situation(shard).awaiting_a_choice();
+                    holders.extend(parties.intersection(&members).map(|member| (shard, *member)));
+                }
+                let step = Step::Overrule { fence, members, holders };
+                return self.proposer.push_for(id, step, AdminReply::Done);
+            }
             AdminRequest::Change { fence, change } => {
                 return self.proposer.push_for(id, Step::Change { fence, change }, AdminReply::Done);
             }

@@ -40,12 +40,8 @@ impl ClusterMap {
                 self.comparisons.begin(round);
                 Ok(())
             }
-            Change::Overrule(mut members) => {
-                members.retain(|it| self.standing(*it) == Some(Standing::Excluded));
-                outcome.members.extend(&members);
-                self.overruled.extend(members);
-                Ok(())
-            }
+            // The leader proposes `Step::Overrule` in its place.
+            Change::Overrule(_) => Err(Refusal::Invalid("the choice names no shard".into())),
             Change::SetOnceWindow(window) => {
                 self.once_window = Some(window);
                 Ok(())
@@ -80,6 +76,25 @@ impl ClusterMap {
             Change::ProveAndRetire(leavers) => self.retire(&leavers, outcome),
             Change::Forget(members) => self.forget(&members, outcome),
         }
+    }
+
+    pub(super) fn overrule(
+        &mut self,
+        fence: u64,
+        members: &BTreeSet<MemberId>,
+        mut holders: Vec<(ShardId, MemberId)>,
+        outcome: &mut Outcome,
+    ) -> Result<(), Refusal> {
+        self.check_fence(fence)?;
+        self.fence = fence;
+        outcome.members.extend(self.overruled.keys());
+        self.overruled.retain(|member, _| members.contains(member));
+        holders.retain(|(_, member)| self.standing(*member) == Some(Standing::Excluded));
+        for (shard, member) in holders {
+            outcome.members.insert(member);
+            self.overruled.entry(member).or_default().insert(shard);
+        }
+        Ok(())
     }
 
     pub(crate) fn check_fence(&self, fence: u64) -> Result<(), Refusal> {
@@ -156,7 +171,7 @@ impl ClusterMap {
             self.check_enough_zones(|member| wanted(member) == Standing::Active)?;
         }
         self.exclusion_version += 1;
-        self.overruled.retain(|member| excluded.contains(member));
+        self.overruled.retain(|member, _| excluded.contains(member));
         for member in Vec::from_iter(self.proved.extract_if(.., |member| !excluded.contains(member))) {
             self.note_newcomer(member);
         }

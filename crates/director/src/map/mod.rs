@@ -101,7 +101,7 @@ pub struct ClusterMap {
     /// Those that were found to differ and are replicas no longer, but may still have those rows. They raise no alarm.
     odd_bystanders: Mismatches,
     /// See [`ebb_protocol::admin::Change::Overrule`].
-    pub(crate) overruled: BTreeSet<MemberId>,
+    pub(crate) overruled: BTreeMap<MemberId, BTreeSet<ShardId>>,
 }
 
 /// A recovered shard that has yet to take a write.
@@ -320,6 +320,7 @@ impl ClusterMap {
                 }
                 self.apply_change(fence, change, outcome)?
             }
+            Step::Overrule { fence, members, holders } => self.overrule(fence, &members, holders, outcome)?,
             Step::SeatNoters(named_at) => self.seat_noters(named_at, outcome),
             Step::Disown => self.disown_shards(outcome),
             Step::HeardOf(count) => self.hear_of(count, outcome),

@@ -56,12 +56,12 @@ impl ClusterMap {
         #[rustfmt::skip]
         let Self {
             shards, splits, members, recovering, commits, commit_checksums, unwritten, given_up_ranks, passed_over,
-            must_reach, continued, comparisons, origins, odd_bystanders,
+            must_reach, continued, comparisons, origins, odd_bystanders, overruled,
             version: _, fence: _, exclusion_version: _, forgotten: _, policy: _, voters: _, learners: _,
             voter_target: _, epoch_floor: _, plan_basis: _, calm_micros: _, copied_bytes: _, unused_leads: _,
             rest_limits: _, given_up: _, request: _, proved: _, once_window: _, switched_off: _, exclusions: _,
             recorded_epochs: _, known_counts: _, rival: _, awaited_witnesses: _, unconfirmed: _, noters: _,
-            forgets: _, overruled: _,
+            forgets: _,
         } = self;
         let mut shard = shards[usize::from(parent.0)].clone();
         shard.record.id = child;
@@ -78,6 +78,7 @@ impl ClusterMap {
         inherit(origins, parent, child);
         inherit(odd_bystanders, parent, child);
         comparisons.hand_on(parent, child);
+        overruled.values_mut().for_each(|shards| shards.extend(shards.contains(&parent).then_some(child)));
         // A member may leave only on proof of every shard that it ever had rows of.
         for member in members.values_mut().filter(|member| member.held.contains(&parent)) {
             member.held.extend(Guard::HoldingsFollowSplits.holds().then_some(child));

@@ -197,14 +197,55 @@ fn a_verdict_outlasts_the_alarm_for_a_leaver_that_keeps_its_rows() {
     assert!(is_proved(&mut cluster, members[0]));
 }
 
+/// Gives the member a row that no other has.
+fn make_odd(cluster: &mut Cluster, member: MemberId, shard: ShardId) -> &'static [u8] {
+    let slots = cluster.map.sharding().slots(shard);
+    let mut keys = (0..1000).map(|number| format!("{} {number}", member.0));
+    let key = keys.find(|key| slots.contains(&ebb_protocol::slots::slot_of(key.as_bytes()))).unwrap();
+    let key = key.leak().as_bytes();
+    cluster.store(member).add_stray_row(shard, key);
+    key
+}
+
+#[test]
+fn a_choice_counts_in_no_shard_where_those_chosen_against_agree() {
+    let mut cluster = Cluster::new(&[1; 3], 2, MIB);
+    let (members, other) = ([1, 2, 3].map(MemberId), ShardId(1));
+    let strays = [(0, SHARD), (1, SHARD), (2, other)]
+        .map(|(place, shard)| (shard, make_odd(&mut cluster, members[place], shard)));
+    assert_eq!(compare(&mut cluster).len(), 3);
+    cluster.grow(&[1; 2]);
+    overrule(&mut cluster, [members[0], members[1]].into());
+    cluster.run_for(seconds(60));
+    assert_eq!(compare(&mut cluster), [members[2]].into());
+    let wrong = strays.map(|(shard, key)| {
+        let replicas = cluster.epochs().nth(shard.0.into()).unwrap().replicas.clone();
+        replicas.iter().filter(|it| cluster.store(it.member).get(shard, key).unwrap().is_some()).count()
+    });
+    assert_eq!(wrong, [0, 0, 1]);
+}
+
+#[test]
+fn a_choice_ends_the_one_before_though_that_member_still_leaves() {
+    let mut cluster = Cluster::new(&[2; 3], 1, MIB);
+    let members = replicas(&cluster);
+    let strays = [1, 2].map(|place| make_odd(&mut cluster, members[place], SHARD));
+    let all = compare(&mut cluster);
+    cluster.exclude(&all);
+    for chosen in [&members[..1], &members[1..]] {
+        cluster.change(Change::Overrule(chosen.iter().copied().collect()));
+        cluster.run_for(seconds(30));
+    }
+    assert!(compare(&mut cluster).is_empty() && cluster.answers_a_read());
+    let primary = replicas(&cluster)[0];
+    assert!(strays.iter().all(|key| cluster.store(primary).get(SHARD, key) == Ok(None)));
+}
+
 #[test]
 fn a_growth_moves_no_shard_whose_replicas_are_all_in_doubt() {
     let mut cluster = Cluster::new(&[1; 3], 8, MIB);
     for (member, shard) in (1..3).flat_map(|member| (0..8).map(move |shard| (member, shard))) {
-        let slots = cluster.map.sharding().slots(ShardId(shard));
-        let mut keys = (0..1000).map(|number| format!("{member} {number}"));
-        let key = keys.find(|key| slots.contains(&ebb_protocol::slots::slot_of(key.as_bytes()))).unwrap();
-        cluster.store(MemberId(member)).add_stray_row(ShardId(shard), key.leak().as_bytes());
+        make_odd(&mut cluster, MemberId(member), ShardId(shard));
     }
     assert_eq!(compare(&mut cluster).len(), 3);
     cluster.grow(&[1; 3]);

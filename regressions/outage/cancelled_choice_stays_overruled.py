@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""A cancelled `ebb replace` is no choice among replicas in doubt (docs/runbook.md, Replicas differ).
+
+All three differ, and the host of the right one is being retired. A person replaces that one by mistake, cancels, and replaces the two
+wrong ones. The shard must go on from the right one. With --control no host is retired.
+"""
+
+import re
+
+from harness import *
+
+VALUES = {"b": b"balance of account 7: 1000", "a": b"balance of account 8: 1000"}
+
+
+def flip(member, value, digit):
+    pid = lab.get("pods")[member]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
+            span, rights, *_, inode = line.split()[:5]
+            start, end = (int(it, 16) for it in span.split("-"))
+            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
+                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(value)), at)
+                for found in re.finditer(value, chunk):
+                    os.pwrite(memory.fileno(), digit, at + found.end() - 4)
+    os.kill(pid, signal.SIGCONT)
+
+
+def mismatches():
+    found = json.loads(lab.ebb("compare", "db", "-o", "json", check=False).stdout)["mismatches"]
+    return [it["members"] for it in found]
+
+
+with Lab() as lab:
+    lab.ebb("up", "--hosts", "a=2,b=2,c=2")
+    lab.create(members=3, coordinators=3, shards=2)
+    lab.url = lab.json("endpoint", "db")["url"]
+    insist = lambda *commands: Client(lab.url).insist(commands, time.monotonic() + 10)
+    for key, value in VALUES.items():
+        assert insist(("SET", key, value), ("SET", f"{{{key}}}next", "x" * 20000)) == ["OK"] * 2
+    assert not mismatches()
+    flip("db-2", VALUES["b"], b"9")
+    flip("db-3", VALUES["b"], b"3")
+    assert mismatches() == [["db-1", "db-2", "db-3"]]
+    if "--control" not in sys.argv:
+        lab.ebb("retire", lab.members()["db-1"]["host"])
+    lab.say(lab.ebb("replace", "db", "db-1"))
+    time.sleep(8)
+    lab.show()
+    lab.say(lab.ebb("cancel", "db"))
+    time.sleep(5)
+    lab.show()
+    lab.say(lab.ebb("replace", "db", "db-2", "db-3"))
+    lab.expect(lab.until(lambda: not mismatches(), 40, 3), "the choice ends the alarm")
+    lab.show()
+    [value] = insist(("GET", "b"))
+    lab.figure = f"the key reads {value}"
+    lab.expect(value == VALUES["b"], "the chosen replica's value is served")
