@@ -219,6 +219,7 @@ impl Tickets {
         if entrant.loan.is_some_and(|it| it.is_lone) && fitting.is_some_and(|it| !entrant.may_use(it)) {
             return Admission::Repeat;
         }
+        let repeats_an_awaited_read = own.is_some() && !entrant.footprint.is_write;
         let own = own.filter(|it| entrant.may_use(*it));
         let mut ahead = BTreeSet::new();
         for &key in &entrant.footprint.keys {
@@ -274,7 +275,7 @@ impl Tickets {
                 });
                 Admission::Ticketed
             }
-            None if self.refuse(entrant, now) => Admission::Overtaken,
+            None if !repeats_an_awaited_read && self.refuse(entrant, now) => Admission::Overtaken,
             None => Admission::Free,
         }
     }

@@ -52,7 +52,11 @@ impl Successor {
     }
 
     fn admit(&mut self, (key, digest): Set, way: Way) -> Admission {
-        let (caller, footprint, run) = (CALLER.hash(), footprint(key), &self.run);
+        self.admit_any(footprint(key), digest, way)
+    }
+
+    fn admit_any(&mut self, footprint: Footprint, digest: u64, way: Way) -> Admission {
+        let (caller, run) = (CALLER.hash(), &self.run);
         let entrant = Entrant {
             caller,
             digest,
@@ -155,6 +159,24 @@ fn only_one_of_two_calls_runs_if_either_may_have_been_scattered() {
         );
         assert_eq!([6, 4].map(|digest| it.admit(("other", digest), Way::Plain)), [Free, Overtaken]);
     }
+}
+
+#[test]
+fn a_pipelined_read_leaves_an_equal_reads_ticket_alone() {
+    let mut it = Successor::new();
+    let footprint = Footprint { is_write: false, ..footprint("key") };
+    let requests = vec![Redirected { digest: 1, footprint: footprint.clone() }];
+    it.tickets.issue(
+        ([10, 0, 0, 1], 1).into(),
+        1,
+        Application { requests, ..Application::question(CALLER) },
+        it.now,
+    );
+    let admissions = [0, 0, 1].map(|follows_ticket| {
+        it.loan = Some(Loan { follows_ticket, is_lone: false });
+        it.admit_any(footprint.clone(), 1, Way::Plain)
+    });
+    assert_eq!(admissions, [Free, Free, Ticketed]);
 }
 
 #[test]
