@@ -214,8 +214,13 @@ fn a_choice_counts_in_no_shard_where_those_chosen_against_agree() {
     let strays = [(0, SHARD), (1, SHARD), (2, other)]
         .map(|(place, shard)| (shard, make_odd(&mut cluster, members[place], shard)));
     assert_eq!(compare(&mut cluster).len(), 3);
-    cluster.grow(&[1; 2]);
+    // The newcomers are away, so that the choice comes before any copy.
+    let newcomers = cluster.grow(&[1; 2]);
+    newcomers.iter().for_each(|member| cluster.kill(*member));
     overrule(&mut cluster, [members[0], members[1]].into());
+    cluster.run_for(seconds(5));
+    assert_ne!(cluster.epochs().last().unwrap().primary, members[2], "the odd replica leads");
+    newcomers.iter().for_each(|member| cluster.start(*member));
     cluster.run_for(seconds(60));
     assert_eq!(compare(&mut cluster), [members[2]].into());
     let wrong = strays.map(|(shard, key)| {
