@@ -292,3 +292,22 @@ fn an_installation_that_has_lost_its_store_and_every_host_starts_afresh_only_wit
     ebb.ok("up");
     ebb.create("db", THREE);
 }
+
+#[test]
+fn a_destruction_that_a_host_has_half_done_stands_though_the_store_is_put_back() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 4");
+    back_up_store(&ebb);
+    let folders = fs::read_dir(ebb.home().join("hosts/a-1/volumes")).unwrap().map(|it| it.unwrap().path());
+    let folders = Vec::from_iter(folders.filter(|it| it.join("label.json").exists()));
+    // The first can't be moved aside.
+    fs::create_dir_all(folders[0].with_added_extension("aside").join("taken")).unwrap();
+    ebb.ok("delete cluster db --destroy-data db");
+    eventually("the second to go", || {
+        fs::read_to_string(ebb.home().join("hosts/a-1/log")).unwrap().contains("removed volume").then_some(())
+    });
+    put_store_back(&ebb);
+    // It waits for every host to rejoin.
+    ebb.ok("token create lee --role viewer");
+    assert!(ebb.list("get clusters").is_empty());
+}

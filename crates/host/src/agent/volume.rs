@@ -264,6 +264,14 @@ fn keep(host: &HostDir, folder: &Path, name: &str) -> Result<()> {
     sync(&host.set_aside())
 }
 
+/// Whether the host has another folder of its cluster. One that is moved aside may yet be moved back.
+fn has_sibling(host: &HostDir, volume: &Volume) -> bool {
+    children(&host.volumes())
+        .filter(|folder| !crate::host_dir::is_trash(folder))
+        .filter_map(|folder| label::read(&folder.join(LABEL)).ok())
+        .any(|it| it.volume.cluster_id == volume.cluster_id && it.volume.metadata.uid != volume.metadata.uid)
+}
+
 /// The folder is moved first, so that a half-removed volume is never taken for a whole one.
 fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) -> Result<()> {
     let Agent { dir, ports, trash, .. } = agent;
@@ -272,8 +280,13 @@ fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) 
         true => (dir.destroyed(), volume.cluster_id.to_string()),
         false => (dir.removed(), volume.metadata.uid.to_string()),
     };
-    // A full disk must not keep its own space from being freed.
-    let _ = files::create_private_dir(&notes).and_then(|()| Ok(File::create(notes.join(name))?));
+    // A folder beside its cluster's note passes for a restored one, so only the last to go leaves that note.
+    static ONE_BY_ONE: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let turn = ONE_BY_ONE.lock().expect("a panic ends the process");
+    if !volume.cluster_destroyed || !has_sibling(dir, volume) {
+        // A full disk must not keep its own space from being freed.
+        let _ = files::create_private_dir(&notes).and_then(|()| Ok(File::create(notes.join(name))?));
+    }
     if volume.is_kept || has_missed(&aside(&folder), recoveries) {
         keep(dir, &aside(&folder), &volume.folder_name())?;
     } else if !volume.cluster_destroyed {
@@ -282,6 +295,7 @@ fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) 
     if aside(&folder).exists() {
         rename(&aside(&folder), &trash.place_for(&volume.folder_name()))?;
     }
+    drop(turn);
     sync(&dir.volumes())?;
     trash.empty_soon();
     // A removed member's marks stay, to expose a backup of its folder.
