@@ -480,10 +480,7 @@ impl Leader {
         if self.serving_since.is_some() {
             self.commit(local, waiters);
             self.proofs.retain_mut(|proof| proof.advance(local, self.term));
-            for other in &mut self.others {
-                // The source of the files must know that what they are to cover is committed.
-                self.wants_commit_shared |= other.call_for_copy(local);
-            }
+            self.call_for_copies(local);
         }
         self.checksums.forget_before(local.committed(self.term.shard));
         let share_commit = std::mem::take(&mut self.wants_commit_shared);
@@ -495,6 +492,15 @@ impl Leader {
             local.await_sync(self.term, last);
         }
         self.unsynced_since = (self.durable < last).then(|| self.unsynced_since.unwrap_or(local.now));
+    }
+
+    fn call_for_copies<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        let call = |other: &mut Progress| other.copy_source.filter(|_| other.call_for_copy(local));
+        for source in Vec::from_iter(self.others.iter_mut().filter_map(call)) {
+            // The source of the files must know that what they are to cover is committed.
+            self.others.iter_mut().filter(|other| other.member == source).for_each(Progress::repeat_commit);
+            self.wants_commit_shared = true;
+        }
     }
 
     fn commit<S: Store, O: Operation>(&mut self, local: &mut Local<S, O::Reply>, waiters: &mut Waiters<O>) {

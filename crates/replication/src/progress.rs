@@ -130,7 +130,7 @@ impl Progress {
         self.ack.full && self.caught_up_at.is_some_and(|index| self.ack.durable >= index)
     }
 
-    /// A digest waits for the commit index, which nobody acknowledges.
+    /// A digest or a copy waits for the commit index, which nobody acknowledges.
     pub fn repeat_commit(&mut self) {
         self.sent_committed = 0;
     }

@@ -756,3 +756,16 @@ fn a_comparison_of_an_idle_shard_ends_though_word_of_its_commit_is_lost() {
     cluster.wait_seconds(10);
     assert!(cluster.news.iter().any(|it| matches!(it, ShardNews::Compared { odd, .. } if odd.is_empty())));
 }
+
+#[test]
+fn a_copy_of_an_idle_shard_ends_though_its_source_missed_word_of_the_last_commit() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_links.insert((1, 3));
+    cluster.wait_seconds(1);
+    assert!(cluster.state(3).committed < cluster.state(1).committed);
+    cluster.cut_links.clear();
+    cluster.order_copy(4, 3);
+    cluster.wait_seconds(10);
+    assert!(is_filled(&cluster, 4));
+}
