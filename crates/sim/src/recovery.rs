@@ -110,7 +110,7 @@ impl World {
         self.checks.waive();
         self.take_stock();
         if loses_nothing {
-            self.checks.history.raise_floors(&shown);
+            self.checks.history.keep_unless_announced(&shown);
         }
         if self.find_leader(Site::Orchestrator, 0).is_some() {
             return;
@@ -205,6 +205,7 @@ impl World {
         if person.left_out != person.given_up.members {
             person.left_out = person.given_up.members.clone();
             self.checks.history.left.clear();
+            self.checks.history.kept.clear();
         }
         for (_, key) in self.clients.keys.clone() {
             let count = self.best_left(&key);

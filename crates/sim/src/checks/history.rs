@@ -33,6 +33,8 @@ pub struct History {
     pub acknowledged: u64,
     /// Each key's count on the best copies that `ebb recover` had to go on from.
     pub left: BTreeMap<Bytes, u64>,
+    /// Each key's count as it was shown, if the recovery must lose nothing that it doesn't announce.
+    pub kept: BTreeMap<Bytes, u64>,
     /// Keys that no copy could read, and that a person gave up.
     lost: BTreeMap<Bytes, Lost>,
     last_sent: Cookie,
@@ -86,10 +88,11 @@ impl History {
         self.open = before.open.iter().map(carry_over).collect();
         self.places = before.open.keys().map(|cookie| (*cookie, before.places[cookie])).collect();
         (self.left, self.acknowledged) = (before.left.clone(), before.acknowledged);
-        (self.lost, self.last_sent) = (before.lost.clone(), before.last_sent);
+        (self.kept, self.lost, self.last_sent) = (before.kept.clone(), before.lost.clone(), before.last_sent);
         // One that was written anew counts from 1 again, and is like any other from now on.
         for (key, _) in self.lost.extract_if(.., |key, lost| before.latest(key).1 >= lost.first_new_writer) {
             self.left.remove(&key);
+            self.kept.remove(&key);
         }
         self.has_clock_stood_still = before.has_clock_stood_still;
         self.before = Some(Box::new(before));
@@ -105,6 +108,13 @@ impl History {
         }
     }
 
+    pub fn keep_unless_announced(&mut self, shown: &[(Bytes, u64)]) {
+        for (key, count) in shown {
+            let floor = self.kept.entry(key.clone()).or_default();
+            *floor = (*count).max(*floor);
+        }
+    }
+
     pub fn give_up(&mut self, key: &Bytes) {
         let histories = std::iter::successors(Some(&*self), |it| it.before.as_deref());
         let count = histories.map(|it| it.latest(key).0).find(|count| *count > 0).unwrap_or(0);
@@ -115,6 +125,7 @@ impl History {
     /// The person was told that an older copy's value may stand in. It must still be the best that was left.
     pub fn allow_older_value(&mut self, key: &Bytes) {
         self.lost.entry(key.clone()).and_modify(|lost| lost.count = 0);
+        self.kept.remove(key);
     }
 
     pub fn sent(&mut self, access: &Access, place: Place) {
@@ -169,7 +180,7 @@ impl History {
             );
             let best = match self.lost.get(&key) {
                 Some(lost) if seen.found.count == 0 || seen.found.writer >= lost.first_new_writer => None,
-                lost => self.left.get(&key).copied().max(lost.map(|lost| lost.count)),
+                lost => self.left.get(&key).max(self.kept.get(&key)).copied().max(lost.map(|it| it.count)),
             };
             let best = best.filter(|_| !(ran_before_recovery && seen.wrote));
             self.judge(&key, floor, best.unwrap_or(0), seen);
