@@ -103,6 +103,18 @@ fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
 }
 
 #[test]
+#[ignore = "expected to fail"]
+fn a_sole_voter_waits_for_the_last_intact_member_though_no_list_names_it() {
+    assert_eq!(ebb_sim::run(920013753).err(), None);
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn a_new_clusters_third_zone_is_not_spared_while_its_member_is_cut_off() {
+    assert_eq!(ebb_sim::run(920016140).err(), None);
+}
+
+#[test]
 fn a_slow_replica_and_no_other_is_sidelined_within_a_minute() {
     (0..24).into_par_iter().for_each(|seed| {
         let summary = ebb_sim::limp(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));

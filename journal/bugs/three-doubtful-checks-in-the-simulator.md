@@ -1,0 +1,21 @@
+# Three seeds in which the simulator asked too much
+
+**Found by** the simulator at 689a3edf, which a model ran.
+
+## An older value that was announced (920009394)
+
+The check said that a key was at count 7, though a copy with 8 was left. None was. All three trees were damaged, their logs were trimmed, and a retired member's copy ended at 7. `ebb recover` said that it would take older values from there.
+
+The floor of 8 was what clients had been shown, which the check kept together with what the copies held. They are now apart, and announcing an older value lifts only the first. With that change the seed gives the same reply, and passes. The [fix to copies](copy-of-an-idle-shard-never-ends.md) gives it another story, so no test keeps it.
+
+## A forgotten member that runs again (920004343)
+
+Some keys were damaged on every replica, and sound only on two members that had been removed. A lost store started those again, and the coordinators refused their sessions. `status` named `ebb recover`. But `needs_salvage` takes any running member to be in service, so the simulated person never ran it. In a trial where the person did, nothing was lost and the cluster converged.
+
+The check is unchanged, since there was no time to test a rule that is as strict about recalled members. The seed fails at 6f9c3e53 too, and has another story now.
+
+## A host that is spared before there are shards (920016140)
+
+A cluster of three members was still being created, and had no shards. Host b-1 was in maintenance and cut off, and was called safe to stop, though that leaves two zones. By the code, a member that is down and has no replica counts as replaced if no shard is short of copies, which is true of no shards at all.
+
+Stopping that host loses nothing, but the creation waits for it. Neither the rule nor the check was changed. The seed fails at 6f9c3e53 too. `a_new_clusters_third_zone_is_not_spared_while_its_member_is_cut_off` is expected to fail.
