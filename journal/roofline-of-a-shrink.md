@@ -273,3 +273,14 @@ Each row is one run, and every check held. The p99s are rough medians, over wind
   align hosts across zones first. And only leavers could then be sources, which between machines would make their links the limit.
 - **A shorter tail between machines.** A late copy would have to race a second one from another source, since replicas' files differ.
 - **A pace from gateways' own timing.** A member counts a request's time at its gateway and its replicas' round trips, but not the way from the gateway and back. Where latency rose in these runs, a lower pace would have cost more time than the targets leave. On one machine the pace is at 37 to 52%, and 37 is its floor, so a better signal would have little to lower.
+
+## What the fixes of 0.5.0 cost
+
+The main job ran alternately with 200e88c9 and 0ea282fb, on an idle machine. No request failed in any run. We didn't find which fix lengthens the restart. The wait to hear from most members is a guess.
+
+| | 200e88c9 | 0ea282fb |
+|---|---|---|
+| Shrink, s | 39.5, 47.9, 41.3 | 38.9, 52.3, 41.9 |
+| Deletion until every shard takes writes, s | 1.3, 1.4, 1.4 | 2.0, 1.9, 1.8 |
+| Write p99 in the median 5 s, ms | 145, 211, 104 | 168, 579, 234 |
+| Processor time of the whole run, s | 3,228, 2,949, 2,972 | 3,086, 3,371, 3,098 |
