@@ -14,10 +14,13 @@ fn redis_cli_finds_the_biggest_key_and_every_figure_that_it_shows() {
         client.call(&["SET", key, value, "PX", life]).unwrap();
     }
     client.call(&["PERSIST", "small"]).unwrap();
-    eventually("the expired key to leave the count", || {
-        (client.call(&["DBSIZE"]).unwrap() == ebb_check::Value::Integer(2)).then_some(())
+    // `expires` goes by whole seconds, so it can follow `DBSIZE`.
+    eventually("the expired key to leave both counts", || {
+        (client.call(&["DBSIZE"]).unwrap() == ebb_check::Value::Integer(2)).then_some(())?;
+        let keyspace = client.call(&["INFO", "keyspace"]).unwrap();
+        assert!(keyspace.text().unwrap().contains("db0:keys=2,"), "{keyspace:?}");
+        keyspace.text().unwrap().contains("db0:keys=2,expires=1,").then_some(())
     });
-    assert!(client.call(&["INFO", "keyspace"]).unwrap().text().unwrap().contains("db0:keys=2,expires=1,"));
 
     let proxy = url.replace("//:", "//proxy:");
     let report = Command::new("redis-cli").args(["-u", &proxy, "--bigkeys"]).output().unwrap().stdout;

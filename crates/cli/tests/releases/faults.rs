@@ -1,9 +1,11 @@
 //! Releases that fail, and crashes in mid-upgrade.
 
+use std::collections::BTreeSet;
+
 use ebb_check::Value;
 
 use crate::counting::Counting;
-use crate::support::{BINARY, Ebb, check, eventually, log_in_as_proxy};
+use crate::support::{BINARY, Ebb, check, eventually, log_in_as_proxy, text};
 use crate::{assert_all_run, go_to, next, upgrade, with_line};
 
 /// Returns why it was rolled back.
@@ -41,10 +43,15 @@ fn a_release_that_fails_before_the_clusters_turn_is_rolled_back_by_itself() {
 
 #[test]
 fn a_watch_outlasts_its_gateway() {
-    let ebb = Ebb::with_three_members(4);
+    let ebb = Ebb::with_three_members(3);
+    // A new cluster's primaries may still be moving, and a change of primary ends a watch.
+    eventually("each member to lead one shard", || {
+        let shards = ebb.list("shards db");
+        (BTreeSet::from_iter(shards.iter().map(|shard| text(&shard["primary"]))).len() == 3).then_some(())
+    });
     let [mut quiet, mut overtaken] = ["quiet", "changed"].map(|key| {
         let mut connection = log_in_as_proxy(&ebb.endpoint("db"));
-        connection.call(&["WATCH", key]).unwrap();
+        assert_eq!(connection.call(&["WATCH", key]).unwrap(), Value::Status("OK".into()));
         connection
     });
     // The endpoint changes its program twice, and no member does.

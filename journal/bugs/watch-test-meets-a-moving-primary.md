@@ -1,0 +1,15 @@
+# The test of a watch through an upgrade failed now and then
+
+**Found by** CI, where `a_watch_outlasts_its_gateway` failed once.
+
+**How it showed.** `EXEC` aborted, though nobody had written the watched key.
+
+**Cause.** The test took its watches as soon as the cluster had converged. A shard's first primary isn't always the planned one, and the lead then moves a moment later. That ends a watch, as the manual says.
+We made 40 such clusters on a crowded machine, with no upgrade, and watched five keys in each. In one, two shards went to a second epoch and another primary, and three transactions aborted. The other 39 had no move and no abort.
+CI's log doesn't give the epochs, so that is inferred for its failure.
+
+**Fix.** The test has three shards, and waits until each member leads one. It also checks the reply to `WATCH`. What it demands of both transactions is unchanged.
+
+**Not chosen.** `converged` could wait for the primaries. But they may move at any time, so a client has to retry anyway.
+
+**Cost.** None to the product.
