@@ -138,7 +138,11 @@ impl Process {
 
     fn open(pid: u32) -> io::Result<Process> {
         let raw = Pid::from_raw(pid as i32).ok_or(Errno::SRCH)?;
-        Ok(Process { pid, handle: rustix::process::pidfd_open(raw, PidfdFlags::empty())? })
+        match rustix::process::pidfd_open(raw, PidfdFlags::empty()) {
+            // Which of these an id gets that is being freed, or has gone to a thread, depends on the kernel.
+            Err(Errno::NOENT | Errno::INVAL) => Err(Errno::SRCH.into()),
+            handle => Ok(Process { pid, handle: handle? }),
+        }
     }
 
     /// From a handle that this process's parent has opened on itself.
@@ -331,6 +335,16 @@ mod tests {
         assert_eq!(parse_command_line(b"grep\0internal\0member\0/a home/launch.json\0"), None);
         assert_eq!(parse_command_line(b"ebb\0internal\0member\0/home\0more\0"), None);
         assert_eq!(parse_command_line(b""), None);
+    }
+
+    #[test]
+    fn an_id_that_leads_no_process_counts_as_gone() {
+        let open_this_thread = || {
+            let folder = fs::read_link("/proc/thread-self").unwrap();
+            Process::open(folder.file_name().unwrap().to_str().unwrap().parse().unwrap())
+        };
+        let error = std::thread::spawn(open_this_thread).join().unwrap().unwrap_err();
+        assert_eq!(Errno::from_io_error(&error), Some(Errno::SRCH));
     }
 
     #[tokio::test]
