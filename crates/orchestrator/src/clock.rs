@@ -34,7 +34,9 @@ impl WallClock {
     }
 
     pub fn follow(&self, leaders: Timestamp) {
-        *self.inherited() = Inherited { reading: Some((leaders, Instant::now())), ..Default::default() };
+        let mut inherited = self.inherited();
+        let kept = inherited.reading.filter(|(then, arrived)| is_late(leaders, *then, arrived.elapsed()));
+        *inherited = Inherited { reading: kept.or(Some((leaders, Instant::now()))), ..Default::default() };
     }
 
     /// Takes the time of a follower's machine. Most of the `controllers` together overrule a last leader that was far off.
@@ -66,6 +68,13 @@ impl WallClock {
     }
 }
 
+/// Whether a reading was held up, as by a pause of this process: it has gained less on the last than any leader's clock would.
+/// One from before the last shows a clock that was set back.
+fn is_late(reading: Timestamp, last: Timestamp, elapsed: Duration) -> bool {
+    let gain = Duration::try_from(reading.duration_since(last));
+    gain.is_ok_and(|gain| gain < elapsed - 2 * (elapsed / SLEW_ONE_IN))
+}
+
 fn slewed(then: Timestamp, elapsed: Duration, own: Timestamp) -> Option<Timestamp> {
     let slack = elapsed / SLEW_ONE_IN;
     Some(own.clamp(then.checked_add(elapsed - slack).ok()?, then.checked_add(elapsed + slack).ok()?))
@@ -93,6 +102,14 @@ mod tests {
         assert!(!is_overruled(10_000, &[(1, 0), (2, 10_000), (1, 0)]));
         assert!(!is_overruled(10_000, &[(1, 0), (1, 10_000), (2, 0)]));
         assert!(!is_overruled(8, &[(1, 0), (2, 0), (3, 0)]));
+    }
+
+    #[test]
+    fn a_reading_is_late_after_a_pause_but_not_from_a_clock_that_slews_or_is_set() {
+        let at = |second| Timestamp::from_second(second).unwrap();
+        let is_late_at = |second| is_late(at(second), at(0), Duration::from_secs(100));
+        assert_eq!([0, 1, 79].map(is_late_at), [true; 3]);
+        assert_eq!([-3600, -1, 90, 100, 3600].map(is_late_at), [false; 5]);
     }
 
     #[test]
