@@ -3,6 +3,8 @@
 import itertools
 import random
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from record import Record, now
@@ -57,26 +59,37 @@ class Expiring(Workers):
             held = call(router, key, "EXISTS K ") == 1
             self.record.add("look", key=key, held=held, start=start)
 
+    @contextmanager
+    def watching(self, key: str) -> Iterator[None]:
+        start = now()
+        try:
+            yield
+        except OSError:
+            self.record.add("watch-lost", slot=slot_of(key), start=start)
+            raise
+
     def race(self, rng: random.Random, router: Router, _: Router) -> None:
         key = f"brief:counter:{rng.randrange(2)}"
-        found = int(call(router, key, "WATCH K ", "GET K ") or 0)
-        time.sleep(rng.uniform(0, 0.02))
-        if call(router, key, "MULTI", f"SET K {found + 1}", "EXEC"):
-            self.record.add("raised", key=key, found=found)
+        with self.watching(key):
+            found = int(call(router, key, "WATCH K ", "GET K ") or 0)
+            time.sleep(rng.uniform(0, 0.02))
+            if call(router, key, "MULTI", f"SET K {found + 1}", "EXEC"):
+                self.record.add("raised", key=key, found=found)
 
     def meddle(self, rng: random.Random, watcher: Router, other: Router) -> None:
         key, how = f"brief:watched:{rng.randrange(50)}", rng.choice(MEDDLING)
         life = "PX 100" if how == "expiry" else ""
-        if call(watcher, key, f"SET K 1 {life}", "WATCH K ", "EXISTS K ") != 1:
-            return
-        if how == "reversal":
-            call(other, key, "INCR K ", "DECR K ")
-        elif how == "neighbour":
-            call(other, key, f"INCR brief:{{{key}}}")
-        else:
-            while call(other, key, "EXISTS K "):
-                if self.stopping.wait(0.03):
-                    return
-        time.sleep(rng.choice([0, 0, 0, 0, 0.05, 1]))
-        passed = call(watcher, key, "MULTI", "SET K 2", "EXEC") is not None
+        with self.watching(key):
+            if call(watcher, key, f"SET K 1 {life}", "WATCH K ", "EXISTS K ") != 1:
+                return
+            if how == "reversal":
+                call(other, key, "INCR K ", "DECR K ")
+            elif how == "neighbour":
+                call(other, key, f"INCR brief:{{{key}}}")
+            else:
+                while call(other, key, "EXISTS K "):
+                    if self.stopping.wait(0.03):
+                        return
+            time.sleep(rng.choice([0, 0, 0, 0, 0.05, 1]))
+            passed = call(watcher, key, "MULTI", "SET K 2", "EXEC") is not None
         self.record.add("watched", key=key, how=how, passed=passed)

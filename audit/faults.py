@@ -5,11 +5,11 @@ import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from home import ZONES, Home, is_stopped
-from record import CLUSTER, Event, now
+from record import CLUSTER, Event, is_writable, now
 
 SLOWDOWNS = ["--disk 400ms", "--link 150ms", "--loss 30"]
 REBOOT = "drop-marks " + " ".join(ZONES)
-# How long a person lets the coordinators try by themselves.
+# How long a person lets the cluster try by itself.
 UNAIDED_SECONDS = 20.0
 
 
@@ -20,7 +20,10 @@ class Faults:
         # Those of them that were seen to have stopped, and since when.
         self.frozen: list[tuple[Event, float]] = []
         self.snapshot: str | None = None
-        self.has_rebooted = False
+        # When it was taken.
+        self.snapshot_at = 0.0
+        # Of a reboot that nobody has attended to yet.
+        self.reboot: Event | None = None
 
     def linger(self, longest: float = 3.0) -> None:
         time.sleep(self.rng.uniform(0.1, longest))
@@ -54,34 +57,41 @@ class Faults:
         self.home.signal(self.signalled, SIGCONT)
         self.signalled, self.frozen = [], []
 
-    def heal(self, is_hasty: bool = False, lacks_a_log: bool = False) -> None:
-        """A hasty person runs `ebb recover` as soon as `status` names it."""
+    def heal(self, is_hasty: bool = False) -> None:
         self.thaw()
         self.home.run("chaos heal")
         self.home.run("up")
-        if self.has_rebooted:
-            is_asked = self.is_asked_to_recover(0 if is_hasty else UNAIDED_SECONDS)
-            if not is_hasty:
-                self.home.record.add(
-                    "rebooted", needs_a_person=is_asked and not lacks_a_log
-                )
-            if is_asked:
-                self.recover()
-        self.has_rebooted = False
+        self.attend_to_a_reboot(is_hasty)
 
-    def is_asked_to_recover(self, seconds: float) -> bool:
-        """Whether `status` names `ebb recover` for this long, before the database is up."""
+    def attend_to_a_reboot(self, is_hasty: bool = False) -> None:
+        """A hasty person runs `ebb recover` as soon as `status` names it."""
+        reboot, self.reboot = self.reboot, None
+        if not reboot:
+            return
+        status, blockers = self.await_a_verdict(0 if is_hasty else UNAIDED_SECONDS)
+        shards = self.home.view("shards")
+        if not is_hasty:
+            self.home.record.add(
+                "rebooted", status=status, blockers=blockers, shards=shards, **reboot
+            )
+        if blockers:
+            self.recover()
+
+    def await_a_verdict(self, seconds: float) -> tuple[Event, list[Event]]:
+        """Until every shard is writable, or `status` has named `ebb recover` for this long. Also returns the blockers that do."""
         deadline, asked_since = now() + 60, now()
-        while now() < deadline:
+        while True:
             status = self.home.view("status") or {}
-            if status.get("databaseUp"):
-                break
-            if "ebb recover" not in str(status.get("blockers")):
+            blockers = [
+                b for b in status.get("blockers", []) if "ebb recover" in str(b)
+            ]
+            if is_writable(status) or now() > deadline:
+                return status, []
+            if not blockers:
                 asked_since = now()
             elif now() > asked_since + seconds:
-                return True
+                return status, blockers
             time.sleep(0.2)
-        return False
 
     def recover(self) -> None:
         line = f"recover {CLUSTER} --accept-data-loss {CLUSTER}"
@@ -209,7 +219,10 @@ class Faults:
     def take_snapshot(self, of: str | None = None) -> None:
         names = [of] if of else [pod["name"] for pod in self.home.pods("member")]
         if self.snapshot not in names:
-            self.snapshot = self.rng.choice(names)
+            # The judge needs to know what the disk has seen.
+            self.home.view("status")
+            self.home.view("shards")
+            self.snapshot, self.snapshot_at = self.rng.choice(names), now()
             self.chaos(f"snapshot {self.snapshot}")
 
     def old_disk(self, with_reboot: bool = False) -> None:
@@ -218,7 +231,7 @@ class Faults:
             self.chaos(f"{verb} {self.snapshot}")
         if with_reboot or self.rng.random() < 0.5:
             self.chaos(REBOOT)
-            self.has_rebooted = True
+            self.reboot = {"member": self.snapshot, "snapshot_at": self.snapshot_at}
         self.chaos(f"revive {self.snapshot}")
         self.snapshot = None
 

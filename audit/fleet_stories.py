@@ -173,7 +173,9 @@ def changing_controllers(home: Home, seed: int) -> None:
         return leader, [row for row in rows if row is not leader]
 
     def folder(controller: Event) -> Path:
-        files = home.path.rglob("orchestrator.pid")
+        # Unlike `rglob`, this passes over a volume that is destroyed meanwhile.
+        name, folders = "orchestrator.pid", os.walk(home.path)
+        files = (Path(path, name) for path, _, names in folders if name in names)
         (file,) = (f for f in files if int(f.read_text()) == controller["pid"])
         return file.with_name("orchestrator")
 

@@ -7,7 +7,9 @@ from math import inf
 
 from judge_data import histories, refusals_have_no_effect
 from linear import READS, writes
+from load import READ_ALL
 from record import Cases, Event, Record, unless
+from resp import slot_of
 
 DELETIONS = {"DEL", "GETDEL"}
 # "Writes go on within seconds" of a larger `volumeSize`.
@@ -22,6 +24,9 @@ UNDOING = {"retire": "--undo", "maintenance": "0s"}
 # A gateway's port and its side ports.
 GATEWAY_PORTS = 12
 NEWS_SECONDS, IDLE_SECONDS = 3.0, 2.0
+MOVING, LOST_WATCH = "this client is changing its gateway", "may have left a watch"
+# "For 4 s for calls equal to it".
+REFUSING_SECONDS = 4.0
 OUR_KEY = re.compile(r"brief:.*|\{g\d+\}[abn]|\{probe\}k*")
 
 
@@ -94,23 +99,41 @@ def reasons_to_hand_over(record: Record) -> Iterator[tuple[str, float, float]]:
         elif words[:1] == ["partition"]:
             for name in hosts.keys() & words:
                 yield hosts[name], command["start"], lifted(command, "heal")
+    for machine in record.of("isolated"):
+        yield machine["address"], machine["start"], machine["end"]
 
 
-def handing_over(record: Record) -> Callable[[int, float, float], bool]:
-    """Whether the gateway at a port had a reason to between two times. A fault may keep it sealed until the round ends."""
-    ports = {h: p for e in record.of("gateway-ports") for h, p in e["ports"].items()}
+def gateway_finder(record: Record) -> Callable[[str, int], str]:
+    """Names a gateway by its host, or by its address if it has a machine to itself."""
+    hosts = {
+        first + side: host
+        for event in record.of("gateway-ports")
+        for host, first in event["ports"].items()
+        for side in range(GATEWAY_PORTS)
+    }
+    return lambda address, port: hosts.get(port, address)
+
+
+def handing_over(record: Record) -> Callable[[Event, float], float | None]:
+    """When an operation's gateway got a reason to, if it had one between that time and the reply.
+
+    A fault may keep it sealed until the round ends.
+    """
+    gateway_at = gateway_finder(record)
     calms = [settled["end"] for settled in record.of("settled")]
-    spans: dict[tuple[int, float], float] = {}
+    spans: dict[tuple[str, float], float] = {}
     for host, start, lifted in reasons_to_hand_over(record):
-        if host in ports:
-            key = (
-                ports[host],
-                next((c for c in calms if c > lifted), inf) + NEWS_SECONDS,
-            )
-            spans[key] = min(start, spans.get(key, inf))
-    return lambda port, since, until: any(
-        0 <= port - first < GATEWAY_PORTS and start < until and since < end
-        for (first, end), start in spans.items()
+        key = (host, next((c for c in calms if c > lifted), inf) + NEWS_SECONDS)
+        spans[key] = min(start, spans.get(key, inf))
+    return lambda op, since: min(
+        (
+            start
+            for (host, end), start in spans.items()
+            if host == gateway_at(op["address"], op["port"])
+            and start < op["end"]
+            and since < end
+        ),
+        default=None,
     )
 
 
@@ -120,8 +143,80 @@ def sent_away(record: Record) -> Callable[[Event], bool]:
     return lambda op: (
         op["proxied"]
         and op["error"].startswith("UNCERTAIN not run")
-        and hands_over(op["port"], op["start"], op["end"])
+        and bool(hands_over(op, op["start"]))
     )
+
+
+def keys_of(op: Event) -> set[str]:
+    return {word for command in op["step"] for word in command} & {*READ_ALL[1:]}
+
+
+def refused_for_order(record: Record) -> Iterator[Event]:
+    """The refusals in a move that the record shows a cause for. Each cause explains only 4 s of them."""
+    gateway_at, hands_over = gateway_finder(record), handing_over(record)
+    groups = histories(record)
+    first_refusals: dict[tuple[float, float], float] = {}
+
+    def gateway(op: Event) -> str:
+        return gateway_at(op["address"], op["port"])
+
+    def target(moved: Event) -> str:
+        address, port = moved["error"].split(" ")[2].rsplit(":", 1)
+        return gateway_at(address, int(port))
+
+    def is_overtaken(op: Event, calls: list[Event]) -> bool:
+        """Its gateway is handing over, and its keys have been used at another since just before."""
+        began = hands_over(op, op["start"])
+        if not began:
+            return False
+        first = first_refusals.setdefault((op["opened"], began), op["end"])
+        return op["start"] < first + REFUSING_SECONDS and any(
+            gateway(other) != gateway(op)
+            and other["outcome"] != "refused"
+            and other["end"] > began - NEWS_SECONDS
+            and keys_of(other) & keys_of(op)
+            and (writes(other) or writes(op))
+            for other in calls
+        )
+
+    def repeats_a_redirected_call(op: Event, calls: list[Event]) -> bool:
+        """The audit resends nothing, so the next equal call passes for the redirected one, however late."""
+        equal = [other for other in calls if other["step"] == op["step"]]
+        replies = [other["end"] for other in equal if gateway(other) == gateway(op)]
+        return any(
+            moved.get("error", "").startswith("MOVED")
+            and target(moved) == gateway(op)
+            and hands_over(moved, moved["start"])
+            and not any(
+                moved["end"] < at < op["start"] - REFUSING_SECONDS for at in replies
+            )
+            for moved in equal
+        )
+
+    for op in record.of("op"):
+        if op.get("error", "").endswith(MOVING) and not op["proxied"]:
+            # To a gateway, those of one address and library are one client.
+            calls = [
+                other
+                for other in groups[op["group"]]
+                if (other["library"], other["proxied"]) == (op["library"], False)
+                and other["start"] < op["end"]
+            ]
+            if repeats_a_redirected_call(op, calls) or is_overtaken(op, calls):
+                yield op
+
+
+def refused_for_a_watch(record: Record) -> Iterator[Event]:
+    """A connection's first transaction, on a slot where a watcher has lost its connection."""
+    losses, firsts = record.of("watch-lost"), dict[float, Event]()
+    for op in record.of("op"):
+        if len(op["step"]) > 1:
+            firsts.setdefault(op["opened"], op)
+    for op in firsts.values():
+        if LOST_WATCH in op.get("error", "") and not op["library"]:
+            slot = slot_of(op["group"])
+            if any(it["slot"] == slot and it["start"] < op["end"] for it in losses):
+                yield op
 
 
 def explained_closures(record: Record) -> Callable[[Event], bool]:
@@ -141,7 +236,7 @@ def explained_closures(record: Record) -> Callable[[Event], bool]:
         return (
             last.get("error", "").startswith(farewell)
             or op["start"] > last["end"] + IDLE_SECONDS
-        ) and hands_over(op["port"], last["end"], op["end"])
+        ) and bool(hands_over(op, last["end"]))
 
     return lambda op: (
         was_left(op)
@@ -164,11 +259,15 @@ def connections_stay_open(record: Record) -> Cases:
 def gateways_wait(record: Record) -> Cases:
     """A short fault shows as a delay, and not as an error."""
     is_sent_away = sent_away(record)
+    explained = {
+        *map(id, refused_for_order(record)),
+        *map(id, refused_for_a_watch(record)),
+    }
     for op in record.of("op"):
         if op.get("error", "").startswith(("UNCERTAIN", "CLUSTERDOWN", "TRYAGAIN")):
             waited = op["end"] - op["start"]
             yield unless(
-                waited > GATEWAY_PATIENCE or is_sent_away(op),
+                waited > GATEWAY_PATIENCE or is_sent_away(op) or id(op) in explained,
                 f"after {waited:.2f} s: {op}",
             )
 

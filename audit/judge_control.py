@@ -9,11 +9,14 @@ from itertools import pairwise
 from typing import Any
 
 from judge_removal import lineage, time_of, whole
-from record import Cases, Event, Record, unless
+from record import CLUSTER, Cases, Event, Record, is_writable, unless
 
 # "After 30 to 41 s".
 OPERATOR_SECONDS = 41.0
 RECOVERY_SECONDS, LOST_QUORUM_SECONDS = 2.0, 10.0
+UNPROVED = re.compile(
+    "came back without its latest writes|too few replicas can vouch|too few of its coordinators"
+)
 TEXT, NUMBER, NULL = str, (int, float), type(None)
 PLACED = {"name": TEXT, "host": TEXT, "zone": TEXT}
 STAGE = re.compile("marked|excluded|drained|verified|destroyed|cancelled")
@@ -351,12 +354,57 @@ def counts_are_fresh(record: Record) -> Cases:
         )
 
 
+def at_the_snapshot(record: Record, reboot: Event, what: str) -> Any:
+    views = [v for v in record.views(what) if v["end"] < reboot["snapshot_at"]]
+    return views[-1]["out"]
+
+
+def leaves_two_logs_of_three(record: Record, reboot: Event) -> bool:
+    """Whether the old disk is one of three voters', from before its last wipe or its seat."""
+    name, status = reboot["member"], reboot["status"]
+    if name not in status["coordinators"] or len(status["coordinators"]) != 3:
+        return False
+
+    def since(events: list[Event]) -> list[Event]:
+        return [e for e in events if reboot["snapshot_at"] < e["end"] < reboot["end"]]
+
+    zone = next(m["zone"] for m in status["members"] if m["name"] == name)
+    lines = [c["line"].split() for c in since(record.of("command"))]
+    statuses = [view["out"] for view in since(record.views("status"))]
+    statuses.append(at_the_snapshot(record, reboot, "status"))
+    return any(name not in s["coordinators"] for s in statuses) or any(
+        words[:2] == ["chaos", "wipe"] and {name, zone} & {*words} for words in lines
+    )
+
+
+def unproved_shards(record: Record, reboot: Event) -> set[int]:
+    """Those with a replica on the old disk, if that is from before their epoch."""
+    then = [(s["slots"], s["epoch"]) for s in at_the_snapshot(record, reboot, "shards")]
+    return {
+        shard["id"]
+        for shard in reboot["shards"] or []
+        if any(replica["member"] == reboot["member"] for replica in shard["replicas"])
+        and (shard["slots"], shard["epoch"]) not in then
+    }
+
+
 def waits_for_a_person_only_as_documented(record: Record) -> Cases:
-    """One old disk is no reason to, though every host rebooted."""
+    """Two rebooted disks can't show that they are current. So one old disk is a reason to, but only where it is no witness."""
     for reboot in record.of("rebooted"):
-        yield unless(
-            not reboot["needs_a_person"], f"it waited for a person at {reboot['end']}"
-        )
+        status, when = reboot["status"], f"after a reboot, at {reboot['end']}"
+        if not reboot["blockers"]:
+            yield unless(is_writable(status), f"{when}, it neither served nor asked")
+        for blocker in reboot["blockers"]:
+            if status["databaseUp"]:
+                is_due = set() < {*blocker["shards"]} <= unproved_shards(record, reboot)
+            else:
+                is_due = leaves_two_logs_of_three(record, reboot)
+            yield unless(
+                is_due
+                and UNPROVED.search(blocker["cause"])
+                and blocker["help"] == f"ebb recover {CLUSTER} --dry-run",
+                f"{when}, with {reboot['member']} on an old disk, it waited: {blocker}",
+            )
 
 
 def converges(record: Record) -> Cases:

@@ -79,6 +79,8 @@ class Client:
         shared = {"group": group, "pipeline": pipeline, "start": start, "phase": phase}
         shared |= {
             "opened": connection.opened,
+            "address": address[0],
+            "library": self.router.library.decode(),
             "proxied": isinstance(self.router, Proxied),
         }
         return [

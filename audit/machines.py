@@ -182,6 +182,7 @@ def separate_machines(home: Home, seed: int) -> None:
         ip(f"link set {machine.cable} nomaster")
         write_everywhere()
         take_over_from(machine, disk, takes_turns=True)
+        home.record.add("isolated", address=machine.address, start=start)
         home.record.add("machine-lost", start=start)
 
     harms: list[Callable[[Machine], None]] = [unplug, reboot, move_the_disk]

@@ -6,17 +6,25 @@ import gc
 import json
 import os
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
-from judge_control import OPERATOR_SECONDS, recoveries, unaided_restarts
+from judge_clients import LOST_WATCH, MOVING, REFUSING_SECONDS
+from judge_control import (
+    OPERATOR_SECONDS,
+    at_the_snapshot,
+    recoveries,
+    unaided_restarts,
+)
 from judge_data import histories, values_written
 from judge_removal import destructions, final_ledger
 from linear import writes
 from promises import PROMISES
 from record import Event, Record
+from resp import slot_of
 
 # An exit code that no crash gives.
 CAUGHT = 42
@@ -493,6 +501,70 @@ def another_hosts_gateway_sends_the_proxy_away(record: Record) -> None:
     }
 
 
+REFUSED_IN_A_MOVE = {"outcome": "refused", "error": f"UNCERTAIN not run: {MOVING}"}
+
+
+def redirected_count(record: Record) -> tuple[Event, Event]:
+    """A counter's increment that got `MOVED`, and its next, which went to the new gateway."""
+    return next(
+        (one, later)
+        for history in histories(record).values()
+        for one, later in pairwise(history)
+        if one["phase"] == later["phase"] == "count"
+        and one.get("error", "").startswith("MOVED")
+        and one["error"].endswith(f":{later['port']}")
+    )
+
+
+@breaks("only-a-delay", "hand-overs")
+def a_move_refuses_a_call_that_nothing_has_overtaken(record: Record) -> None:
+    moved, _ = redirected_count(record)
+    lone = {"group": "unused", "start": moved["end"]}
+    record.events.append(moved | REFUSED_IN_A_MOVE | lone)
+
+
+@breaks("only-a-delay", "hand-overs")
+def a_move_refuses_a_call_that_repeats_none(record: Record) -> None:
+    _, later = redirected_count(record)
+    later.update(REFUSED_IN_A_MOVE, step=[["INCRBY", "n", "1"]], start=later["end"])
+
+
+@breaks("only-a-delay", "hand-overs")
+def a_move_refuses_equal_calls_for_too_long(record: Record) -> None:
+    _, later = redirected_count(record)
+    late = dict.fromkeys(["start", "end"], later["end"] + REFUSING_SECONDS + 0.1)
+    record.events.append(later | REFUSED_IN_A_MOVE | late)
+
+
+def refuse_for_a_watch(record: Record, is_first: bool, is_watched: bool) -> None:
+    transactions = [
+        op for op in record.of("op") if op["step"][1:] and not op["library"]
+    ]
+    counts = Counter(op["opened"] for op in transactions)
+    ((busiest, _),) = counts.most_common(1)
+    op = [op for op in transactions if op["opened"] == busiest][0 if is_first else 1]
+    op.update(error=f"UNCERTAIN this client {LOST_WATCH}", start=op["end"])
+    record.add("watch-lost", slot=slot_of(op["group"]) + (not is_watched), start=0)
+
+
+@breaks("only-a-delay", "gateways")
+def a_lost_watch_stops_a_transaction_on_another_slot(record: Record) -> None:
+    refuse_for_a_watch(record, is_first=True, is_watched=False)
+
+
+@breaks("only-a-delay", "gateways")
+def a_lost_watch_stops_a_connections_second_transaction(record: Record) -> None:
+    refuse_for_a_watch(record, is_first=False, is_watched=True)
+
+
+@breaks("proxy-serves", "machines")
+def a_machine_that_is_plugged_in_sends_the_proxy_away(record: Record) -> None:
+    (cut,) = record.of("isolated")
+    others = (op for op in answered(record, "count") if op["address"] != cut["address"])
+    op = next(op for op in others if op["proxied"] and op["start"] > cut["start"])
+    op.update(outcome="refused", error="UNCERTAIN not run")
+
+
 def short_pipeline(record: Record) -> list[Event]:
     ops = next(ops for ops in certain(record) if ops[4:] and is_one_pipeline(ops[:5]))
     return ops[:5]
@@ -622,9 +694,46 @@ def status_counts_a_frozen_member_as_up(record: Record) -> None:
     )
 
 
+def a_wait(record: Record, of_shards: bool) -> Event:
+    waits = (reboot for reboot in record.of("rebooted") if reboot["blockers"])
+    return next(it for it in waits if it["status"]["databaseUp"] == of_shards)
+
+
 @breaks("needs-a-person", "old-voter")
-def one_old_log_needs_a_person(record: Record) -> None:
-    record.of("rebooted")[0]["needs_a_person"] = True
+def one_old_log_of_five_needs_a_person(record: Record) -> None:
+    a_wait(record, False)["status"]["coordinators"] += ["fourth", "fifth"]
+
+
+@breaks("needs-a-person", "old-voter")
+def a_voters_own_old_log_needs_a_person(record: Record) -> None:
+    record.events = [e for e in record.events if "wipe" not in e.get("line", "")]
+
+
+@breaks("needs-a-person", "old-voter")
+def a_shard_with_three_sound_disks_needs_a_person(record: Record) -> None:
+    wait = a_wait(record, True)
+    wait["blockers"][0]["shards"] = [shard["id"] for shard in wait["shards"]]
+
+
+@breaks("needs-a-person", "old-voter")
+def an_old_disk_of_the_same_epoch_needs_a_person(record: Record) -> None:
+    wait = a_wait(record, True)
+    at_the_snapshot(record, wait, "shards")[:] = wait["shards"]
+
+
+@breaks("needs-a-person", "old-voter")
+def a_wait_gives_no_reason(record: Record) -> None:
+    a_wait(record, True)["blockers"][0]["cause"] = "it waits"
+
+
+@breaks("needs-a-person", "old-voter")
+def a_wait_names_no_command(record: Record) -> None:
+    a_wait(record, True)["blockers"] = []
+
+
+@breaks("lost-disks", "old-voter")
+def two_rebooted_replicas_go_on_alone(record: Record) -> None:
+    record.of("wiped")[0]["served"].append(next(answered(record, "final")))
 
 
 @breaks("saved", "old-voter")

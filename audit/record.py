@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT = 4
+FORMAT = 5
 CLUSTER = "audit"
 Event = dict[str, Any]
 
@@ -47,6 +47,11 @@ class Record:
         if header != {"format": FORMAT}:
             raise ValueError(f"{path} is not a record of format {FORMAT}")
         return Record(events)
+
+
+def is_writable(status: Event) -> bool:
+    counts = status["shards"] if status.get("databaseUp") else None
+    return bool(counts and 0 < counts["total"] == counts["writable"])
 
 
 # A check yields one of these for each case that it judged: None if the promise held, else the evidence.

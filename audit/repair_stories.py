@@ -6,9 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from changes import FIRST_SPEC, LARGEST, SMALLEST, document
+from data_stories import holders
 from home import HOSTS, ZONES, Home
+from load import READ_ALL, Step, at_once
 from record import CLUSTER, Event, now
-from short_stories import GENTLE, cast, members
+from short_stories import GENTLE, cast, holds_a_replica, members
 from stage import busy, create, until, watched
 
 
@@ -150,10 +152,36 @@ def crowded_disk(home: Home, seed: int) -> None:
 
 
 def old_coordinators(home: Home, seed: int) -> None:
-    """Every host reboots, and one coordinator is on an old disk. That needs a person only if it leaves two logs of three, and loses nothing."""
+    """Every host reboots, and one coordinator is on an old disk. That needs a person only if the disk proves nothing, and loses nothing."""
     rng, changes, faults = cast(home, seed)
     load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
     cases = [(3, True, False), (3, False, False), (5, True, False), (3, True, True)]
+
+    def leave_no_time_to_fail_over() -> None:
+        """The old disk is still a replica's, so its shards must wait, and no others."""
+        changes.apply(coordinators=5, coordinatorZones=None)
+        changes.settle()
+        name = rng.choice(changes.staying_coordinators())["name"]
+        faults.take_snapshot(name)
+        home.run(f"chaos wipe {name}")
+        changes.settle()
+        until(lambda: holds_a_replica(home, name), 60)
+        pods, shards = home.pods("member"), home.view("shards")
+        faults.freeze(pods)
+        faults.old_disk(with_reboot=True)
+        writes = load.write_to_each([s for s in shards if name in holders(s)])
+        reads: list[tuple[str, Step]] = [(group, [READ_ALL]) for group, _ in writes]
+        faults.await_a_verdict(0)
+        for work in [reads, writes]:
+            clients = [load.client(f"unproved{next(load.serial)}", 2) for _ in work]
+            at_once(clients, work, "unproved")
+        tries = [op for op in home.record.of("op") if op["phase"] == "unproved"]
+        served = [op for op in tries if op["outcome"] == "ok"]
+        home.record.add("wiped", names=name, served=served)
+        faults.heal()
+        changes.settle()
+        load.each(load.write_to_each(home.view("shards")), "rebooted", 20)
+
     with watched(home, load):
         load.fill(groups=600, size=20_000)
         with busy(load):
@@ -168,6 +196,7 @@ def old_coordinators(home: Home, seed: int) -> None:
                 load.each(load.write_to_each(home.view("shards")), "newer", 20)
                 changes.resize()
                 faults.old_disk(with_reboot=True)
-                faults.heal(is_hasty, lacks_a_log=predates and coordinators == 3)
+                faults.heal(is_hasty)
                 changes.settle()
                 load.each(load.write_to_each(home.view("shards")), "rebooted", 20)
+            leave_no_time_to_fail_over()

@@ -259,6 +259,7 @@ def old_maps(home: Home, seed: int) -> None:
             for step in [grow, faults.old_disk, faults.empty_disks, move, shrink]:
                 maps.append(Router(load.url, 15).addresses())
                 step()
+                faults.attend_to_a_reboot()
                 changes.settle()
                 for addresses in {tuple(maps[0]), tuple(maps[-1])}:
                     scan_with_map(load.url, list(addresses), home.record)
@@ -271,6 +272,9 @@ def broken_hardware(home: Home, seed: int) -> None:
 
     def flip_bits() -> None:
         fullest = max(changes.staying_coordinators(), key=lambda m: m["bytes"])
+        folders = {v["member"]: Path(v["path"]) for v in home.view("get volumes")}
+        # A new cluster may not have flushed yet.
+        until(lambda: any(folders[fullest["name"]].glob("data/*.table")), 60)
         for place in ["coordinator", "log", "table"]:
             home.run(f"chaos flip-bit {fullest['name']} --in {place}")
         faults.linger()

@@ -580,3 +580,31 @@ fitted outright when the two clusters kept different hosts. The story now leaves
 4 of 4 seeds, 4301 among them. The change may now be held before it starts, so the story no longer shows a running drain that stops at the reserve.
 
 Of 100,000 simulator seeds from 45000000, three broke a check: [two on slow proofs](bugs/slow-proof-is-older-than-3-s.md), and [one on a follower that lagged](bugs/follower-misses-the-last-commit.md).
+
+## The runs on `91919c92`
+
+The audit failed at this commit. A model traced each failure, in release builds at load averages of 110 to 200 on 32 cores. None was a lost write or a wrong answer to a client.
+
+| Seed, story | What broke | What the record showed | Outcome |
+|---|---|---|---|
+| 20270109, `main` | `converges`, and so `saved`, `serves`, `stages` and `exit-codes` | Two shards had one full replica and two stand-ins when every host rebooted, with that replica on a disk from before the epoch. They rightly waited, but the audit looked only for a wait of the coordinators. After `ebb recover` in the kept home, all 3,258 cases of `saved` held | Check replaced. [The message is misleading](bugs/status-denies-the-copy-that-recover-uses.md) |
+| 20270109 and 31, `hand-overs`; 31, `main` | `only-a-delay` | Calls that repeated a redirected one, or whose keys had been used at the next gateway, were refused. The record of `main` had the same error, and wasn't judged case by case | Check replaced |
+| 20270109, `main` | `only-a-delay` | Three connections' first transactions were on the slot of a watched key, in the long outage above | Check replaced |
+| 20270109, `machines` | `only-a-delay`, `proxy-serves` | A machine that had been unplugged for 11 s handed its clients over. The audit knew of no reason for that on separate machines | Reason added |
+| 20270109, `controllers` | The story stopped | Its search for a file met a folder that was being deleted | Story mended |
+| 31, `hardware` | `exit-codes` | It flipped a table's bit 2 s after the creation, before there was one | The story waits for a table |
+| 31, `controllers` | `proof`, `identity` | The ledger was dated 7.7 s early | [Ebb's bug](bugs/paused-controllers-set-the-time-back.md), fixed |
+| 20270109 again, `splits` | `exit-codes` | `ebb up` exited 1 | [Ebb's bug](bugs/process-that-ends-fails-up.md), fixed |
+| 20270109 again, `slow` | `slow-member` | A lossy member stayed in for 62 s. In just that minute the median write without it went from 13 ms to 160 to 510, as it did in other stories' clusters. With it, writes took 410 to 730. Ebb blames nobody in an overload | Nothing changed, so it can recur on a crowded machine |
+
+### The checks that were replaced
+
+| Check | It demanded | It demands |
+|---|---|---|
+| `needs-a-person` | No wait of the coordinators, unless the story said that one was due. Shards were left to `converges` | Every shard is writable within 60 s, or `status` gives the reason and the command, and the record shows that the old disk is no witness. After `ebb recover`, every other check applies. The 90 s of `ebb wait` now start from there, and not from the coordinators' return |
+| `only-a-delay` | No early refusal, but for `proxy`'s | Also none without [its cause in the record](../audit/README.md#refusals-with-a-cause) |
+
+`old-voter` has a new last scene, in which shards must wait and serve nothing. Before, a failover nearly always came ahead of the reboot.
+
+The rule for the old gateway first counted a move from its reason. That left 14 refusals unexplained, of clients that had come from the next gateway a second earlier. A gateway counts
+[from 2.75 s before](moving-clients-by-facts.md#what-is-left), in steps of 0.25 s, so the rule now allows 3 s.
