@@ -91,8 +91,8 @@ impl Programs {
     fn remove_unused(&self) {
         let upgrade = self.upgrade();
         for entry in fs::read_dir(&self.0).into_iter().flatten().flatten() {
-            let is_named =
-                upgrade.iter().flat_map(|it| [&it.from, &it.to]).any(|it| *it.hash == entry.file_name());
+            let mut named = upgrade.iter().flat_map(|it| it.releases().chain([&it.from, &it.to]));
+            let is_named = named.any(|it| *it.hash == entry.file_name());
             let age = entry
                 .metadata()
                 .ok()
@@ -142,5 +142,40 @@ impl Programs {
             self.remove_unused();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use ebb_api::{Serial, Subject, Uid, UpgradeStage};
+
+    use super::*;
+
+    #[test]
+    fn the_programs_of_earlier_releases_are_kept_until_a_finalize() {
+        let folder = TempDir::new().unwrap();
+        let programs = Programs(folder.path().join("releases"));
+        let all = [b"unused", b"first ", b"second", b"third "].map(|program| {
+            let release = Release::of_this_build(hash_of(&program[..]).unwrap());
+            programs.add(&release, program).unwrap();
+            release
+        });
+        for release in &all {
+            File::open(programs.0.join(&release.hash)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        }
+        let kept_at = |sequence, stage| {
+            let [_, first, second, third] = all.clone();
+            let upgrade = Upgrade::new(Uid(1), second, third, *first.formats.end());
+            let subject = Subject::Upgrade(Upgrade { stage, earlier: vec![first], ..upgrade }.into());
+            programs
+                .note(&RequestRecord { serial: Serial::new(1, sequence), subject, signed: None })
+                .unwrap();
+            all.each_ref().map(|release| programs.file(&release.hash).is_some())
+        };
+        assert_eq!(kept_at(1, UpgradeStage::Sending), [false, true, true, true]);
+        assert_eq!(kept_at(2, UpgradeStage::RolledBack), [false, true, true, true]);
+        assert_eq!(kept_at(3, UpgradeStage::Finalized), [false, false, true, true]);
     }
 }
