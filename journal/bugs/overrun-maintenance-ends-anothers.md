@@ -6,7 +6,7 @@
 
 **Cause.** A new maintenance dropped those that had run out, and a person with none is taken to mean anybody's.
 
-**Fix.** A person's is kept, and a rolling run's while the host is in maintenance or overdue. We first treated both in the second way, which missed a host that had restarted (`overrun_after_reboot_ends_anothers`). An overrun one still doesn't keep the host sealed once the later one has ended.
+**Fix.** A person's is kept, and a rolling run's while the host is in maintenance or overdue. We first treated both in the second way, which missed a host that had restarted (`overrun_after_reboot_ends_anothers`). Keeping the host sealed once the later one has ended took [another fix](ended-maintenance-unseals-anothers-overrun.md).
 
 **Cost.** None.
 

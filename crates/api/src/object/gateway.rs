@@ -25,10 +25,17 @@ pub struct Seal {
     /// New each time, so that a report about an earlier seal counts for nothing.
     pub id: Uid,
     pub since: Timestamp,
-    /// The maintenance that it is for, if any.
+    /// When the last of the maintenances that it is for runs out, if there are any.
     pub maintenance_until: Option<Timestamp>,
-    /// [`GatewayStatus::boot`] when that began.
+    /// [`GatewayStatus::boot`] when the newest of them began.
     pub boot: Option<Uid>,
+}
+
+impl Seal {
+    /// Whether it is for a maintenance that runs out at `until`. One that ran out before it began needs no seal.
+    pub fn covers(&self, until: Timestamp) -> bool {
+        self.maintenance_until.is_some_and(|last| until == last || (self.since..last).contains(&until))
+    }
 }
 
 /// A request to hand over the clients that belong at other gateways, and to go on serving the rest.

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::Host;
+use super::{Host, Seal};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Maintenance {
@@ -31,6 +31,9 @@ impl Host {
             });
             all.push(new);
         });
+        // No restart so far is the one that this maintenance is for.
+        let boot = self.gateway.boot();
+        self.gateway.seal = self.gateway.seal.map(|seal| Seal { boot, ..seal });
     }
 
     /// A person who has none here must mean one that their rolling runs have left, or else somebody else's.

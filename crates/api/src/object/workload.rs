@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, ForgetId, MemberId, capacity::DiskReport};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, HostGateway, Metadata, Seal, Uid};
+use super::{Cluster, HostGateway, Metadata, Uid};
 use crate::{Config, member_name};
 
 /// A machine, or a share of one, looked after by one agent.
@@ -164,10 +164,8 @@ impl Host {
     /// to stop may yet act on it.
     pub fn is_overdue(&self, now: Timestamp) -> bool {
         let boot = self.gateway.boot();
-        let awaits_restart =
-            |seal: Seal| (seal.maintenance_until, seal.boot.or(boot)) == (self.maintenance_until, boot);
-        self.maintenance_until.is_some_and(|until| now >= until)
-            && self.gateway.seal.is_some_and(awaits_restart)
+        let seal = self.gateway.seal.filter(|seal| seal.boot.or(boot) == boot);
+        self.maintenance_until.zip(seal).is_some_and(|(until, seal)| now >= until && seal.covers(until))
     }
 }
 

@@ -45,9 +45,11 @@ impl Transaction<'_> {
                 Some(seal) if maintenance_until.is_some() && maintenance_until != seal.maintenance_until => {
                     Some(Seal { maintenance_until, boot, ..seal })
                 }
+                Some(seal) if host.is_overdue(now) => {
+                    Some(Seal { maintenance_until: host.maintenance_until, boot, ..seal })
+                }
                 Some(seal) => {
-                    let stays =
-                        is_asked(host) || host.is_overdue(now) || self.check_ready_for_requests().is_err();
+                    let stays = is_asked(host) || self.check_ready_for_requests().is_err();
                     stays.then_some(Seal { boot: seal.boot.or(boot), ..seal })
                 }
             };

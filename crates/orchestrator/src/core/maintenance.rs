@@ -36,11 +36,20 @@ impl Transaction<'_> {
         self.notice(None, "Maintenance", format!("{message}, by {}", asker.by));
         let mut outcome = said(message);
         for host in hosts {
-            let others =
-                self.objects().hosts[host].maintenances.iter().filter(|it| **it != own && it.until > now);
+            let known = &self.objects().hosts[host];
+            let others = known.maintenances.iter().filter(|it| **it != own && it.until > now);
             outcome.warnings.extend(
                 others.map(|it| format!("{} keeps {host} in maintenance until {:.0}", it.holder(), it.until)),
             );
+            if let Some(seal) = known.gateway.seal.filter(|_| known.is_overdue(now)) {
+                let overrun = known.maintenances.iter().filter(|it| seal.covers(it.until));
+                outcome.warnings.extend(overrun.map(|it| {
+                    format!(
+                        "{host} stays sealed until it restarts, or {} ends a maintenance that has run out",
+                        it.by
+                    )
+                }));
+            }
         }
         Ok(outcome)
     }

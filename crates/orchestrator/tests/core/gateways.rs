@@ -27,6 +27,21 @@ impl Story {
         self.command(Command::Forced(Box::new(command))).unwrap();
         self.gateway("a-1").seal
     }
+
+    /// Returns the warnings. The gateway obeys at once.
+    fn maintain_a_as(&mut self, by: &str, seconds: u64) -> Vec<String> {
+        let duration = Duration::from_secs(seconds);
+        let command = Command::Maintenance { hosts: vec!["a-1".into()], duration, run: None };
+        let command = Command::Forced(Box::new(command));
+        let reply = self.send(Request::User { by: by.into(), dry_run: false, command }).unwrap();
+        let Reply::Outcome(outcome) = reply else { panic!("{reply:?}") };
+        self.report_boot_of_a(self.gateway("a-1").boot().unwrap().0);
+        outcome.warnings
+    }
+
+    fn report_boot_of_a(&mut self, boot: u64) {
+        self.report_gateway("a-1", boot, self.gateway("a-1").seal, 0);
+    }
 }
 
 #[test]
@@ -44,6 +59,54 @@ fn a_maintenance_that_runs_out_lifts_no_seal_until_its_host_has_restarted() {
     story.report_gateway("a-1", 3, renewed, 0);
     assert_eq!(story.gateway("a-1").next_seal(renewed), None);
     story.pass(2, &[]);
+    assert_eq!(story.gateway("a-1").seal, None);
+}
+
+#[test]
+fn an_overrun_maintenance_keeps_its_seal_when_somebody_else_ends_theirs() {
+    for bo_begins_after in [1, 5] {
+        let mut story = Story::with_cluster();
+        story.report_boot_of_a(1);
+        story.maintain_a_as("ana", 3);
+        let seal = story.gateway("a-1").seal;
+        story.pass(bo_begins_after, &[]);
+        story.maintain_a_as("bo", 600);
+        story.pass(5, &[]);
+        let warnings = story.maintain_a_as("bo", 0);
+        story.pass(2, &[]);
+        assert_eq!(story.gateway("a-1").seal, seal);
+        assert!(story.objects().hosts["a-1"].is_overdue(story.now.wall));
+        assert!(warnings.iter().any(|it| it.contains("stays sealed") && it.contains("ana")), "{warnings:?}");
+        story.maintain_a_as("ana", 0);
+        assert_eq!(story.gateway("a-1").seal, None);
+    }
+}
+
+#[test]
+fn an_overrun_maintenance_whose_host_has_restarted_keeps_no_later_seal() {
+    for boot_before_bo in [1, 2] {
+        let mut story = Story::with_cluster();
+        story.report_boot_of_a(1);
+        story.maintain_a_as("ana", 3);
+        story.pass(5, &[]);
+        story.report_boot_of_a(boot_before_bo);
+        story.maintain_a_as("bo", 600);
+        story.report_boot_of_a(2);
+        story.maintain_a_as("bo", 0);
+        assert_eq!(story.gateway("a-1").seal, None);
+    }
+}
+
+#[test]
+fn a_restart_before_a_shorter_maintenance_lifts_no_seal() {
+    let mut story = Story::with_cluster();
+    story.report_boot_of_a(1);
+    story.maintain_a_as("bo", 6);
+    story.report_boot_of_a(2);
+    story.maintain_a_as("ana", 3);
+    story.pass(10, &[]);
+    assert!(story.gateway("a-1").is_sealed());
+    story.report_boot_of_a(3);
     assert_eq!(story.gateway("a-1").seal, None);
 }
 
