@@ -185,25 +185,62 @@ fn finalizing_takes_no_silence_for_a_yes() {
     fleet.ask(UpgradeCommand::Finalize, &ZONES[1..]).unwrap();
 }
 
-#[test]
-fn no_cluster_goes_back_to_a_release_that_would_run_its_lost_tokens_again() {
-    let mut fleet = Fleet { story: Story::with_cluster(), disks: BTreeMap::new() };
+/// An upgrade from a release with the formats of 0.4.0, which has just been asked for.
+fn leaving_format_1(story: Story) -> Fleet {
+    let mut fleet = Fleet { story, disks: BTreeMap::new() };
     let UpgradeCommand::To { release, clusters, pace } = to_next() else { unreachable!() };
     let old = Release { hash: "1".into(), formats: 1..=1, ..release.clone() };
     fleet.story.settings.release = old;
     fleet.story.restart();
     fleet.run(3, &ZONES);
     fleet.ask(UpgradeCommand::To { release, clusters, pace }, &ZONES).unwrap();
-    // No members answer here, so the record is what a finished rollout would leave.
+    fleet
+}
+
+/// No members answer here, so the record becomes what a finished rollout would leave.
+fn finish_with(fleet: &mut Fleet, moved: Scope<ebb_protocol::ClusterId>) {
     let mut record = fleet.story.objects().records[&RecordKey::Upgrade].clone();
     let Subject::Upgrade(upgrade) = &mut record.subject else { unreachable!() };
-    (upgrade.stage, upgrade.clusters) = (UpgradeStage::Upgraded, Scope::All);
+    (upgrade.stage, upgrade.clusters) = (UpgradeStage::Upgraded, moved);
+    (upgrade.controllers, upgrade.zones) = (Scope::All, Scope::All);
     let (daemon, runs) = (Daemon::Agent("a-1".into()), upgrade.to.clone());
     record.serial.sequence += 1;
     record.sign(&fleet.story.settings.root_key);
     let report = DaemonReport { daemon, runs, record, state: DaemonState::Ready, has_gateway: false };
     fleet.story.send(Request::Daemon(report.into())).unwrap();
     fleet.run(3, &ZONES);
+}
+
+#[test]
+fn no_restore_is_left_to_a_release_that_misreads_backups() {
+    let restore = |story: &mut Story| {
+        let (from, cluster, at) = ("file:///backups".into(), Default::default(), story.now.wall);
+        let restore = Restore { from, cluster, step: 1, at, hold: None, bytes: 0 };
+        story.command(Command::Restore { manifest: Manifest::new("db", ClusterSpec::new(5)).into(), restore })
+    };
+    for moved in [Scope::NONE, Scope::All] {
+        let mut fleet = leaving_format_1(Story::with_hosts());
+        finish_with(&mut fleet, moved);
+        restore(&mut fleet.story).unwrap();
+        let upgrade = fleet.story.objects().upgrade().unwrap();
+        assert_eq!(*upgrade.release_of_cluster(fleet.story.cluster().id), upgrade.to);
+        assert_fails(fleet.ask(UpgradeCommand::RollBack, &ZONES), ErrorKind::Refused, "being restored");
+        fleet.story.take_lease();
+        fleet.story.write([Write::FinishRestore]).unwrap();
+        fleet.ask(UpgradeCommand::RollBack, &ZONES).unwrap();
+    }
+
+    let mut fleet = leaving_format_1(Story::with_hosts());
+    assert_fails(restore(&mut fleet.story), ErrorKind::Refused, "old values");
+    finish_with(&mut fleet, Scope::All);
+    fleet.ask(UpgradeCommand::RollBack, &ZONES).unwrap();
+    assert_fails(restore(&mut fleet.story), ErrorKind::Refused, "old values");
+}
+
+#[test]
+fn no_cluster_goes_back_to_a_release_that_would_run_its_lost_tokens_again() {
+    let mut fleet = leaving_format_1(Story::with_cluster());
+    finish_with(&mut fleet, Scope::All);
 
     let (cluster, members) = ("db".into(), [].into());
     fleet

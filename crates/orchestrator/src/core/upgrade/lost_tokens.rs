@@ -18,21 +18,15 @@ impl Transaction<'_> {
         }
     }
 
-    /// `None` if the cluster may go back now.
-    pub(super) fn stays_until(&self, upgrade: &Upgrade, id: ClusterId) -> Option<Timestamp> {
+    /// `None` if no lost tokens keep the cluster from going back.
+    pub(super) fn stays_for_tokens(&self, upgrade: &Upgrade, id: ClusterId) -> Option<String> {
         let cluster = self.cluster_by_id(id).filter(|_| upgrade.clusters.contains(&id))?;
         let lost_at = upgrade.tokens_lost_at.get(cluster.name())?;
         let until = lost_at.checked_add(cluster.spec.once_window().0).unwrap_or(Timestamp::MAX);
-        (*upgrade.from.formats.end() < REFUSED_SINCE && self.now.wall < until).then_some(until)
-    }
-
-    pub(super) fn obstacle_to_rollback(&self, upgrade: &Upgrade) -> Option<String> {
-        let mut clusters = self.objects().clusters.values();
-        let (name, until) = clusters.find_map(|it| Some((it.name(), self.stays_until(upgrade, it.id)?)))?;
-        Some(format!(
-            "{name} can't go back before {until:.0}: a recovery gave up tokens of ONCE, and {} would run their \
-             repeats. Wait, or shorten its onceWindow",
-            upgrade.from
+        (*upgrade.from.formats.end() < REFUSED_SINCE && self.now.wall < until).then(|| format!(
+                "{} can't go back before {until:.0}: a recovery gave up tokens of ONCE, and {} would run their \
+                 repeats. Wait, or shorten its onceWindow",
+            cluster.name(), upgrade.from
         ))
     }
 }

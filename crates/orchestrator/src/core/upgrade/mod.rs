@@ -11,6 +11,7 @@
 mod commands;
 mod laggards;
 mod lost_tokens;
+mod restores;
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
@@ -19,7 +20,7 @@ use ebb_api::{
     ControllerRow, Daemon, DaemonReport, DaemonState, Host, OPERATOR_POD, RecordKey, Result, RolloutSummary,
     Scope, Subject, Upgrade, UpgradeRow, UpgradeStage,
 };
-use ebb_protocol::{Time, guard::Guard};
+use ebb_protocol::{ClusterId, Time, guard::Guard};
 
 use super::Transaction;
 use crate::lookup;
@@ -150,7 +151,7 @@ impl Transaction<'_> {
         let (objects, from) = (self.objects(), upgrade.from.clone());
         let all = || objects.clusters.values().map(|it| it.id);
         let moved = upgrade.clusters.listed(all()).clone();
-        if let Some(id) = moved.into_iter().rfind(|id| self.stays_until(upgrade, *id).is_none()) {
+        if let Some(id) = moved.into_iter().rfind(|id| self.reason_to_stay(upgrade, *id).is_none()) {
             upgrade.clusters.listed(all()).remove(&id);
             let name = self.cluster_by_id(id).map_or("a destroyed cluster", |cluster| cluster.name());
             return Ok(format!("moving {name} back to {from}"));
@@ -167,6 +168,15 @@ impl Transaction<'_> {
         }
         upgrade.stage = UpgradeStage::RolledBack;
         Ok(format!("the installation is back on {from}"))
+    }
+
+    /// `None` if the cluster may go back now.
+    fn reason_to_stay(&self, upgrade: &Upgrade, id: ClusterId) -> Option<String> {
+        self.stays_for_tokens(upgrade, id).or_else(|| self.stays_for_restore(upgrade, id))
+    }
+
+    fn obstacle_to_rollback(&self, upgrade: &Upgrade) -> Option<String> {
+        self.objects().clusters.values().find_map(|it| self.reason_to_stay(upgrade, it.id))
     }
 
     fn is_handing_over(&self, host: &Host) -> bool {
@@ -220,7 +230,7 @@ impl Transaction<'_> {
         let Some((upgrade, cluster)) = self.objects().upgrade().zip(self.objects().clusters.get(name)) else {
             return;
         };
-        if !is_forward && self.stays_until(upgrade, cluster.id).is_some() {
+        if !is_forward && self.reason_to_stay(upgrade, cluster.id).is_some() {
             return;
         }
         let (mut upgrade, all) = (upgrade.clone(), self.objects().clusters.values().map(|it| it.id));
