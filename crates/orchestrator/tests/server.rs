@@ -324,3 +324,31 @@ async fn the_ledger_gives_every_record_in_order_while_and_after_they_are_archive
         }
     }
 }
+
+#[tokio::test]
+async fn an_upgrade_is_called_finalized_only_once_the_recovery_file_says_so() {
+    let (folder, mut settings) = (TempDir::new().unwrap(), Settings::default());
+    // A release with a format to rise to, on hosts that are never missed.
+    settings.release.formats = 1..=settings.release.formats.end() + 1;
+    settings.host_timeout = Duration::from_secs(3600);
+    let (home, runs) = (Home::new(folder.path()).unwrap(), settings.release.clone());
+    tokio::spawn(ebb_orchestrator::start(&home, settings).await.unwrap());
+    let client = Client::for_home(&home).unwrap();
+    client.join(Join { version: runs.to_string(), ..Join::new("a", "a") }).await.unwrap();
+    tokio::spawn(keep_records(client.clone(), "a"));
+    client.command(Command::Upgrade(UpgradeCommand::Finalize), false).await.unwrap();
+
+    let controller = Daemon::Controller(client.controllers().await.unwrap()[0].address);
+    let mut watch = client.watch(Filter::Upgrade);
+    watch.refresh().await.unwrap();
+    let record = watch.objects().records[&RecordKey::Upgrade].clone();
+    for daemon in [controller, Daemon::Agent("a".into())] {
+        let (runs, record) = (runs.clone(), record.clone());
+        let report = DaemonReport { daemon, runs, record, state: DaemonState::Ready, has_gateway: false };
+        client.request(Request::Daemon(report.into())).await.unwrap();
+    }
+    while client.upgrade().await.unwrap().unwrap().stage != UpgradeStage::Finalized {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(ebb_tls::Authority::read(&home.recovery_file()).unwrap().first_format, *runs.formats.end());
+}

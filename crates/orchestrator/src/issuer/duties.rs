@@ -92,6 +92,7 @@ impl Issuer {
         steps_time: bool,
         are_controllers_current: bool,
     ) -> Result<()> {
+        self.note_format(service).await?;
         let (published, id) = {
             let objects = &service.feed.read().objects;
             (objects.trust(), objects.authority().id)
@@ -99,9 +100,6 @@ impl Issuer {
         self.update(|SharedIdentity { authority, trust, has_had_hosts, is_old_token_revoked, .. }| {
             *has_had_hosts |= service.feed.read().objects.keepers().is_some();
             *is_old_token_revoked |= service.feed.read().objects.token(SHARED_TOKEN).is_some();
-            // Controllers of format 1 drop the field, and would never seem to have copied the authority.
-            let finalized = service.feed.read().objects.upgrade().map(|it| it.format).filter(|it| *it >= 2);
-            authority.first_format = authority.first_format.max(finalized.unwrap_or(0));
             trust.merge(&published);
             if steps_time {
                 trust.time = trust.time.max(authority.created);
@@ -133,6 +131,20 @@ impl Issuer {
             service.request(Request::PublishTrust { authority, trust: shared.trust.clone() }).await?;
         }
         Ok(())
+    }
+
+    /// Saves a finalized format in the `recovery` file.
+    pub async fn note_format(&self, service: &Service) -> Result<()> {
+        let format = service.feed.read().objects.upgrade().map_or(0, |it| it.format);
+        // Controllers of format 1 drop the field, and would never seem to have copied the authority.
+        if format < 2 || format <= self.shared().authority.first_format {
+            return Ok(());
+        }
+        self.update(|SharedIdentity { authority, .. }| {
+            authority.first_format = authority.first_format.max(format);
+            Ok(())
+        })
+        .await
     }
 
     /// The hosts that may have only certificates of the old key.
