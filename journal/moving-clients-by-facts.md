@@ -80,7 +80,9 @@ None doubled a write, and **[one reordered a stream](bugs/slow-move-reorders-equ
 
 - A request that is sent again because its connection broke has no ticket (`dead_gateway_splits_a_pipeline`). The successor gets the same bytes as from a client that meant that order. A gateway that is frozen for over 5 s counts as dead.
 - If the successor is silent, reads are redirected with no ticket. So is a lone write that comes after a refusal, or an isolated gateway would keep its clients for good.
-- At a main port an equal call can use a ticket. The real one is then refused for 4 s, or for 500 ms from the first refusal. Those two timers can still decide an order. A client that gives no sign of being a library isn't doubted.
+- At a main port an equal call can use a ticket. The real one is then refused for 4 s, or for 500 ms from the first refusal. A client that gives no sign of being a library isn't doubted.
+  Those two timers [no longer decide](bugs/slow-move-reorders-equal-calls.md) for a client that has a notice, or whose resend arrives along with its new calls. For others they still can.
+- ioredis can make a new call between two redirects of one batch, and [an equal one passes for the second](bugs/slow-move-reorders-equal-calls.md#what-is-left).
 - For a connection that is made after a seal, the move counts from 2.75 s before it. A successor that restarts forgets its tickets and keys.
 - An ioredis that is started at a gateway during a neighbour's move can keep a spare node.
 - valkey-glide [scans the successor again](bugs/hand-over-repeats-scans.md) from cursor 0, which looks like a new scan.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """When a slow gateway hands its clients over, each write counts once and in order, awaited or not (L3, L25, L26).
 
 The network of one host of five begins to delay each packet by DELAY seconds. Ebb sidelines its member, and its gateway

@@ -50,7 +50,7 @@ pub(super) enum Standing {
     Pilot,
     /// It is, or may be, a pilot that later requests may have overtaken.
     Overdue,
-    /// Its client has requests at the main port too, which may be earlier or later.
+    /// Its client has other requests here, which may be earlier or later.
     Unordered,
     Clear,
 }
@@ -86,7 +86,9 @@ impl<S> Connection<S> {
                 let (source, stops_over) = (backend.source(), super::stops_over(&self.session));
                 *in_use = Some((backend.moves(|moves, now| moves.note_use(source, stops_over, now)), now));
                 self.arrival.wait.get_or_insert_default().is_past_pilots = false;
-                self.stopover.series.take_if(|_| self.stopover.open.is_none());
+                if self.stopover.open.is_none() && !self.stopover.may_bring_overdue_calls() {
+                    (self.stopover.series, self.stopover.overdue) = (None, 0);
+                }
             }
         }
         let may_stop_over = self.may_be_stopping_over();
@@ -170,11 +172,21 @@ impl<S> Connection<S> {
             (Standing::Clear, !may_be_a_twin && sources.values().all(|tie| *tie == Tie::Serving))
         });
         self.stopover.series = series;
-        if may_stop_over && series.is_some() && self.stopover.open.is_none() {
-            self.stopover.open = Some((backend.moves(|moves, _| moves.stopovers.begin(caller)), now));
+        if let Some((from, _)) = series.filter(|_| may_stop_over && self.stopover.open.is_none()) {
+            self.stopover.open = Some((backend.moves(|moves, _| moves.stopovers.begin(caller, from)), now));
         }
         self.arrival.wait = (!is_over).then_some(wait);
         match standing {
+            Standing::Overdue if self.is_stopping_over() => {
+                self.stopover.overdue = self.stopover.overdue.saturating_add(1);
+                Standing::Overdue
+            }
+            // Not past its end, where that would close the connection, and have calls sent again.
+            Standing::Clear
+                if self.stopover.may_bring_overdue_calls() && self.stopovers_end(now).is_some() =>
+            {
+                Standing::Unordered
+            }
             Standing::Clear
                 if self.is_stopping_over()
                     && self.stopover.came_from_the_main_port

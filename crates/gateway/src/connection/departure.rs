@@ -15,6 +15,7 @@ use super::gathering::LONGEST_QUIET;
 use super::late_login::LateLogin;
 use super::orders::{Order, Outstanding, Stage};
 use super::{Connection, Socket};
+use crate::moves::InUse;
 
 /// A client that was told of its successor, and has sent nothing for this long, has gone there.
 const HAS_FOLLOWED: Duration = Duration::from_millis(300);
@@ -101,6 +102,8 @@ pub(super) struct Departure {
     /// It went on sending while it got no replies.
     pub is_a_stream: bool,
     pub pilot: Pilot,
+    /// Kept from ioredis's first redirect, so that its maps name this gateway however long that takes to reach it.
+    pub place_in_maps: Option<InUse>,
     /// How many requests have been redirected outside a pilot, and whether the first of those have left.
     pub unpiloted: usize,
     has_sent_redirects: bool,
@@ -144,6 +147,7 @@ impl<S: Socket> Connection<S> {
                     is_redirected: false,
                     is_a_stream: false,
                     pilot: Pilot::default(),
+                    place_in_maps: None,
                     unpiloted: 0,
                     has_sent_redirects: false,
                     scan_ended_at: now,
@@ -359,6 +363,10 @@ impl<S> Connection<S> {
 
     /// Due before `count` bytes are added to those that have been read.
     pub(super) fn note_read_in_departure(&mut self, count: usize, now: Time) {
+        // ioredis sends no more here once it has read a redirect, so another would put a call behind later ones.
+        let may_have_left = self.library.stops_over
+            && self.is_shut()
+            && self.departure.as_ref().is_some_and(|it| self.may_cross_a_redirect(it.ordered_at));
         let Some(Departure { pilot, state, has_sent_redirects, .. }) = self.departure.as_deref_mut() else {
             return;
         };
@@ -366,7 +374,7 @@ impl<S> Connection<S> {
         if pilot.end == Some(self.bytes_read) {
             pilot.is_before_a_short_send = count <= WHOLE_SEND_BYTES && self.pauses.show_a_stream();
         }
-        if (pilot.sent.is_some() || *has_sent_redirects) && *state != State::Piloting {
+        if (pilot.sent.is_some() || *has_sent_redirects) && *state != State::Piloting && !may_have_left {
             pilot.busy_for += pause.min(LONGEST_COUNTED_PAUSE);
         }
     }

@@ -62,7 +62,7 @@ use self::redirecting::Redirects;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
 use self::resending::LastPipeline;
 use self::sends::Sends;
-use self::stopover::Stopover;
+use self::stopover::{DROPPED, Stopover};
 use self::straying::Welcome;
 pub use self::succession::Snapshot;
 pub use self::surroundings::{Backend, Socket};
@@ -247,15 +247,22 @@ impl<S> Connection<S> {
 
     pub fn note_hang_up(&mut self, is_reset: bool, now: Time) {
         let has_waited = !self.replies.awaits_none() && now > self.last_heard() + HALF_CLOSE_WITHIN;
-        self.has_left |= is_reset || has_waited && !self.has_hung_up;
+        if has_waited && self.reads_after_hanging_up() {
+            self.refuse(DROPPED);
+        }
+        self.has_left |= is_reset || has_waited && !(self.has_hung_up || self.reads_after_hanging_up());
         self.watching.is_let_go |= !(is_reset || self.has_hung_up);
         self.has_hung_up = true;
     }
 
     /// It may have sent its requests again elsewhere, and others after them, so no more of them may run.
     pub fn has_given_up(&self, now: Time) -> bool {
+        self.has_left || self.has_hung_up_late(now) && !self.reads_after_hanging_up()
+    }
+
+    fn has_hung_up_late(&self, now: Time) -> bool {
         let was_held = self.hold.since.is_some_and(|since| now > since + HALF_CLOSE_WITHIN);
-        self.has_left || self.has_hung_up && (self.library.times_out || was_held)
+        self.has_hung_up && (self.library.times_out || was_held)
     }
 
     /// Whether closing it could make its library send a write again. redis-py resends even those that were answered,

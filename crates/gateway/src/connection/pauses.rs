@@ -18,6 +18,8 @@ pub struct Pauses {
     is_pooled: bool,
     /// The longest inside a request, since the last such run.
     longest_inside: Duration,
+    /// It has gone on after one without awaiting its replies.
+    pub has_sent_ahead: bool,
 }
 
 impl Pauses {

@@ -11,6 +11,7 @@ use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::arrival::digest;
+use super::departure::Departure;
 use super::late_login::LateLogin;
 use super::{Backend, Connection};
 use crate::block::SidePort;
@@ -30,7 +31,8 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// A client that sends here this long after a refusal has read that, and no notice has moved it.
 const STAYS_AFTER: Duration = Duration::from_millis(500);
 
-/// node-redis closes its connection within 5 s of a notice. Until then, what comes may have been sent before that.
+/// node-redis closes its connection within 5 s of a notice. Until then, what comes may have been sent before that,
+/// or before a redirect.
 const TO_HEED_A_NOTICE: Duration = Duration::from_secs(10);
 
 /// Where a request is redirected to.
@@ -60,6 +62,7 @@ pub(super) struct Redirects {
     /// These wait for the rest. valkey-glide can hang for good if it gets a second `MOVED` just as it has loaded a map.
     answered: Vec<(Vec<Held>, Answer)>,
     first_refused_at: Option<Time>,
+    last_sent_at: Option<Time>,
 }
 
 fn moved(slot: u16, node: SocketAddr, must_reload: bool) -> Bytes {
@@ -79,11 +82,17 @@ impl<S> Connection<S> {
         (came, now): (Time, Time),
     ) {
         backend.metrics().moved += 1;
-        let footprint = Footprint::of(request, self.caller(backend.source()).hash());
+        let caller = self.caller(backend.source());
+        let footprint = Footprint::of(request, caller.hash());
         let must_reload = self.current_library().resends_in_any_order && request.is_watch();
         // Release 0.4.0 issues no tickets.
         if footprint.keys.is_empty() || !format::is_finalized() || !Guard::RedirectsNeedTickets.holds() {
             return self.replies.push(moved(request.slot(), target.node, must_reload));
+        }
+        if let Some(departure) = self.departure.as_mut().filter(|_| self.library.stops_over) {
+            departure
+                .place_in_maps
+                .get_or_insert_with(|| backend.moves(|moves, _| moves.stopovers.leave(caller)));
         }
         // A redirect doesn't change its map, so none of its new calls can pass for a redirected one there.
         // But a watch is on its connection to the main port.
@@ -107,6 +116,12 @@ impl<S> Connection<S> {
         self.redirects.as_ref().is_some_and(|it| it.asked.is_some() || !it.unasked.is_empty())
     }
 
+    /// Whether what it sends may have left before a redirect of this move reached it.
+    pub(super) fn may_cross_a_redirect(&self, since: Time) -> bool {
+        let sent_at = self.redirects.as_ref().and_then(|it| it.last_sent_at).filter(|at| *at >= since);
+        self.holds_redirects() || sent_at.is_some_and(|at| self.last_read < at + TO_HEED_A_NOTICE)
+    }
+
     /// They ask nothing of the members, so they may pass the window.
     pub(super) fn may_hold_more_redirects(&self) -> bool {
         self.holds_redirects()
@@ -116,6 +131,16 @@ impl<S> Connection<S> {
 
     pub(super) fn has_tickets_to_apply_for(&self) -> bool {
         self.redirects.as_ref().is_some_and(|it| it.asked.is_none() && !it.unasked.is_empty())
+    }
+
+    /// A notice moves it, so its new calls may reach the successor long before a redirected one with the same words. After
+    /// `ASK`, that one comes behind `ASKING`. Any other client needs `MOVED` to move, or has no call out while it follows that.
+    fn is_to_mark_its_resends(&self) -> bool {
+        let may_heed_its_notice =
+            |it: &Departure| it.notified_at.is_none_or(|at| self.last_read < at + TO_HEED_A_NOTICE);
+        self.may_mark_its_resends()
+            && (self.is_its_clients_only() || self.pauses.has_sent_ahead)
+            && self.departure.as_deref().is_some_and(may_heed_its_notice)
     }
 
     /// For how long it has gone on sending here since its first refusal in this move.
@@ -186,7 +211,9 @@ impl<S> Connection<S> {
                             && place == 0
                 }
             };
-            if !may_go {
+            if may_go {
+                self.redirects.get_or_insert_default().last_sent_at = Some(now);
+            } else {
                 if is_watch && self.watching.is_elsewhere {
                     self.session.fail_watch();
                 }
@@ -194,8 +221,14 @@ impl<S> Connection<S> {
                 *refused_at = refused_at.filter(|at| *at >= target.since).or(Some(now));
             }
             let must_reload = is_watch && self.library.resends_in_any_order;
-            self.replies
-                .fill(tag, if may_go { moved(slot, target.node, must_reload) } else { OVERTAKEN.into() });
+            let reply = match may_go {
+                true if answer.get().is_some() && !is_watch && self.is_to_mark_its_resends() => {
+                    format!("-ASK {slot} {}:{}\r\n", target.node.ip(), target.node.port()).into()
+                }
+                true => moved(slot, target.node, must_reload),
+                false => OVERTAKEN.into(),
+            };
+            self.replies.fill(tag, reply);
         }
     }
 }

@@ -10,6 +10,7 @@ use super::hold::Hold;
 use super::input::Input;
 use super::redirecting::OVERTAKEN;
 use super::replies::{BACKLOG_BYTES, NO_ROOM};
+use super::stopover::DROPPED;
 use super::transfer::release;
 use super::verdict::Gate;
 use super::{ALLOWANCE, Backend, Connection, Socket};
@@ -28,6 +29,9 @@ impl<S: Socket> Connection<S> {
         now: Time,
     ) {
         self.review_gathering(now);
+        if self.has_hung_up_late(now) && self.reads_after_hanging_up() {
+            self.refuse(DROPPED);
+        }
         let was_at_rest = !self.is_in_a_pipeline && self.replies.awaits_none();
         if was_at_rest {
             self.replies.begin_pipeline();
@@ -62,6 +66,7 @@ impl<S: Socket> Connection<S> {
             let is_small = |reply: &[u8]| {
                 reply.len() <= SHORT_REPLY_BYTES && self.replies.held_bytes() < 2 * BACKLOG_BYTES
             };
+            let has_a_command = step.is_some();
             match step {
                 None => self.drop_refused_part(backend),
                 Some(_) if self.dismissal.is_some() => self.push_refusal(backend),
@@ -104,6 +109,9 @@ impl<S: Socket> Connection<S> {
                     },
                     Gate::SendAway(reply) => self.replies.push(request.aborted_reply().unwrap_or(reply)),
                 },
+            }
+            if has_a_command {
+                self.note_asking();
             }
         }
         if self.input.is_empty() {

@@ -7,7 +7,7 @@
 //! Maps name the port as a replica, or ioredis would close it under those calls. The client then tells it of each change of role:
 //! `READONLY` ends the stopover, and `READWRITE` shows that the client had been at the main port before it came.
 
-use ebb_protocol::Time;
+use ebb_protocol::{Time, format};
 use ebb_resp::Role;
 
 use super::departure::KEPT_IDLE;
@@ -15,6 +15,8 @@ use super::{Connection, Socket};
 use crate::block::SidePort;
 use crate::forward::Tag;
 use crate::moves::{InUse, Series, TO_FOLLOW_SURELY};
+
+pub(super) const DROPPED: &str = "UNCERTAIN not run, though later requests may have: this client ended the connection as it changed its gateway";
 
 #[derive(Default)]
 pub(super) struct Stopover {
@@ -25,8 +27,17 @@ pub(super) struct Stopover {
     has_ended: bool,
     /// Calls at the main port may then be earlier than its own or later, and nothing tells which.
     pub came_from_the_main_port: bool,
+    /// How many of its requests were taken for those of a pilot that had been given up.
+    pub overdue: u8,
     /// Its client was moved away when this was its last request.
     pub left_after: Option<Option<Tag>>,
+}
+
+impl Stopover {
+    /// Only the first is sure to have been the pilot's. If a new call passed for a later one, that is still to come.
+    pub fn may_bring_overdue_calls(&self) -> bool {
+        self.overdue > 1
+    }
 }
 
 impl<S> Connection<S> {
@@ -46,6 +57,15 @@ impl<S> Connection<S> {
         self.side_port == Some(SidePort::UNLISTED)
             && self.current_library().stops_over
             && !self.stopover.has_ended
+    }
+
+    /// ioredis ends its stream to a node that has left its map, and reads on. It would send the calls that get no reply
+    /// again, behind later ones, so they are refused and not dropped.
+    pub(super) fn reads_after_hanging_up(&self) -> bool {
+        (self.side_port == Some(SidePort::UNLISTED) || self.departure.is_some())
+            && self.library.stops_over
+            && self.follows_redirects()
+            && format::is_finalized()
     }
 
     pub(super) fn is_stopping_over(&self) -> bool {

@@ -1,10 +1,11 @@
 //! The last check before a request starts, against the [tickets](crate::moves) that this gateway has issued.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
+use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::arrival::digest;
@@ -23,9 +24,27 @@ pub(super) struct TicketCheck {
     run: Option<(Arc<()>, Option<Tag>)>,
     /// For its [`Loan`].
     follows_ticket: u64,
+    /// The next request comes behind `ASKING`.
+    is_marked: bool,
+    doubt: Option<Box<Doubt>>,
+}
+
+/// Writes that may have passed for redirected ones. A client that loads a map before it follows a redirect sends the real ones
+/// along with its new calls. So equal writes that have arrived by then are refused, however long it takes to get to them.
+#[derive(Default)]
+struct Doubt {
+    digests: BTreeSet<u64>,
+    /// Among the connection's bytes, once its socket has been read dry.
+    end: Option<u64>,
 }
 
 impl TicketCheck {
+    pub fn note_dry(&mut self, bytes_read: u64) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.end.get_or_insert(bytes_read);
+        }
+    }
+
     fn recent(&mut self, backend: &mut impl Backend, now: Time) -> &(Arc<RecentKeys>, Time, Time) {
         self.recent
             .get_or_insert_with(|| backend.moves(|moves, theirs| (moves.tickets.recent.clone(), theirs, now)))
@@ -49,7 +68,7 @@ impl<S> Connection<S> {
             recent.note(request, caller, *theirs + now.saturating_sub(*ours));
             // One that was issued meanwhile may have missed the note.
             if !recent.may_have_tickets(caller) {
-                return Gate::Open;
+                return self.gate_unticketed(request, backend);
             }
         }
         let run = self.ticket_check.run.as_ref().map(|(run, _)| run.clone()).unwrap_or_default();
@@ -66,8 +85,11 @@ impl<S> Connection<S> {
             }
             admission
         });
+        if matches!(admission, Admission::Ticketed | Admission::Overtaken) {
+            self.note_doubt(&entrant);
+        }
         match admission {
-            Admission::Free => Gate::Open,
+            Admission::Free => self.gate_unticketed(request, backend),
             Admission::Ticketed => {
                 self.ticket_check.run = Some((run, None));
                 Gate::Open
@@ -86,6 +108,41 @@ impl<S> Connection<S> {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OVERTAKEN))
             }
+        }
+    }
+
+    /// A redirected write whose ticket is gone has been overtaken by the call that used that up.
+    fn gate_unticketed(&mut self, request: &Request, backend: &mut impl Backend) -> Gate {
+        let parsed = self.parsed_bytes();
+        self.ticket_check.doubt.take_if(|it| it.end.is_some_and(|end| parsed > end));
+        let TicketCheck { is_marked, doubt, .. } = &self.ticket_check;
+        let may_be_redirected = *is_marked && self.may_mark_its_resends()
+            || doubt.as_ref().is_some_and(|it| it.digests.contains(&digest(request)));
+        if !(may_be_redirected && request.may_write()) {
+            return Gate::Open;
+        }
+        backend.metrics().cluster_down += 1;
+        Gate::SendAway(Bytes::from_static(OVERTAKEN))
+    }
+
+    /// Due when a request has used a ticket, valid or void.
+    fn note_doubt(&mut self, entrant: &Entrant) {
+        if entrant.way == Way::Doubtful && entrant.footprint.is_write {
+            let doubt = self.ticket_check.doubt.get_or_insert_default();
+            doubt.digests.insert(entrant.digest);
+            doubt.end = None;
+        }
+    }
+
+    /// A pool also sends `ASKING` for a request that was never redirected from another gateway.
+    pub(super) fn may_mark_its_resends(&self) -> bool {
+        self.takes_notices() && !self.current_library().is_pooled && format::is_finalized()
+    }
+
+    /// Due after each command. `ASKING` covers a whole transaction.
+    pub(super) fn note_asking(&mut self) {
+        if self.deferred.is_none() && !self.session.is_in_a_transaction() {
+            self.ticket_check.is_marked = self.session.last_command() == Some("asking");
         }
     }
 
@@ -109,10 +166,12 @@ impl<S> Connection<S> {
     }
 
     /// For a redirected request that is refused on other grounds, so that its next try isn't.
-    pub(super) fn forfeit_ticket(&self, request: &Request, backend: &mut impl Backend, now: Time) {
+    pub(super) fn forfeit_ticket(&mut self, request: &Request, backend: &mut impl Backend, now: Time) {
         let run = Arc::default();
         let entrant = self.entrant(request, self.caller(backend.source()).hash(), &run, now);
-        backend.moves(|moves, now| moves.tickets.refuse(&entrant, now));
+        if backend.moves(|moves, now| moves.tickets.refuse(&entrant, now)) {
+            self.note_doubt(&entrant);
+        }
     }
 
     fn entrant<'a>(&self, request: &Request, caller: u64, run: &'a Arc<()>, now: Time) -> Entrant<'a> {
@@ -152,6 +211,8 @@ impl<S> Connection<S> {
     }
 
     pub(super) fn review_ticket_check(&mut self) {
+        // Only a read shows that nothing more has arrived.
+        self.is_readable |= self.ticket_check.doubt.as_ref().is_some_and(|it| it.end.is_none());
         let Self { ticket_check, replies, last_run, .. } = self;
         ticket_check.run.take_if(|(_, last)| {
             *last = last.or(*last_run);

@@ -58,6 +58,7 @@ impl<S: Socket> Connection<S> {
         }
         if !self.is_readable {
             self.hold.note_dry(self.library);
+            self.ticket_check.note_dry(self.bytes_read);
         }
         Ok(())
     }
@@ -76,6 +77,7 @@ impl<S: Socket> Connection<S> {
     fn note_pause(&mut self, now: Time) {
         if self.input.is_empty() && self.session.is_between_requests() {
             self.pauses.note_between_requests(self.library.is_pooled);
+            self.pauses.has_sent_ahead |= !self.replies.awaits_none();
         } else if self.needs_bytes {
             self.pauses.note_inside_a_request(now - self.last_read);
         }

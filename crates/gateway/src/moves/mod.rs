@@ -185,6 +185,23 @@ impl Moves {
         self.predecessors.of(client, now)
     }
 
+    /// The gateways from which an ioredis at that address is moving. It would end its connections to them and to its
+    /// stopover if its map lacked those. Only one that asks at the unlisted port shows that an old pilot may be its own.
+    pub fn origins_of_stopovers(
+        &self,
+        client: Source,
+        is_at_the_unlisted_port: bool,
+        now: Time,
+    ) -> Vec<(Caller, SocketAddr)> {
+        let mut origins = Vec::from_iter(self.pilots.origins(self.myself));
+        origins.extend(self.stopovers.leaving().map(|caller| (caller, self.myself)));
+        if is_at_the_unlisted_port {
+            origins.extend(self.pilots.overdue_origins(now).chain(self.stopovers.here()));
+        }
+        origins.retain(|(caller, _)| caller.source == client);
+        origins
+    }
+
     /// The gateway at which the client belongs, if that is another host's.
     pub(crate) fn home_elsewhere(&self, client: Source) -> Option<SocketAddr> {
         self.ranking.choose(client).gateway.filter(|home| self.is_a_hosts && *home != self.myself)

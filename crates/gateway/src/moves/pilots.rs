@@ -277,11 +277,17 @@ impl Pilots {
         self.overdue.retain(|_, pilot| now < pilot.until);
     }
 
-    /// The gateways that have just sent a client at that address to a stopover, as far as this one knows.
-    pub fn origins_of_stopovers(&self, client: Source, myself: SocketAddr) -> Vec<(Caller, SocketAddr)> {
-        let sent = self.sent.values().filter(|it| it.to.series.is_some()).map(|it| (it.caller, myself));
+    /// The gateways that have just sent a client to a stopover, as far as this one knows.
+    pub fn origins(&self, myself: SocketAddr) -> impl Iterator<Item = (Caller, SocketAddr)> {
+        let sent = self.sent.values().filter(|it| it.to.series.is_some()).map(move |it| (it.caller, myself));
         let expected = self.expected.values().filter_map(|it| Some((it.caller, it.series?.0)));
-        sent.chain(expected).filter(|(caller, _)| caller.source == client).collect()
+        sent.chain(expected)
+    }
+
+    /// The same for the pilots that were given up, and have yet to come.
+    pub fn overdue_origins(&self, now: Time) -> impl Iterator<Item = (Caller, SocketAddr)> {
+        let open = self.overdue.values().filter(move |it| !it.digests.is_empty() && now < it.until);
+        open.filter_map(|it| Some((it.caller, it.series?.0)))
     }
 
     pub fn is_any_late(&self, caller: Caller) -> bool {

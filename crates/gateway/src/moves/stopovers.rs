@@ -12,20 +12,36 @@ use crate::ranking::Source;
 
 #[derive(Default)]
 pub struct Stopovers {
-    here: BTreeMap<Caller, InUse>,
+    /// Each with the gateway that it came from.
+    here: BTreeMap<(Caller, SocketAddr), InUse>,
+    /// Those that were redirected from here, and still have that connection.
+    leaving: BTreeMap<Caller, InUse>,
     /// When each hand-over, from one gateway to another, was last heard of.
     possible: BTreeMap<Source, BTreeMap<(SocketAddr, SocketAddr), Time>>,
     swept_at: Time,
 }
 
 impl Stopovers {
-    pub fn begin(&mut self, caller: Caller) -> InUse {
+    pub fn begin(&mut self, caller: Caller, from: SocketAddr) -> InUse {
         self.here.retain(|_, it| it.is_kept());
-        self.here.entry(caller).or_default().clone()
+        self.here.entry((caller, from)).or_default().clone()
     }
 
     pub fn is_any_here(&self, caller: Caller) -> bool {
-        self.here.get(&caller).is_some_and(InUse::is_kept)
+        self.here().any(|(it, _)| it == caller)
+    }
+
+    pub fn here(&self) -> impl Iterator<Item = (Caller, SocketAddr)> {
+        self.here.iter().filter(|(_, it)| it.is_kept()).map(|(it, _)| *it)
+    }
+
+    pub fn leave(&mut self, caller: Caller) -> InUse {
+        self.leaving.retain(|_, it| it.is_kept());
+        self.leaving.entry(caller).or_default().clone()
+    }
+
+    pub fn leaving(&self) -> impl Iterator<Item = Caller> {
+        self.leaving.iter().filter(|(_, it)| it.is_kept()).map(|(it, _)| *it)
     }
 
     pub fn note_successor(&mut self, client: Source, from: SocketAddr, to: SocketAddr, now: Time) {

@@ -87,7 +87,8 @@ impl Client {
     ) {
         // To ioredis the unlisted port is a replica, with every key.
         let side_port = self.connection.side_port.filter(|_| !stops_over(self.connection.session()));
-        let mut backend = Served { service, id, source: self.source, side_port };
+        let is_at_the_unlisted_port = self.connection.side_port == Some(SidePort::UNLISTED);
+        let mut backend = Served { service, id, source: self.source, side_port, is_at_the_unlisted_port };
         self.connection.start_requests(&mut backend, burst, most_steps, now);
     }
 }
@@ -97,13 +98,16 @@ struct Served<'a> {
     id: ClientId,
     source: Source,
     side_port: Option<SidePort>,
+    is_at_the_unlisted_port: bool,
 }
 
 impl Backend for Served<'_> {
     type Viewer = Viewer;
 
     fn viewer(&self, session: &Session) -> Viewer {
-        Viewer::of(session, self.source, self.side_port)
+        let mut viewer = Viewer::of(session, self.source, self.side_port);
+        viewer.is_at_the_unlisted_port = self.is_at_the_unlisted_port;
+        viewer
     }
 
     fn front(&self, viewer: Viewer) -> impl Server {

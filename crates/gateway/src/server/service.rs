@@ -224,7 +224,7 @@ impl Server for Front<'_> {
         }
         let (spares, successors) = contacts.post.moves(|moves, now| {
             let mut spares = moves.predecessors(viewer.source, now);
-            let origins = moves.pilots.origins_of_stopovers(viewer.source, moves.myself);
+            let origins = moves.origins_of_stopovers(viewer.source, viewer.is_at_the_unlisted_port, now);
             if viewer.stops_over && !origins.is_empty() {
                 spares.retain(|it, _| {
                     origins

@@ -22,6 +22,8 @@ use crate::ranking::{Choice, Ranking, Source};
 pub struct Viewer {
     pub source: Source,
     pub side_port: Option<SidePort>,
+    /// Even for ioredis, which is otherwise answered as at the main port.
+    pub is_at_the_unlisted_port: bool,
     pub stops_over: bool,
     pub shares_replicas: bool,
     reads_from_replicas: bool,
@@ -58,6 +60,7 @@ impl Viewer {
         Self {
             source,
             side_port,
+            is_at_the_unlisted_port: false,
             stops_over: stops_over(session),
             shares_replicas: shares_replicas(session),
             reads_from_replicas: session.reads_from_replicas(),

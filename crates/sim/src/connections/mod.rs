@@ -8,6 +8,8 @@ mod client;
 mod gateway;
 mod latecomer;
 mod line;
+#[cfg(test)]
+mod slow_moves;
 mod watcher;
 mod wire;
 

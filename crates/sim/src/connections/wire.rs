@@ -45,6 +45,12 @@ impl End {
         self.incoming.borrow().segments.front().is_some_and(|(at, _)| *at <= now())
     }
 
+    /// It can still read.
+    #[cfg(test)]
+    pub fn end_stream(&self) {
+        drop(Self { incoming: self.incoming.clone(), outgoing: self.outgoing.clone() });
+    }
+
     pub fn has_ended(&self) -> bool {
         self.incoming.borrow().segments.back().is_some_and(|(at, bytes)| *at <= now() && bytes.is_empty())
     }

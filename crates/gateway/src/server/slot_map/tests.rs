@@ -39,6 +39,7 @@ fn viewer(number: u32, fallback: Fallback) -> Viewer {
         reads_from_replicas: false,
         source: IpAddr::from((10 << 24 | number).to_be_bytes()),
         side_port: None,
+        is_at_the_unlisted_port: false,
         stops_over: false,
         shares_replicas: false,
         fallback,
