@@ -1,5 +1,7 @@
 //! What takes longer than a simulated run.
 
+mod slow_readings;
+
 use ebb_protocol::backup::LoggedTime;
 use ebb_protocol::expiry::Deadline;
 use ebb_protocol::map::{MapUpdate, Peer};
