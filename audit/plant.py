@@ -12,7 +12,7 @@ from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
-from judge_clients import LOST_WATCH, MOVING, REFUSING_SECONDS
+from judge_clients import LOST_WATCH, MOVING, REFUSING_SECONDS, gateway_deaths
 from judge_control import (
     OPERATOR_SECONDS,
     at_the_snapshot,
@@ -458,8 +458,10 @@ def a_pods_death_closes_a_connection(record: Record) -> None:
 @breaks("stays-open", "gateways")
 def the_endpoint_dies_with_a_hosts_gateway(record: Record) -> None:
     port = int(record.views("endpoint")[0]["out"]["url"].rsplit(":", 1)[1])
-    closed = (op for op in record.of("op") if op.get("error") == "CLOSED closed")
-    next(closed)["port"] = port
+    death = gateway_deaths(record, of_endpoint=False)[0]
+    counts = (op for op in answered(record, "count") if op["end"] > death["start"])
+    op = next(op for op in counts if op["port"] == port)
+    op.update(outcome="unknown", error="CLOSED closed")
 
 
 @breaks("exactly-once", "gateways")
