@@ -194,6 +194,15 @@ impl Home {
 pub struct ControllerList(PathBuf);
 
 const LINEAGE_MARK: &str = ", lineage ";
+const CHECKSUM_MARK: &str = ", checksum ";
+
+/// It comes before the note, where release 0.4.0 passes over it.
+fn checksum_of(note: &str) -> String {
+    match note {
+        "" => String::new(),
+        _ => format!("{CHECKSUM_MARK}{:016x}", xxhash_rust::xxh3::xxh3_64(note.as_bytes())),
+    }
+}
 
 fn lineage_prefix(installation: u64) -> String {
     format!("{LINEAGE_MARK}of {installation:016x} is ")
@@ -205,7 +214,7 @@ impl ControllerList {
     }
 
     pub fn read(&self) -> Vec<SocketAddr> {
-        Self::parse(&fs::read_to_string(&self.0).unwrap_or_default())
+        Self::parse(&self.text())
     }
 
     /// The highest in which a leader of this installation has answered. Another's means nothing here.
@@ -214,10 +223,16 @@ impl ControllerList {
         note.strip_prefix(&lineage_prefix(installation)).and_then(|it| it.trim().parse().ok()).unwrap_or(0)
     }
 
-    /// It follows the addresses, once there has been a recovery.
+    /// It follows the addresses, once there has been a recovery. A damaged one would depose every controller.
     fn lineage_note(&self) -> String {
-        let text = fs::read_to_string(&self.0).unwrap_or_default();
-        text.find(LINEAGE_MARK).map_or(String::new(), |at| text[at..].into())
+        let text = self.text();
+        let (before, note) = text.split_at(text.find(LINEAGE_MARK).unwrap_or(text.len()));
+        let is_damaged = before.contains(CHECKSUM_MARK) && !before.ends_with(&checksum_of(note));
+        if is_damaged { String::new() } else { note.into() }
+    }
+
+    fn text(&self) -> String {
+        fs::read_to_string(&self.0).unwrap_or_default()
     }
 
     /// Several processes may call this at once. An empty list removes the file.
@@ -241,11 +256,13 @@ impl ControllerList {
     fn update(&self, addresses: &[SocketAddr], new_note: impl Fn() -> Option<String>) -> io::Result<()> {
         let folder = fs::File::open(self.0.parent().expect("it is in a folder"))?;
         folder.lock()?;
+        let kept = self.lineage_note();
         match (addresses, new_note()) {
-            (_, None) if self.read() == addresses => Ok(()),
+            (_, None) if self.read() == addresses && self.text().contains(&checksum_of(&kept)) => Ok(()),
             ([], _) => fs::remove_file(&self.0),
             (_, note) => {
-                let text = Self::format(addresses) + &note.unwrap_or_else(|| self.lineage_note());
+                let note = note.unwrap_or(kept);
+                let text = Self::format(addresses) + &checksum_of(&note) + &note;
                 ebb_files::replace(&self.0, text.as_bytes())
             }
         }

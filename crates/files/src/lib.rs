@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 pub mod block;
+pub mod checked;
 mod found;
 pub mod log;
 mod readers;

@@ -246,7 +246,7 @@ impl Front {
         let (name, held, reports) =
             (host.map(|it| it.name.clone()).unwrap_or_default(), logins.held.clone(), meters.clone());
         held.send_replace(held_in(&clusters, &name));
-        let saver = Saver::start(move |_, saved: Option<&Remembered>| {
+        let saver = Saver::start(crate::files::save_json, move |_, saved: Option<&Remembered>| {
             let now = saved.map(|it| held_in(&it.clusters, &name)).unwrap_or_default();
             if held.send_replace(now.clone()) != now {
                 // `ebb user` waits for its report.

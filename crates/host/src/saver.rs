@@ -8,10 +8,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use serde::Serialize;
 use tracing::warn;
-
-use crate::files;
 
 /// Pauses are this many times as long as the saves, so a slow disk gets fewer of them.
 const PATIENCE: u32 = 4;
@@ -19,15 +16,16 @@ const RETRY: Duration = Duration::from_secs(1);
 
 /// `None` removes the file.
 type Save<T> = (PathBuf, Option<T>);
+type Write<T> = fn(&Path, &T) -> Result<()>;
 
 pub(crate) struct Saver<T>(Sender<Save<T>>);
 
-impl<T: Serialize + Send + 'static> Saver<T> {
+impl<T: Send + 'static> Saver<T> {
     /// `on_saved` is told of each content once it is on disk.
-    pub fn start(on_saved: impl FnMut(&Path, Option<&T>) + Send + 'static) -> Result<Self> {
+    pub fn start(write: Write<T>, on_saved: impl FnMut(&Path, Option<&T>) + Send + 'static) -> Result<Self> {
         let (saves, unsaved) = mpsc::channel();
         let thread = std::thread::Builder::new().name("saver".into());
-        thread.spawn(move || keep_saving(&unsaved, on_saved)).context("cannot start a thread")?;
+        thread.spawn(move || keep_saving(&unsaved, write, on_saved)).context("cannot start a thread")?;
         Ok(Saver(saves))
     }
 
@@ -38,7 +36,7 @@ impl<T: Serialize + Send + 'static> Saver<T> {
 }
 
 /// A file that can't be written is tried again until it can.
-fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>, mut on_saved: impl FnMut(&Path, Option<&T>)) {
+fn keep_saving<T>(unsaved: &Receiver<Save<T>>, write: Write<T>, mut on_saved: impl FnMut(&Path, Option<&T>)) {
     let (mut due, mut last_error) = (BTreeMap::<PathBuf, _>::new(), String::new());
     loop {
         let first = match unsaved.recv_timeout(if due.is_empty() { Duration::MAX } else { RETRY }) {
@@ -53,7 +51,7 @@ fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>, mut on_saved: impl FnM
                 on_saved(path, None);
                 return false;
             };
-            let Err(error) = files::save_json(path, content) else {
+            let Err(error) = write(path, content) else {
                 on_saved(path, Some(content));
                 return false;
             };
@@ -70,6 +68,7 @@ fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>, mut on_saved: impl FnM
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::files;
 
     #[test]
     fn each_file_ends_as_it_was_last_saved_whatever_becomes_of_the_others() {
@@ -84,7 +83,7 @@ mod tests {
         drop(saves);
 
         let mut told = Vec::new();
-        keep_saving(&unsaved, |_, content| told.push(content.copied()));
+        keep_saving(&unsaved, files::save_json, |_, content| told.push(content.copied()));
         assert_eq!(told, [Some(3), None]);
         assert_eq!(files::read_json::<u32>(&kept).unwrap(), 3);
         assert!(!removed.exists());

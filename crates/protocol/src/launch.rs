@@ -60,7 +60,8 @@ pub struct MemberLaunch {
     pub peer_key: String,
 }
 
-/// Where a cluster's members were last known to listen. Only hints: peers check ids as they connect.
+/// Where a cluster's members were last known to listen. Those are only hints, since peers check ids as they connect.
+/// The rest is believed, so its file has a checksum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     pub format: u32,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use ebb_files::checked;
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::Directory;
 use jiff::Timestamp;
@@ -34,7 +35,16 @@ fn cluster_of(path: &Path) -> Option<ClusterId> {
 }
 
 fn read(path: PathBuf) -> Option<(ClusterId, Directory)> {
-    Some((cluster_of(&path)?, files::read_json(&path).ok()?))
+    let json = fs::read(&path).ok().filter(|json| !checked::is_damaged(json))?;
+    Some((cluster_of(&path)?, serde_json::from_slice(&json).ok()?))
+}
+
+fn encode(directory: &Directory) -> Vec<u8> {
+    checked::with_checksum(&serde_json::to_vec_pretty(directory).expect("its keys are names and numbers"))
+}
+
+fn save(path: &Path, directory: &Directory) -> Result<()> {
+    files::save(path, &encode(directory))
 }
 
 fn booted(now: Timestamp) -> Option<(String, Duration)> {
@@ -57,12 +67,16 @@ impl Directories {
         files::create_private_dir(&host.clusters())?;
         let on_disk = BTreeMap::from_iter(children(&host.clusters()).filter_map(read));
         on_disk.iter().for_each(|(id, it)| agent.reporter.saved_users(*id, Some(it.users.version)));
-        let saver = Saver::start(move |path, saved: Option<&Directory>| {
+        let saver = Saver::start(save, move |path, saved: Option<&Directory>| {
             cluster_of(path).inspect(|id| agent.reporter.saved_users(*id, saved.map(|it| it.users.version)));
         })?;
         let directories = Directories { host, memory, saver };
-        for (id, unsaved) in directories.left().into_iter().filter(|(id, it)| on_disk.get(id) != Some(it)) {
-            directories.saver.save(directories.host.directory(id), Some(unsaved));
+        for (id, left) in directories.left() {
+            let path = directories.host.directory(id);
+            if on_disk.get(&id) != Some(&left) || !fs::read(&path).is_ok_and(|it| checked::has_checksum(&it))
+            {
+                directories.saver.save(path, Some(left));
+            }
         }
         Ok(directories)
     }
@@ -85,11 +99,21 @@ impl Directories {
         }
         let on_disk = self.host.directory(cluster);
         if let Some(copy) = self.in_memory(&on_disk)
-            && directory.as_ref().is_none_or(|directory| files::write_json(&copy, directory).is_err())
+            && directory.as_ref().is_none_or(|it| ebb_files::replace_unsynced(&copy, &encode(it)).is_err())
         {
             // An old copy would hide the file on disk.
             let _ = fs::remove_file(copy);
         }
         self.saver.save(on_disk, directory);
     }
+}
+
+#[test]
+fn a_damaged_directory_is_not_published_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("1.json");
+    save(&path, &Directory::default()).unwrap();
+    assert_eq!(read(path.clone()), Some((ClusterId(1), Directory::default())));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"lineage\": 0", "\"lineage\": 1")).unwrap();
+    assert_eq!(read(path), None);
 }
