@@ -93,7 +93,7 @@ impl Authority {
     }
 
     pub fn write(&self, file: &Path) -> io::Result<()> {
-        ebb_files::replace(file, &serde_json::to_vec_pretty(self)?)
+        ebb_files::replace(file, &ebb_files::checked::with_checksum(&serde_json::to_vec_pretty(self)?))
     }
 
     pub fn outranks(&self, other: &Self) -> bool {

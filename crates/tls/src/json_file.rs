@@ -7,7 +7,12 @@ pub(crate) const FORMAT: u32 = 1;
 
 pub(crate) fn read_json<T: serde::de::DeserializeOwned>(file: &std::path::Path) -> std::io::Result<T> {
     let read = || {
-        let value: serde_json::Value = serde_json::from_slice(&std::fs::read(file)?)?;
+        let json = std::fs::read(file)?;
+        // Only the recovery file has a checksum.
+        if ebb_files::checked::is_damaged(&json) {
+            return Err(invalid("it is damaged; put your copy of it there, or another controller's"));
+        }
+        let value: serde_json::Value = serde_json::from_slice(&json)?;
         if value["format"] != FORMAT {
             return Err(invalid("it is of another version of ebb"));
         }
