@@ -399,6 +399,37 @@ fn controllers_that_were_only_silent_give_way_even_once_the_survivor_is_gone() {
     });
 }
 
+/// Its file is as a trial copy leaves it, with a controller that has stopped since.
+fn laptop_of_a_trial(ebb: &Ebb, lineage: u64) -> (Ebb, String) {
+    let (laptop, token) = (Ebb::extra(), ebb.home().join("token"));
+    let address = text(&leader(ebb)["address"]).parse().unwrap();
+    let connect = format!("connect {address} --token-file {}", token.display());
+    laptop.ok(&connect);
+    let stopped = TcpListener::bind("127.0.0.17:0").unwrap().local_addr().unwrap();
+    let installation = ebb_api::Credentials::read(&token).unwrap().installation();
+    let list = Home::new(laptop.home()).unwrap().controller_list();
+    list.write_with(&[address, stopped], installation, lineage).unwrap();
+    (laptop, connect)
+}
+
+#[test]
+fn a_laptop_that_knows_a_trials_controllers_deposes_no_lone_original() {
+    let ebb = Ebb::up_with("none");
+    let (laptop, _) = laptop_of_a_trial(&ebb, 0);
+    assert_eq!(leader(&laptop), leader(&ebb));
+}
+
+#[test]
+fn a_laptop_that_knows_a_trials_lineage_costs_the_original_no_log() {
+    let ebb = Ebb::up_with("none --controllers 3");
+    let (laptop, connect) = laptop_of_a_trial(&ebb, 1 << 40);
+    let refusal = laptop.fails(1, "get controllers");
+    assert_eq!(["", "controllers/2", "controllers/3"].map(|it| kept_logs(&ebb.home().join(it))), [0; 3]);
+    assert!(refusal.contains("`ebb connect`"), "{refusal}");
+    laptop.ok(&connect);
+    await_ready(&laptop, 3);
+}
+
 #[test]
 fn a_home_of_another_installation_cannot_join() {
     let (one, other) = (Ebb::up_with("none"), Ebb::extra());

@@ -38,6 +38,8 @@ impl Installation {
         files::create_private_dir(root)?;
         // In this order, a crash can't leave a token that `ebb up` would take for its own.
         ebb_files::replace(&self.home.remote_file(), url.as_bytes())
+            // The lineage that it has seen may be a trial copy's.
+            .and_then(|()| self.home.controller_list().write(&[]))
             .and_then(|()| self.home.controller_list().write(&client.known_controllers()))
             .and_then(|()| credentials.write(&self.home.token_file()))
             .with_context(|| format!("cannot write in {}", root.display()))?;

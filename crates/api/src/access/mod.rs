@@ -108,9 +108,15 @@ impl Grant {
         self.role == Controller || roles.contains(&self.role)
     }
 
-    /// Whether its word that there are other controllers may end a controller's lead.
+    /// Whether a controller heeds its word that there are other controllers, or a later lineage.
     pub fn may_name_controllers(&self) -> bool {
         self.has(&Right::AnyHost) || self.has(&Right::Administer) && self.selector.is_none()
+    }
+
+    /// Whether that word alone ends a controller's lead. A person's may be about a trial copy, which takes the same
+    /// tokens. The machines of release 0.4.0 have only the shared one.
+    pub fn vouches_for_controllers(&self) -> bool {
+        self.has(&Right::AnyHost) || self.role == CallerRole::Shared && !ebb_protocol::format::is_finalized()
     }
 }
 

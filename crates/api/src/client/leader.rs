@@ -4,7 +4,7 @@
 //! new leader as soon as there is one, and needs no timeout to give up on a machine that has gone silent.
 //!
 //! After a forced restart, the controllers that were left out may still have a leader. The question and its answer carry
-//! lineages, so the client follows only the highest, and an earlier leader that it can reach gives way.
+//! lineages, so the client follows only the highest, and tells an earlier leader that it can reach.
 
 use std::{
     collections::BTreeMap,
@@ -31,6 +31,8 @@ struct Knowledge {
     leader: Option<Leader>,
     /// The highest that it has heard of.
     lineage: Lineage,
+    /// Since it last followed a leader, one of an earlier lineage has answered.
+    has_met_earlier: bool,
     /// The locations that could not be reached a moment ago.
     down: BTreeMap<Arc<Location>, Error>,
 }
@@ -97,6 +99,10 @@ impl Finder {
 
     pub fn controllers(&self) -> Vec<SocketAddr> {
         self.shared.knowledge.borrow().controllers.clone()
+    }
+
+    pub fn has_met_earlier_lineage(&self) -> bool {
+        self.shared.knowledge.borrow().has_met_earlier
     }
 
     pub fn has_choice(&self) -> bool {
@@ -172,13 +178,15 @@ impl Shared {
             if let Ok(body) = &answer.body
                 && !self.follows(decode(body).unwrap_or(0), &answer.controllers)
             {
+                self.knowledge.send_if_modified(|it| !std::mem::replace(&mut it.has_met_earlier, true));
                 sleep(RETRY).await;
                 continue;
             }
             self.note(&link, &answer);
             match answer.body {
                 Ok(_) => {
-                    self.knowledge.send_modify(|it| it.leader = Some(Leader { link: link.clone(), address }))
+                    let leader = Leader { link: link.clone(), address };
+                    self.knowledge.send_modify(|it| (it.leader, it.has_met_earlier) = (Some(leader), false))
                 }
                 Err(error) if error.kind == ErrorKind::NotLeader => {}
                 Err(error) => {

@@ -113,6 +113,11 @@ impl Transport {
     }
 
     fn no_leader(&self) -> Error {
+        if matches!(*self.login, Login::Token(_)) && self.finder.has_met_earlier_lineage() {
+            let message = "the only controller that leads is from before a recovery that this machine has seen. If that \
+                 was on a trial copy, run `ebb connect` again. Otherwise check the network to the recovered controllers";
+            return Error::new(ErrorKind::Unreachable, message);
+        }
         let message = format!(
             "none of the controllers ({}) leads. Most of them must be running, and after a power cut one more: \
              `ebb up` starts one. Bring them back if you can. If they are lost for good, run `ebb up --recover-controllers` on one that is left",

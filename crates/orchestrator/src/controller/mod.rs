@@ -13,7 +13,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
     sync::{Arc, Mutex, mpsc},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Context;
@@ -22,9 +22,11 @@ use ebb_api::{
 };
 use ebb_consensus::io::Disk;
 use ebb_protocol::{Lineage, lineage};
+use futures::{StreamExt, stream::FuturesUnordered};
 use runner::{Job, Runner};
 pub use term::Term;
 use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 
 use crate::{
     Settings,
@@ -32,6 +34,9 @@ use crate::{
     replica::{Amendment, Call, Replica, Rows, SetAsideLog, name_of, not_leader},
     store::{self, Store},
 };
+
+/// A command waits this long for controllers that only its own machine knows of.
+const HEARSAY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What this controller knows of all of them.
 #[derive(Clone, Default)]
@@ -79,8 +84,7 @@ enum Company {
 
 /// There is no way back from being replicated, and a sole replica needs a person after each reboot.
 async fn call_back(newcomer: SocketAddr) -> Result<()> {
-    let call =
-        tokio::time::timeout(std::time::Duration::from_secs(3), tokio::net::TcpStream::connect(newcomer));
+    let call = timeout(Duration::from_secs(3), tokio::net::TcpStream::connect(newcomer));
     call.await.unwrap_or_else(|elapsed| Err(elapsed.into())).map(drop).map_err(|error| {
         Error::refused(format!(
             "the controller cannot reach {newcomer} ({error}); open that port, and join again"
@@ -225,6 +229,26 @@ impl Controller {
         if lineage > self.standing.borrow().log.lineage && !self.is_alone() {
             let _ = self.jobs.send(Job::Lineage(lineage));
             self.until(|standing| standing.log.lineage >= lineage).await;
+        }
+    }
+
+    /// A person's machine knows of these controllers and this lineage. That counts only if one of them bears it out.
+    pub async fn check_hearsay(&self, controllers: &[SocketAddr], lineage: Lineage) {
+        let is_alone = self.is_alone();
+        if !is_alone && lineage <= self.standing.borrow().log.lineage {
+            return;
+        }
+        let ask = async |other| timeout(HEARSAY_PATIENCE, self.link_to(other).ok()?.log()).await.ok()?.ok();
+        let others = Vec::from_iter(controllers.iter().copied().filter(|it| *it != self.place.address));
+        let mut answers = FuturesUnordered::from_iter(others.into_iter().map(ask));
+        while let Some(answer) = answers.next().await {
+            if let Some(log) = answer
+                && !log.controllers.is_empty()
+                && (is_alone || log.lineage >= lineage)
+            {
+                self.hear_of(log.controllers).await;
+                return self.hear_of_lineage(lineage.min(log.lineage)).await;
+            }
         }
     }
 

@@ -63,8 +63,12 @@ async fn answer(
     let grant = admit(front, caller, &need).await?;
     Ok(match call {
         ControllerCall::AwaitLead { known, lineage } => {
-            if grant.may_name_controllers() {
+            if grant.vouches_for_controllers() {
                 controller.hear_of_lineage(lineage).await;
+            } else if grant.may_name_controllers() {
+                // The caller hangs up as soon as the true leader has served it.
+                let (controller, known) = (controller.clone(), known.clone());
+                let _ = tokio::spawn(async move { controller.check_hearsay(&known, lineage).await }).await;
             }
             let has_news =
                 |now: &Standing| now.term.is_some() || now.addresses.iter().any(|it| !known.contains(it));

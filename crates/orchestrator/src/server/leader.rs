@@ -85,7 +85,7 @@ pub async fn name_controllers(
     next: Next,
 ) -> Response {
     let named = request.headers().get(CONTROLLERS_HEADER).and_then(|value| value.to_str().ok());
-    let named = named.filter(|_| grant.may_name_controllers());
+    let named = named.filter(|_| grant.vouches_for_controllers());
     front.controller.hear_of(ControllerList::parse(named.unwrap_or_default())).await;
     let mut response = next.run(request).await;
     if let Ok(value) = HeaderValue::try_from(ControllerList::format(&front.controller.standing().addresses)) {
