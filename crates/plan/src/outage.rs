@@ -121,7 +121,13 @@ fn recovery(world: &World, cause: String, loses_nothing: bool) -> Wait {
     let late: Vec<&Member> = holders.filter(is_stopped).filter(may_return).collect();
     if !late.is_empty() {
         let names = world.list(ids(late.iter().copied()));
-        let text = format!("{cause}; first bring back {names}, which may hold the best copies of shards");
+        let mut text = format!("{cause}; first bring back {names}, which may hold the best copies of shards");
+        // Hosts that are away come first, since the recovery would be refused without them.
+        if late.iter().all(|it| it.host_is_ready())
+            && let Some(command) = give_up_command(world, late.iter().copied())
+        {
+            text += &format!("; if nothing mends the failed starts, run {command}");
+        }
         return Wait { help: revive(world, &late), members: ids(late), ..Wait::on(text) };
     }
     let mut text = match loses_nothing {

@@ -205,3 +205,22 @@ fn a_recovery_is_the_next_step_only_if_no_coordinators_return_can_help() {
     assert!(cause.contains("about to go on") && !is_next, "{cause}");
     assert!(blocker(&model, &[waiting[0].clone(), Some(Unprovable)]).1);
 }
+
+#[test]
+fn a_lost_quorum_names_the_recovery_beside_a_member_that_cannot_start() {
+    let model = Model::cluster("members: 6, coordinators: 3");
+    let (mut snapshot, now) = (model.snapshot(), model.status().observed_at);
+    let broken = (1..=6).map(MemberId).find(|id| !model.voters().contains(id)).unwrap();
+    let pod = &mut snapshot.pods.get_mut(&broken).unwrap().status;
+    *pod = Default::default();
+    (0..5).for_each(|_| pod.note_exit(ebb_api::Exit { at: now, code: Some(1), message: String::new() }));
+    let lost = |id| (id, Some(ebb_protocol::admin::Abstention::LostLog));
+    let leaderless = Vec::from_iter(model.voters().into_iter().map(lost));
+    let hindsight = ebb_plan::Hindsight { leaderless: &leaderless, ..Default::default() };
+    let cause = ebb_plan::status_with(&snapshot, None, hindsight, now).blockers.remove(0).cause;
+    assert!(cause.contains(&format!("first bring back db-{broken}")), "{cause}");
+    assert!(
+        cause.ends_with(&format!("`ebb recover db --accept-data-loss db --give-up db-{broken}`")),
+        "{cause}"
+    );
+}
