@@ -22,7 +22,7 @@ I first meant to hold answers, and not commits. A read of committed data carries
 
 The second entry was to prove that no other primary had answered meanwhile. The round that confirms a read proves the same, if it starts after the release.
 
-An export holds at the last commit instead, and takes the tree as it is at that moment. So it needs no log, and no store.
+An export takes the tree as it is at the hold, with the uncommitted entries laid over it. So it needs no store. At first it held at the last commit, which [left out uncertain writes](bugs/export-passes-an-uncertain-write.md).
 
 ## The simulator
 
@@ -30,9 +30,9 @@ It takes a cut about every 150 ms, over links that lose messages and delay them 
 
 | Without | First seed that fails | How |
 |---|---|---|
-| `CutsHoldCommits` | 1 | A shard had committed two entries past the cut |
-| `CutsAreConfirmed` | 0 | A deposed primary ended a shard nine entries early |
-| `LateHoldsAreVoid` | 28 | A new primary's hold came after the release, with a later write |
+| `CutsHoldCommits` | 7 | A shard had committed three entries past the cut |
+| `CutsAreConfirmed` | 237 | A cut ended a shard two entries early |
+| `LateHoldsAreVoid` | 11 | A new primary's hold came after the release, with a later write |
 
 ## What a hold may cost
 

@@ -258,7 +258,7 @@ impl Members {
     pub(crate) async fn look_and_cut(
         &self,
         keep: impl Fn(MemberId) -> Option<Keep>,
-        is_at_commit: bool,
+        is_for_export: bool,
     ) -> (Logs, Option<Cut>) {
         let mut attempt = 1;
         loop {
@@ -269,8 +269,8 @@ impl Members {
                 sleep(RETRY_AFTER * (attempt - 1)).await;
             }
             let logs = self.logs(&keep).await;
-            let mut cut = self.cut(&logs, is_at_commit).await;
-            if let Some(cut) = cut.as_mut().filter(|_| !is_at_commit) {
+            let mut cut = self.cut(&logs, is_for_export).await;
+            if let Some(cut) = cut.as_mut().filter(|_| !is_for_export) {
                 cut.connections.drain(..).for_each(|connection| self.put_back(connection));
             }
             if cut.is_some() || attempt == CUT_ATTEMPTS {
@@ -289,10 +289,10 @@ impl Members {
         Some(cut)
     }
 
-    async fn cut(&self, logs: &Logs, is_at_commit: bool) -> Option<Cut> {
+    async fn cut(&self, logs: &Logs, is_for_export: bool) -> Option<Cut> {
         let limit =
             (4 * logs.led_after.filter(|it| *it < HOLD_LIMITS.1)?).clamp(HOLD_LIMITS.0, HOLD_LIMITS.1);
-        let (began, hold) = (Instant::now(), Ask::Hold(Hold { cut: rand::random(), limit, is_at_commit }));
+        let (began, hold) = (Instant::now(), Ask::Hold(Hold { cut: rand::random(), limit, is_for_export }));
         let mut holding = FuturesUnordered::new();
         logs.by_member.keys().for_each(|member| holding.push(self.start_call(*member, &hold)));
         let release =
@@ -323,7 +323,7 @@ impl Members {
             }
         };
         let shards = timeout(ANSWER_WITHIN, confirm).await.ok()??;
-        let at = if is_finalized() && !is_at_commit { self.date(own, instant).await } else { own };
+        let at = if is_finalized() && !is_for_export { self.date(own, instant).await } else { own };
         Some(Cut { at, shards, connections })
     }
 }

@@ -30,7 +30,7 @@ pub enum Ask {
     Upload(Upload),
     /// Starts or goes on, in the background.
     Restore(Source),
-    /// After a hold at the commit: the next of the keys that match, with deadlines in Unix time. [`Answer::Done`] ends them.
+    /// After a hold for an export: the next of the keys that match, with deadlines in Unix time. [`Answer::Done`] ends them.
     Rows {
         pattern: Option<Bytes>,
     },

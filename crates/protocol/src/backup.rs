@@ -171,8 +171,8 @@ pub enum Restored {
 pub struct Hold {
     pub cut: u64,
     pub limit: Duration,
-    /// At the last commit, where the tree is, and not at the log's end. Writes in flight then wait too.
-    pub is_at_commit: bool,
+    /// The member also keeps each shard's rows as of its entry.
+    pub is_for_export: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

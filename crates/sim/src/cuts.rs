@@ -121,7 +121,7 @@ impl Backup {
         node.set_time(process.clock.read(now));
         match message {
             Message::Hold(_) => {
-                let held = node.hold(Hold { cut, limit, is_at_commit: began.as_millis().is_multiple_of(3) });
+                let held = node.hold(Hold { cut, limit, is_for_export: began.as_millis().is_multiple_of(3) });
                 self.send(
                     world,
                     began,

@@ -111,9 +111,10 @@ impl Session {
         self.cut = Some(hold.cut);
         let mut core = self.member.feed();
         let held = core.hold(hold);
-        let with_tree =
-            |cut: &ShardCut| Ok((cut.clone(), core.store_mut().export(cut.shard, 0).map_err(failed)?));
-        self.held_trees = held.iter().filter(|_| hold.is_at_commit).map(with_tree).collect::<Result<_>>()?;
+        let with_tree = |cut: &ShardCut| {
+            Ok((cut.clone(), core.store_mut().export_through(cut.shard, cut.entry.position).map_err(failed)?))
+        };
+        self.held_trees = held.iter().filter(|_| hold.is_for_export).map(with_tree).collect::<Result<_>>()?;
         Ok(Answer::Held(held.into_iter().map(|cut| cut.slots).collect()))
     }
 

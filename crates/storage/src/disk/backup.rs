@@ -3,12 +3,33 @@
 use std::io;
 use std::sync::Arc;
 
-use ebb_protocol::log::{Effect, EntryId};
+use ebb_protocol::ShardId;
+use ebb_protocol::log::{Effect, EntryId, Position};
 
-use super::Export;
 use super::jobs::Report;
 use super::table::{BadTable, Table};
 use super::tree::{Rows, Run, memtable_rows, newest_rows};
+use super::{DiskStore, Export};
+use crate::memtable::{Memtable, rows_of};
+
+impl DiskStore {
+    /// Takes a full replica as it will be if its log commits up to `end`. The caller must learn that it has before it
+    /// shows any row.
+    pub fn export_through(&mut self, shard: ShardId, end: Position) -> io::Result<Export> {
+        let (mut export, mut uncommitted) = (self.export(shard, 0)?, Memtable::default());
+        for stored in self.replica(shard).backlog.recent(export.position.index, end.index) {
+            let entry = stored.entry();
+            uncommitted.insert(rows_of(&entry, &mut export.clock));
+            (export.position, export.checksum) = (entry.position, entry.checksum());
+        }
+        if export.position != end {
+            return Err(io::Error::other(format!("shard {shard} can't be read as of entry {}", end.index)));
+        }
+        export.bytes += uncommitted.bytes;
+        export.memtables.insert(0, Arc::new(uncommitted));
+        Ok(export)
+    }
+}
 
 impl Export {
     pub fn entry(&self) -> EntryId {

@@ -39,6 +39,30 @@ fn a_copy_is_the_shard_at_its_export_whatever_the_source_does_next() {
 }
 
 #[test]
+fn an_export_through_an_uncommitted_entry_has_the_writes_up_to_it_and_commits_none() {
+    let home = Home::new();
+    let mut source = home.open(TINY);
+    source.write(SHARD, 1..=305);
+    let new = Some(Bytes::from("new"));
+    let writes = [("key 305", None), ("key 305", new.clone()), ("key 1", None), ("later", new.clone())];
+    let entries = writes.into_iter().zip(306..).map(|((key, value), index)| put(at(1, index), key, value));
+    source.store.append(SHARD, &Vec::from_iter(entries));
+    for end in [at(1, 304), at(2, 308), at(1, 310)] {
+        assert!(source.store.export_through(SHARD, end).is_err());
+    }
+    assert_eq!(source.store.export_through(SHARD, at(1, 305)).unwrap().merged().count(), 305);
+    let export = source.store.export_through(SHARD, at(1, 308)).unwrap();
+    assert_eq!(source.store.state(SHARD).committed, 305);
+    source.sync();
+    source.store.commit(SHARD, 309);
+
+    let rows = Vec::from_iter(export.merged().map(|row| row.unwrap().1));
+    let value = |key: &str| Some(rows.iter().find(|row| row.key == key)?.value.clone()?.bytes);
+    assert_eq!(["key 305", "key 1", "later"].map(value), [new, None, None]);
+    assert_eq!(rows.iter().filter(|row| row.value.is_some()).count(), 304);
+}
+
+#[test]
 fn a_shard_without_keys_is_a_position_and_no_files() {
     let (source_home, home) = (Home::new(), Home::new());
     let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
