@@ -307,6 +307,11 @@ def growth_splits(home: Home, seed: int) -> None:
     """With `shards: auto`, a cluster grows to five times its size while every pod is deleted, and shrinks again."""
     _, changes, faults = cast(home, seed)
     load = create(home, f"--hosts {HOSTS}", {"members": 5}, seed)
+
+    def all_lead(those: list[Event]) -> bool:
+        primaries = {shard["primary"] for shard in home.view("shards") or []}
+        return all(member["name"] in primaries for member in those)
+
     with watched(home, load):
         load.fill(groups=600, size=20_000)
         with busy(load):
@@ -317,4 +322,5 @@ def growth_splits(home: Home, seed: int) -> None:
                     faults.delete_pods()
                 changes.settle()
                 shards = home.view("shards")
-                home.record.add("grown", shards=shards, members=members(home))
+                grown = home.record.add("grown", shards=shards, members=members(home))
+                until(partial(all_lead, grown["members"]), 5)

@@ -12,6 +12,7 @@ SIDELINED_SECONDS = 60.0
 LET_BACK_SECONDS = 150.0
 SHARDS_A_MEMBER = 4
 FULLEST, EMPTIEST = 1.15, 0.75
+LEADING_SECONDS = 5.0
 # What a copy may send before its pace first holds it back.
 BURST_BYTES = 1 << 20
 # Each fault may cost what was in flight. A copy that started again would cost half its size or more.
@@ -172,7 +173,13 @@ def drains_wait_for_room(record: Record) -> Cases:
 def shards_follow_members(record: Record) -> Cases:
     for grown in record.of("grown"):
         shards, names = grown["shards"], {m["name"] for m in grown["members"]}
-        idle = names - {shard["primary"] for shard in shards}
+        # A member that has just restarted gets its shards back a moment after `wait` returns.
+        maps = [shards] + [
+            view["out"]
+            for view in record.views("shards")
+            if 0 < view["end"] - grown["end"] < LEADING_SECONDS
+        ]
+        idle = min((names - {shard["primary"] for shard in it} for it in maps), key=len)
         yield unless(
             len(shards) >= SHARDS_A_MEMBER * len(names) and not idle,
             f"{len(names)} members have {len(shards)} shards, and {idle} lead none",

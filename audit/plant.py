@@ -663,6 +663,15 @@ def a_grown_cluster_keeps_its_few_shards(record: Record) -> None:
     del record.of("grown")[0]["shards"][64:]
 
 
+@breaks("auto-shards", "auto-splits")
+def a_member_never_leads(record: Record) -> None:
+    grown = record.of("grown")[0]
+    for shards in [grown["shards"], *(view["out"] for view in record.views("shards"))]:
+        for shard in shards:
+            if shard["primary"] == grown["members"][-1]["name"]:
+                shard["primary"] = grown["members"][0]["name"]
+
+
 @breaks("map", "splits")
 def the_upper_half_of_a_split_starts_at_epoch_0(record: Record) -> None:
     first = next(v for v in record.views("shards") if len(v["out"]) > 3)
