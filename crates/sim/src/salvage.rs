@@ -14,6 +14,7 @@ use ebb_protocol::{MemberId, ShardId};
 use ebb_storage::MemoryDisk;
 use tracing::info;
 
+use crate::clients::twin_of;
 use crate::scenario::Scenario;
 use crate::verdict::{catch, require};
 use crate::world::World;
@@ -114,7 +115,8 @@ impl World {
 
     /// Its decision is about to be sent.
     pub fn check_salvage(&mut self, plan: &Plan) {
-        let lost = Ranks::from_iter(self.unreadable_from(0).iter().map(|it| it.start.0..end_rank(&it.end)));
+        let unreadable = self.unreadable_from(0);
+        let lost = Ranks::from_iter(unreadable.iter().map(|it| it.start.0..end_rank(&it.end)));
         let shown = Ranks::from_iter(plan.shards.iter().flat_map(|it| it.lost.ranges()).cloned());
         let doubtful = plan.shards.iter().filter(|it| !it.doubtful.is_empty());
         let doubtful = Ranks::from_iter(doubtful.flat_map(|it| it.lost.ranges()).cloned());
@@ -129,6 +131,17 @@ impl World {
             );
         }
         let has = |ranks: &Ranks, key: &Bytes| ranks.cover(&(rank_of(key)..rank_of(key) + 1));
+        // Mending goes page by page, so it may have stopped between a key and its twin.
+        let is_unreadable =
+            |row: &Bytes| unreadable.iter().any(|it| it.contains(&(rank_of(row), row.clone())));
+        for (_, key) in &self.clients.keys {
+            for (row, other) in [(key.clone(), twin_of(key)), (twin_of(key), key.clone())] {
+                if has(&shown, &row) && is_unreadable(&row) && !is_unreadable(&other) {
+                    info!("{row:?} is given up without {other:?}");
+                    self.checks.history.parted.give_up(row, self.checks.history.first_new_writer());
+                }
+            }
+        }
         for (_, key) in self.clients.keys.iter().filter(|(_, key)| has(&shown, key)) {
             info!("{key:?} is given up");
             self.checks.history.give_up(key);

@@ -9,7 +9,7 @@ use ebb_replication::Cookie;
 
 use crate::clients::gateways::GatewayId;
 use crate::clients::pipelines::PipelineId;
-use crate::clients::{Access, Seen};
+use crate::clients::{Access, Parted, Seen};
 use crate::verdict::{Promise, fail, require};
 
 #[derive(Default)]
@@ -37,6 +37,7 @@ pub struct History {
     pub kept: BTreeMap<Bytes, u64>,
     /// Keys that no copy could read, and that a person gave up.
     lost: BTreeMap<Bytes, Lost>,
+    pub parted: Parted,
     last_sent: Cookie,
     /// The history that a recovery ended. It judges the answers that were on their way then.
     before: Option<Box<History>>,
@@ -95,6 +96,7 @@ impl History {
             self.kept.remove(&key);
         }
         self.has_clock_stood_still = before.has_clock_stood_still;
+        self.parted = before.parted.clone();
         self.before = Some(Box::new(before));
     }
 
@@ -115,10 +117,14 @@ impl History {
         }
     }
 
+    pub fn first_new_writer(&self) -> Cookie {
+        self.open.keys().next().copied().unwrap_or(self.last_sent + 1)
+    }
+
     pub fn give_up(&mut self, key: &Bytes) {
         let histories = std::iter::successors(Some(&*self), |it| it.before.as_deref());
         let count = histories.map(|it| it.latest(key).0).find(|count| *count > 0).unwrap_or(0);
-        let first_new_writer = self.open.keys().next().copied().unwrap_or(self.last_sent + 1);
+        let first_new_writer = self.first_new_writer();
         self.lost.entry(key.clone()).or_insert(Lost { count, first_new_writer });
     }
 
@@ -284,7 +290,15 @@ mod tests {
         let mut history = History::default();
         history.show(&KEY, 5, 5);
         history.sent(
-            &Access { cookie: 9, key: KEY, kind: Kind::Read, value_bytes: 0, token: None, uses_lock: false },
+            &Access {
+                cookie: 9,
+                key: KEY,
+                kind: Kind::Read,
+                value_bytes: 0,
+                token: None,
+                uses_lock: false,
+                parted: Parted::default(),
+            },
             Default::default(),
         );
         let seen = Seen {
@@ -318,6 +332,7 @@ mod tests {
                 value_bytes: 0,
                 token: None,
                 uses_lock: false,
+                parted: Parted::default(),
             };
             history.sent(&access, Default::default());
             let seen = Seen {

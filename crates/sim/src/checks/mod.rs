@@ -392,10 +392,12 @@ impl World {
     pub fn check_final_state(&mut self) {
         let unanswered = self.checks.history.unanswered();
         require!(Convergence, unanswered.is_empty(), "requests were never answered: {unanswered:?}");
+        let parted = self.checks.history.parted.clone();
         for (shard, key) in self.clients.keys.clone() {
             for member in self.replicas_of(shard) {
                 let store = self.process(member).expect("it has converged").node.store_mut();
-                let found = Version::read(&key, |key| store.get(shard, key)).map(|it| (it.count, it.writer));
+                let found =
+                    Version::read(&key, &parted, |key| store.get(shard, key)).map(|it| (it.count, it.writer));
                 let latest = self.checks.history.latest(&key);
                 require!(
                     Saved,

@@ -7,6 +7,9 @@ pub mod gateways;
 pub mod locks;
 pub mod pipelines;
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
 use bytes::{Buf, BufMut, Bytes};
 use ebb_member::core::Command;
 use ebb_protocol::operation::{Keys, Operation};
@@ -48,17 +51,46 @@ impl Version {
     /// Reads a key, and checks its twin against it.
     pub fn read(
         key: &Bytes,
+        parted: &Parted,
         mut get: impl FnMut(&Bytes) -> Result<Option<Bytes>, ReadError>,
     ) -> Result<Version, ReadError> {
         let (version, twin) = (Version::decode(get(key)?), get(&twin_of(key))?);
         let (twin, expected) =
             (twin.map(|twin| Version::decode(Some(twin))), version.has_twin.then_some(version));
-        require!(Linearizable, twin == expected, "the twin of {key:?} is {twin:?}, not {expected:?}");
+        let is_right = twin == expected || parted.explains(key, version, twin);
+        require!(Linearizable, is_right, "the twin of {key:?} is {twin:?}, not {expected:?}");
         Ok(version)
     }
 }
 
-fn twin_of(key: &[u8]) -> Bytes {
+/// Rows that a person gave up while the other of their pair was readable, each with the first writer since.
+/// Requests share it, since some are on their way by then.
+#[derive(Clone, Default)]
+pub struct Parted(Arc<Mutex<BTreeMap<Bytes, Cookie>>>);
+
+impl Parted {
+    pub fn give_up(&self, row: Bytes, first_new_writer: Cookie) {
+        self.0.lock().expect("no holder panics").insert(row, first_new_writer);
+    }
+
+    /// Whether just the row that was given up is absent, and the other hasn't been written since.
+    fn explains(&self, key: &Bytes, version: Version, twin: Option<Version>) -> bool {
+        let (absent, left) = match twin {
+            None => (twin_of(key), version),
+            Some(twin) if version == Version::default() => (key.clone(), twin),
+            Some(_) => return false,
+        };
+        self.0.lock().expect("no holder panics").get(&absent).is_some_and(|first| left.writer < *first)
+    }
+}
+
+impl std::fmt::Debug for Parted {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.lock().expect("no holder panics").fmt(out)
+    }
+}
+
+pub fn twin_of(key: &[u8]) -> Bytes {
     [b"{", key, b"}twin"].concat().into()
 }
 
@@ -81,6 +113,8 @@ pub struct Access {
     /// It also adds one to a counter beside the key, once for each such number.
     pub token: Option<u64>,
     pub uses_lock: bool,
+    #[serde(skip)]
+    pub parted: Parted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +139,7 @@ impl Operation for Access {
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Seen, ReadError> {
-        let found = Version::read(&self.key, |key| keys.get(key))?;
+        let found = Version::read(&self.key, &self.parted, |key| keys.get(key))?;
         let wrote = self.may_write() && (self.kind != Kind::WriteIfEven || found.count.is_multiple_of(2));
         if wrote {
             let has_twin = self.kind != Kind::Delete;
@@ -171,4 +205,26 @@ pub fn keys_for(shards: usize) -> Vec<(ShardId, Bytes)> {
         placed.filter(move |(home, _)| *home == ShardId(shard)).take(KEYS_PER_SHARD)
     };
     (0..shards as u16).flat_map(keys_of).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_row_that_was_given_up_may_be_absent_and_only_until_the_next_write() {
+        let key = Bytes::from_static(b"k");
+        let by = |writer| Version { count: 1, writer, has_twin: true };
+        let none = Version::default();
+        let pairs =
+            [(by(4), None), (none, Some(by(4))), (by(5), None), (none, Some(by(5))), (by(4), Some(by(3)))];
+        let explained = |row| {
+            let parted = Parted::default();
+            parted.give_up(row, 5);
+            pairs.map(|(version, twin)| parted.explains(&key, version, twin))
+        };
+        assert_eq!(explained(twin_of(&key)), [true, false, false, false, false]);
+        assert_eq!(explained(key.clone()), [false, true, false, false, false]);
+        assert_eq!(explained("another".into()), [false; 5]);
+    }
 }

@@ -158,7 +158,8 @@ impl World {
             let token = has_token.then(|| token_of(since.saturating_sub(self.env.up_to(millis(5000)))));
             let uses_lock = self.env.conditions.uses_locks;
             self.checks.expiries.sent.extend(uses_lock.then_some((cookie, since)));
-            let operation = Access { cookie, key, kind: step.kind, value_bytes, token, uses_lock };
+            let parted = self.checks.history.parted.clone();
+            let operation = Access { cookie, key, kind: step.kind, value_bytes, token, uses_lock, parted };
             debug!("{operation:?}, at {place} in pipeline {id}, goes to gateway {to}");
             self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
