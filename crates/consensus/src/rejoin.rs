@@ -15,7 +15,8 @@
 //! be gone from every log, so there is no floor, and the quorum must be restarted.
 //!
 //! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
-//! every member must answer, and the floor is the latest entry that any of them knows to be committed. There is
+//! every member must answer, as must the voters of a larger quorum that any of their hosts names.
+//! The floor is the latest entry that any of them knows to be committed. There is
 //! none if its own log or any member's host names another voter, and that voter's log is gone, or if
 //! any member holds something that only a larger quorum could have brought about. If anyone has a commit that such
 //! a disk lacks, the disk is known to be old, and counts as one that has lost something.
@@ -60,6 +61,8 @@ pub(crate) struct Rejoin {
     integrity: Integrity,
     /// Every voter that its own log proposes, or that any member's host has heard of.
     named_voters: BTreeSet<MemberId>,
+    /// Those that a list names beside other voters. One that is named alone may be a seed that never ran.
+    later_voters: BTreeSet<MemberId>,
     /// Some member has shown that the quorum once had more than one voter.
     has_grown: bool,
     /// As a sole voter's own log has them.
@@ -84,6 +87,7 @@ impl Rejoin {
             warn_after: FIRST_WARNING,
             integrity: own.integrity,
             named_voters: members_of(proposed_voters),
+            later_voters: BTreeSet::new(),
             has_grown: false,
             residences: BTreeMap::new(),
         }
@@ -129,7 +133,7 @@ impl Rejoin {
         has_grown: bool,
         machine: &M,
     ) {
-        self.named_voters.extend(voters);
+        self.note_voters(voters);
         self.has_grown |= has_grown;
         let known = BTreeSet::from_iter(listed.iter().copied().chain(machine.members()));
         let may_be_complete =
@@ -147,6 +151,13 @@ impl Rejoin {
         self.conclude();
     }
 
+    fn note_voters(&mut self, voters: &BTreeSet<MemberId>) {
+        self.named_voters.extend(voters);
+        if voters.len() > 1 {
+            self.later_voters.extend(voters);
+        }
+    }
+
     fn is_sole_voter(&self) -> bool {
         self.membership.is_sole(self.node)
     }
@@ -155,6 +166,8 @@ impl Rejoin {
     pub fn whom_to_ask(&self) -> BTreeSet<MemberId> {
         let mut whom_to_ask = members_of(self.membership.all_voters());
         whom_to_ask.extend(self.members.iter().flatten().filter(|_| self.is_sole_voter()));
+        // Its own host's list may lack them. Once the quorum is known to have grown, no answers confirm it anyway.
+        whom_to_ask.extend(self.later_voters.iter().filter(|_| self.is_sole_voter() && !self.has_grown));
         whom_to_ask.remove(&member_of(self.node));
         whom_to_ask
     }
@@ -235,7 +248,7 @@ impl Rejoin {
             self.membership_as_of = summary.applied.index;
         }
         self.highest_term = self.highest_term.max(summary.term);
-        self.named_voters.extend(&summary.named_voters);
+        self.note_voters(&summary.named_voters);
         self.has_grown |= summary.has_grown;
         self.replies.insert(member_of(summary.node), summary);
         self.conclude();

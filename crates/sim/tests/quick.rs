@@ -103,8 +103,13 @@ fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
 }
 
 #[test]
+fn a_salvage_keeps_a_readable_key_whose_twin_is_given_up() {
+    assert_eq!(ebb_sim::run(930005256).err(), None);
+}
+
+#[test]
 #[ignore = "expected to fail"]
-fn a_sole_voter_waits_for_the_last_intact_member_though_no_list_names_it() {
+fn an_old_store_does_not_let_the_seeds_first_log_lead_emptied_members() {
     assert_eq!(ebb_sim::run(920013753).err(), None);
 }
 

@@ -346,6 +346,51 @@ fn with_no_trace_of_a_later_quorum_the_seeds_old_log_passes() {
     put_back_the_seed_beside_wiped_voters(|_| {});
 }
 
+/// The seed is on its very first log. Its host lists only members 6 and 7, and it reaches no others.
+fn restart_the_seed_with_a_partial_list(meanwhile: impl FnOnce(&mut World)) -> World {
+    let (mut world, seed, listed) = (World::founded(1), MemberId(1), ids([1, 6, 7]));
+    let first_log = world.machine(seed).log.clone();
+    meanwhile(&mut world);
+    listed.iter().for_each(|member| world.cut_power(*member));
+    world.machine(seed).log = first_log;
+    world.machine(seed).unlisted = &ids(1..=MEMBERS) - &listed;
+    world.isolate(&listed);
+    world.start_all();
+    world.run_for(millis(10_000));
+    world
+}
+
+fn grow(world: &mut World) {
+    world.admit_all();
+    world.settle_on(&five());
+    world.write_and_read();
+}
+
+#[test]
+fn a_sole_voter_waits_for_voters_that_only_another_hosts_list_names() {
+    let mut world = restart_the_seed_with_a_partial_list(|world| {
+        grow(world);
+        world.machine(MemberId(7)).named_voters = five();
+    });
+    assert_eq!(world.core(MemberId(1)).serving_term(), None);
+    world.cuts.clear();
+    world.settle_on(&five());
+    world.write_and_read();
+}
+
+#[test]
+fn after_a_power_loss_a_new_cluster_does_without_members_that_never_listened() {
+    let mut world = restart_the_seed_with_a_partial_list(|_| {});
+    assert!(world.core(MemberId(1)).serving_term().is_some());
+}
+
+/// An open bug. The seed reads and hears just what it does in the test before this one.
+#[test]
+#[should_panic(expected = "two histories")]
+fn a_sole_voter_waits_for_the_last_intact_member_though_no_list_names_it() {
+    restart_the_seed_with_a_partial_list(grow);
+}
+
 #[test]
 fn a_seed_whose_old_log_proposes_voters_waits_when_their_logs_are_gone() {
     let (mut world, seed) = (World::seeded(1), MemberId(1));

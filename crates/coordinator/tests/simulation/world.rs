@@ -38,6 +38,8 @@ pub struct Machine {
     pub holds_shards: bool,
     /// Besides the seed.
     pub named_voters: BTreeSet<MemberId>,
+    /// Its host's list lacks these members.
+    pub unlisted: BTreeSet<MemberId>,
     pub frozen_until: Time,
     pub disk_hangs_until: Time,
     pub unwritten: VecDeque<(Time, Write)>,
@@ -77,8 +79,8 @@ pub struct World {
 }
 
 impl World {
-    /// Member 1 is the sole voter.
-    pub fn seeded(seed: u64) -> Self {
+    /// Member 1 is the sole voter, and its log names no other member.
+    pub fn founded(seed: u64) -> Self {
         let mut world = Self {
             now: Time::ZERO,
             random: StdRng::seed_from_u64(seed),
@@ -97,9 +99,19 @@ impl World {
         world.start_all();
         world.call(MemberId(1), DirectCall::Bootstrap { seed: spec(MemberId(1)), fence: 1 });
         world.run_until("the seed leads", |world| world.leader().is_some());
-        world.change(Change::Admit(ids(1..=MEMBERS).into_iter().map(spec).collect()), Pending::Other);
-        world.run_for(millis(50));
         world
+    }
+
+    /// Member 1 is the sole voter.
+    pub fn seeded(seed: u64) -> Self {
+        let mut world = Self::founded(seed);
+        world.admit_all();
+        world
+    }
+
+    pub fn admit_all(&mut self) {
+        self.change(Change::Admit(ids(1..=MEMBERS).into_iter().map(spec).collect()), Pending::Other);
+        self.run_for(millis(50));
     }
 
     /// Members 1 to 5 are the coordinators.
@@ -132,7 +144,7 @@ impl World {
             core.handle(
                 now,
                 Input::Raft(RaftInput::Directory {
-                    members: ids(1..=MEMBERS),
+                    members: &ids(1..=MEMBERS) - &machine.unlisted,
                     voters: &machine.named_voters | &ids([1]),
                     has_grown: machine.holds_shards,
                     version: 0,

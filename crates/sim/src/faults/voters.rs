@@ -113,3 +113,47 @@ impl World {
         self.call_directly(id, Caller::NOBODY, call);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ebb_api::Change;
+    use ebb_orchestrator::Entry;
+
+    use crate::environment::millis;
+    use crate::faults::{ControlStep, Fault};
+    use crate::scenario::{Plot, Scenario};
+    use crate::world::World;
+
+    fn names_several_voters(entry: &Entry) -> bool {
+        let Entry::Change(change) = entry else { return false };
+        matches!(&**change, Change::Cluster(_, Some(cluster)) if cluster.state.coordinators.len() > 1)
+    }
+
+    #[test]
+    #[ignore = "expected to fail"]
+    fn hosts_still_name_the_voters_after_the_store_goes_back_to_the_seed() {
+        for seed in 0..4 {
+            let faults = vec![Fault::BreakSession];
+            let plot =
+                Plot::Storm { faults, length: millis(3000), mean_gap: millis(2000), during_creation: false };
+            let mut is_old = false;
+            World::new(Scenario { plot, ..Scenario::random(seed) }).run_with(|world| {
+                let lists = world
+                    .members
+                    .values()
+                    .map(|it| world.hosts[&it.host].directories.get(&it.label.volume.cluster_id));
+                let are_named =
+                    lists.into_iter().all(|list| list.is_some_and(|it| it.coordinators.len() > 1));
+                assert!(are_named || !is_old, "seed {seed}: a host forgot that the quorum had grown");
+                if are_named && world.story.is_stormy() && !is_old {
+                    let earlier =
+                        world.orchestrator.store.iter().take_while(|it| !it.iter().any(names_several_voters));
+                    let with = earlier.cloned().collect();
+                    (is_old, world.nemesis.losses.store_was_hit) = (true, true);
+                    world.take_control_step(ControlStep::ReplaceStore { with, unreachable_for: millis(0) });
+                }
+            });
+            assert!(is_old, "seed {seed}: the store never went back");
+        }
+    }
+}
