@@ -7,6 +7,8 @@ We first blamed [a partial list](sole-voter-with-a-partial-list.md). The trace o
 
 **Cause.** A host's list that names another voter stops such a seed. Hosts had listed db-1, db-3 and db-5. Then the store went back to when it named only the seed, and each agent wrote that over its list.
 
-**Open.** An agent should keep the voters that it has published while the store names fewer than two.
+**Fix.** An agent keeps the voters that it has published while the store names fewer than two, unless the store knows of a restart of the quorum. Only a restart leads back to one voter.
 
-**Tests.** `hosts_still_name_the_voters_after_the_store_goes_back_to_the_seed` puts the store back, and `an_old_store_does_not_let_the_seeds_first_log_lead_emptied_members` has the seed. Both are expected to fail.
+**Cost.** None is known. No format changed. If the hosts' lists go back too, [no trace is left](seeds-first-log.md).
+
+**Tests.** `hosts_still_name_the_voters_after_the_store_goes_back_to_the_seed` puts the store back, and `an_old_store_does_not_let_the_seeds_first_log_lead_emptied_members` has the seed. Both fail without the fix.

@@ -231,6 +231,13 @@ impl Core {
         let unknown = before.filter(|(member, _)| is_partial || *member >= cluster.state.next_member);
         directory.members =
             unknown.filter(|_| Guard::OldMembersStayListed.holds()).chain(directory.members).collect();
+        // Nor may it know that the quorum grew, and the voters' names may be all that stops the seed's old log.
+        if let Some(published) = published.filter(|it| it.coordinators.len() > 1)
+            && directory.coordinators.len() < 2
+            && directory.lineage == 0
+        {
+            directory.coordinators = published.coordinators.clone();
+        }
         published.inspect(|published| directory.users.advance_to(&published.users));
         (published != Some(&directory)).then(|| {
             self.directories.insert(cluster.id, directory.clone());

@@ -108,7 +108,6 @@ fn a_salvage_keeps_a_readable_key_whose_twin_is_given_up() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
 fn an_old_store_does_not_let_the_seeds_first_log_lead_emptied_members() {
     assert_eq!(ebb_sim::run(920013753).err(), None);
 }

@@ -130,7 +130,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "expected to fail"]
     fn hosts_still_name_the_voters_after_the_store_goes_back_to_the_seed() {
         for seed in 0..4 {
             let faults = vec![Fault::BreakSession];
