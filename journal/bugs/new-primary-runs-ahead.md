@@ -1,6 +1,6 @@
 # A new primary's time runs ahead by a slow round trip
 
-**Open.**
+**Partly fixed.** Stored keys and backups keep their deadlines. `PTTL` can still be low.
 
 **Found by** a checker of clients' histories, run by a model. Unit tests then showed the last two effects below, which haven't been seen on real processes.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A primary knows another machine's uptime only to within a round trip. If the last clock record doesn't name its own machine, or its own count is outside those bounds, `agreed` takes the upper bound. The shard's time is then ahead by as long as the questions took to arrive. That is safe for a new time to live, but not for a deadline that exists.
 
-| With right clocks, and questions that take 400 ms | Result |
+| With right clocks, and questions that take 400 ms | Result before the fix |
 | --- | --- |
 | `TTL` and `PTTL` | 400 ms too low |
 | A stored key, after one change of primary | Its deadline is unchanged, and it doesn't go early, since two machines must show its time |
@@ -22,8 +22,8 @@ From the code, but untested: that offset also moves `EXPIRETIME` and exports. An
 | Attempt | Result |
 | --- | --- |
 | A primary that isn't in the record takes the lower bound | All three tests of the bug pass. But if the answers were slow, and not the questions, `PTTL` is 380 ms above the life that the last primary has just set. One reading can't tell the two apart, so no point between its bounds is right for both |
-| The time stays, but a new primary that guessed it pairs its first record with the lower bound (`lead.least` from `surely_counted`) | No stored key goes early, the backup is right, and the crate's other tests pass. `PTTL` is still 400 ms low, and the shard's time loses that round trip. It was left out, since it wasn't run in the simulator or on real processes |
+| The time stays, but a new primary that guessed it pairs its first record with the lower bound (`lead.least` from `surely_counted`) | No stored key goes early, the backup is right, and the crate's other tests pass. `PTTL` is still 400 ms low, and the shard's time loses that round trip. We kept this. Its cost is that keys can live that much longer |
 
 A whole fix may be the lower bound of readings that were asked for after the last primary stopped. That makes requests wait for a round trip at such a change, and wasn't built.
 
-**Tests.** In `crates/replication/src/expiry/tests/slow_readings.rs`, the three named `slow_questions_*` are expected to fail. The others run the same cases with quick questions, and check what a fix must keep.
+**Tests.** In `crates/replication/src/expiry/tests/slow_readings.rs`, the three named `slow_questions_*` failed before the fix, and `slow_questions_shorten_no_remaining_life` is still expected to. The others run the same cases with quick questions, and check what a fix must keep.

@@ -175,10 +175,13 @@ impl ShardClock {
         })?;
         let offset = offset.checked_by(local.readings.of_orchestrator(now), time);
         let is_record_current = has_same_machines && self.restart.is_none() && offset.is_in(record);
+        // A new primary's guess may be a round trip ahead, and its own machine must not vouch for that.
+        let is_guess = !self.has_recorded && own.map(|own| own.least) < counted;
+        let vouched = if is_guess { surely_counted } else { counted };
         let instant = RequestTime {
             time,
             confirmed: record.confirmed.max(shown),
-            lead: Bounds { least: lead_over(counted), most: lead_over(surely_counted) },
+            lead: Bounds { least: lead_over(vouched), most: lead_over(surely_counted) },
             offset,
             is_record_current,
             follows_from_record: is_record_current && own == Some(Bounds::exactly(time - start)),

@@ -117,14 +117,12 @@ fn slow_questions_shorten_no_remaining_life() {
 
 /// An open bug. Each new primary records its own machine as ahead, and then two agree.
 #[test]
-#[should_panic(expected = "keys go early")]
 fn slow_questions_at_two_changes_of_primary_end_no_key_early() {
     check_two_changes_of_primary(SLOW, QUICK);
 }
 
 /// An open bug. The shard's lead is taken for a step back of the time of day.
 #[test]
-#[should_panic(expected = "a backup cuts a life")]
 fn slow_questions_shorten_no_life_in_a_backup() {
     check_backed_up_deadline(SLOW, QUICK);
 }
