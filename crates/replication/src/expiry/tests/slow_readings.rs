@@ -115,13 +115,13 @@ fn slow_questions_shorten_no_remaining_life() {
     check_remaining_life(SLOW, QUICK);
 }
 
-/// An open bug. Each new primary records its own machine as ahead, and then two agree.
+/// If each new primary recorded its own machine as ahead, two would agree.
 #[test]
 fn slow_questions_at_two_changes_of_primary_end_no_key_early() {
     check_two_changes_of_primary(SLOW, QUICK);
 }
 
-/// An open bug. The shard's lead is taken for a step back of the time of day.
+/// The shard's lead must not be taken for a step back of the time of day.
 #[test]
 fn slow_questions_shorten_no_life_in_a_backup() {
     check_backed_up_deadline(SLOW, QUICK);
