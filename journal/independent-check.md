@@ -618,3 +618,4 @@ These are all the whole runs with fresh seeds. The checks caught 111 of 112 plan
 | 9101 | 91919c92 | 2,664,047 | 285 | All held |
 | 9102 | 2a1b7a2e, with both fixes | 2,697,662 | 308 | **`auto-shards` broke.** After every pod was deleted, a member led no shard until 1.7 s after `ebb wait`. The manual doesn't promise that it would, so the check was loosened to 5 s. The same record then passed |
 | 9103 | 2a1b7a2e | 2,673,148 | 303 | All held |
+| 9104 | 2a1b7a2e | 3,259,552 | 318 | **`converges` broke,** in 1 of 172 cases: [`ebb wait` returned just before a sidelining](bugs/wait-returns-just-before-a-sidelining.md). That is open |
