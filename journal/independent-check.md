@@ -619,3 +619,23 @@ These are all the whole runs with fresh seeds. The checks caught 111 of 112 plan
 | 9102 | 2a1b7a2e, with both fixes | 2,697,662 | 308 | **`auto-shards` broke.** After every pod was deleted, a member led no shard until 1.7 s after `ebb wait`. The manual doesn't promise that it would, so the check was loosened to 5 s. The same record then passed |
 | 9103 | 2a1b7a2e | 2,673,148 | 303 | All held |
 | 9104 | 2a1b7a2e | 3,259,552 | 318 | **`converges` broke,** in 1 of 172 cases: [`ebb wait` returned just before a sidelining](bugs/wait-returns-just-before-a-sidelining.md). That is open |
+
+### A review of the replaced tests and checks
+
+This is a review by a model that didn't write them. It read each diff beside the manual, and ran none of them. None newly excuses a lost write that wasn't announced, but most accept more than before.
+
+| Change | Was the old one wrong? | As strict? |
+|---|---|---|
+| `a_watch_outlasts_its_gateway` (a0390472) | Yes. A change of primary aborts a watch, and `ebb wait` doesn't promise that primaries stay | Yes. Both transactions must end as before, and the reply to `WATCH` is checked too. It has three shards in place of four |
+| `redis_cli_finds_the_biggest_key_and_every_figure_that_it_shows` (a0390472) | Yes. Nothing promises that `expires` changes with `DBSIZE` | **Weaker in time.** The figures are the same, but `expires` may lag for the rest of 120 s, where the cause explains about one |
+| `a_whole_zone_returns_on_old_disks_while_everything_restarts` (0ea282fb) | Yes, by the general rule below | **Weaker on waiting,** and as strict on data. It demands the reason and a changed epoch, but not that the shard has a replica in the restored zone. It recovers at once, so a wait that would have ended by itself passes too |
+| The simulator's twin (4771938c) | Yes. `ebb recover` "deletes only those keys" that no replica can read | Yes, outside that case, which it takes from the disks as well as the plan. A twin that outlives its key may have any earlier value |
+| `needs-a-person` (2a1b7a2e) | Yes, by the general rule below | Stricter on the reason, the command and the shards that may wait, and one scene must wait. **Weaker in time:** up to 60 s for the shards come before the 90 s of `ebb wait`. The voters' wait is now excused in any story that shows its cause. It accepts [the misleading message](bugs/status-denies-the-copy-that-recover-uses.md) as a reason |
+| `only-a-delay`, in a move (2a1b7a2e) | Yes. The manual lists both refusals | **Weaker, with cause,** and a little wider than the manual. At the old gateway, the other use of the keys may precede the refused call, and each connection has its own 4 s |
+| `only-a-delay`, for a watch (2a1b7a2e) | Yes. The manual lets a lost watch stop a connection's first transaction | **Weaker than the manual.** Any error of a watcher counts as a lost watch, even `MOVED` in reply to `WATCH`, and the excuse never ends. A gateway that refused every new connection's first transaction on that slot would pass this check, though a retry must run after 5 s |
+| `proxy-serves` and `stays-open`, in `machines` (2a1b7a2e) | Yes. An isolated gateway hands over "in 10 to 25 s" | **Weaker than the manual,** for that machine only. The excuse begins as it is unplugged, and nothing checks that 10 s passed |
+| `auto-shards` (b8b0f6b5) | Yes. The manual doesn't promise that each member leads a shard | **Weaker,** by 5 s. That limit was chosen after the failure. One map must still show every member leading |
+| The stories `hardware`, `controllers` and `maps` (2a1b7a2e) | Yes. Two raced with the cluster's files, and `maps` left a due wait unattended | Yes, but that `maps` now has the allowance of `needs-a-person`. In `hardware` the flips may come later in the resize |
+
+The two verdicts on old disks rest on the rule that Ebb waits for a person where too little survives to prove the latest state. The manual doesn't say that one old disk from before a failover is such a case.
+The runbook lists only empty or damaged disks, members that can't start, and old logs of coordinators.
