@@ -637,5 +637,5 @@ This is a review by a model that didn't write them. It read each diff beside the
 | `auto-shards` (b8b0f6b5) | Yes. The manual doesn't promise that each member leads a shard | **Weaker,** by 5 s. That limit was chosen after the failure. One map must still show every member leading |
 | The stories `hardware`, `controllers` and `maps` (2a1b7a2e) | Yes. Two raced with the cluster's files, and `maps` left a due wait unattended | Yes, but that `maps` now has the allowance of `needs-a-person`. In `hardware` the flips may come later in the resize |
 
-The two verdicts on old disks rest on the rule that Ebb waits for a person where too little survives to prove the latest state. The manual doesn't say that one old disk from before a failover is such a case.
-The runbook lists only empty or damaged disks, members that can't start, and old logs of coordinators.
+The two verdicts on old disks rest on the rule that Ebb waits for a person where too little survives to prove the latest state.
+The runbook now names a disk from before a failover as such a case, but that was added after both changes (6bcb061d).
