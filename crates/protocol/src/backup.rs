@@ -172,6 +172,7 @@ pub struct Hold {
     pub cut: u64,
     pub limit: Duration,
     /// The member also keeps each shard's rows as of its entry.
+    #[serde(rename = "is_at_commit")]
     pub is_for_export: bool,
 }
 
