@@ -39,7 +39,7 @@ impl Service {
         };
         let late = |_| {
             Error::failed(format!(
-                "an export needs every shard of {name} to take writes; see `ebb status {name}`"
+                "an export needs every shard of {name} to take writes, and to commit them within a second; see `ebb status {name}`"
             ))
         };
         let cut = timeout(CUT_WITHIN, cut).await.map_err(late)??;
