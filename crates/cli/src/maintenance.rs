@@ -104,8 +104,11 @@ async fn batches(client: &Client, hosts: &[HostRow], duration: Duration) -> Resu
     }
     let (known, now) = (client.objects().await?.hosts, client.now());
     let is_first = |name: &String| batches.first().is_none_or(|batch| batch.contains(name));
-    let overdue =
-        known.iter().filter(|(name, it)| it.ready && !it.retiring && it.is_overdue(now) && !is_first(name));
+    // A run takes over only what another run has left.
+    let overdue = known.iter().filter(|(name, it)| {
+        let is_taken_over = is_first(name) && it.maintenances.iter().all(|it| it.run.is_some());
+        it.ready && !it.retiring && it.is_overdue(now) && !is_taken_over
+    });
     match Vec::from_iter(overdue.map(|(name, _)| name.as_str())).join(" ").as_str() {
         "" => Ok(batches),
         names => bail!(ebb_api::Error::refused(format!(
