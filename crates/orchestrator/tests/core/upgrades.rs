@@ -235,6 +235,13 @@ fn no_restore_is_left_to_a_release_that_misreads_backups() {
     finish_with(&mut fleet, Scope::All);
     fleet.ask(UpgradeCommand::RollBack, &ZONES).unwrap();
     assert_fails(restore(&mut fleet.story), ErrorKind::Refused, "old values");
+
+    let mut fleet = leaving_format_1(Story::with_hosts());
+    finish_with(&mut fleet, Scope::All);
+    fleet.story.send(Request::Join(Join { version: "0.4.0+1".into(), ..join_of("a") })).unwrap();
+    assert_fails(restore(&mut fleet.story), ErrorKind::Refused, "a-1 runs a release");
+    fleet.story.join("a", Vec::new());
+    restore(&mut fleet.story).unwrap();
 }
 
 #[test]
