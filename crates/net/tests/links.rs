@@ -107,6 +107,9 @@ fn lose_packets_over(socket: &Socket, bytes: u32) {
 
 #[tokio::test]
 async fn either_end_gives_up_a_connection_that_the_network_has_forgotten() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: some kernels let only root filter a TCP socket");
+    }
     let give_up = async |socket: Socket| {
         let socket = LinkSocket::new(socket).unwrap();
         socket.send(b"vote", Duration::MAX).await.unwrap();
@@ -120,6 +123,9 @@ async fn either_end_gives_up_a_connection_that_the_network_has_forgotten() {
 
 #[tokio::test]
 async fn a_path_that_loses_large_packets_carries_the_next_connection_both_ways() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: some kernels let only root filter a TCP socket");
+    }
     let (dialler, port) = (endpoint(MemberId(1), "key"), port().await);
     let carries_within = async |seconds| {
         let ends = raft_link(&dialler, &port).await;
