@@ -10,7 +10,7 @@
 
 **Cost.** Those refusals. An automatic rollback takes the other clusters back, and then waits until the restore ends or its cluster is destroyed.
 
-**Limits.** A restore that the orchestrator of 0.4.0 accepted has that release's bug. An agent hears of the move with the cluster, before its volumes and pods, but follows upgrades in a task of its own. By the code, if that task alone stalled until the cluster had formed, a member would load on 0.4.0. We haven't seen that.
+**Limits.** A restore that the orchestrator of 0.4.0 accepted has that release's bug. An agent hears of the move with the cluster, before its volumes and pods, but follows upgrades in a task of its own. By the code, if that task alone stalled until the cluster had formed, a member would load on 0.4.0. A later test [showed that](lagging-host-restores-old-rows.md).
 
 **Tests.** `no_restore_is_left_to_a_release_that_misreads_backups`, and the script `restore_in_a_partial_upgrade_has_old_rows`.
 `restore_that_an_upgrade_overtakes_has_old_rows` shows the first limit, and is expected to fail. Its three restores lacked 275, 347 and 1,116 of 5,120 changes, and none if the upgrade came first.

@@ -1,0 +1,15 @@
+# A host that still ran 0.4.0 restored old values
+
+**Found by** an independent test of the latest fixes, by a model.
+
+**How it showed.** A restored cluster was `converged` and safe, with 25 to 307 of 5,120 changes undone. One host had no room for the new program, or only the control machine had been restarted with it.
+
+**Cause.** [The first fix](restore-in-a-partial-upgrade-has-old-rows.md) went by the upgrade's record, and not by what hosts run.
+
+**Fix.** A restore is refused while any host that isn't forgotten last joined with 0.4.0.
+
+**Cost.** Such a host must be upgraded or forgotten first, even if it is down.
+
+**What is left**, from the code and with no test. A host that first joins with 0.4.0 during a restore, and can't follow the upgrade, could still be given a member.
+
+**Tests.** The last part of `no_restore_is_left_to_a_release_that_misreads_backups`, and the scripts `lagging_host_restores_old_rows` and `upgrade_by_restart_restores_old_rows`.
