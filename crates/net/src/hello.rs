@@ -154,7 +154,7 @@ fn signed_text(binding: &[u8], sender: MemberId) -> Vec<u8> {
 ebb_pins::pin! {
     postcard: Hello;
     "a tag": {
-        format::commit(1);
+        format::commit(2);
         let party = Party::new(ClusterId(1), MemberId(2), BootId(3), "key");
         party.hello(MemberId(4), Channel::Map, Holder::Controller, b"binding").tag.to_vec()
     };

@@ -39,7 +39,7 @@ ebb_pins::pin! {
     postcard: admin::DirectCall, admin::DirectReply, leader::Greeting, leader::FromLeader<u8>, search::Whereabouts;
     json: cuts::Cuts;
     "a frame": {
-        ebb_protocol::format::commit(1);
+        ebb_protocol::format::commit(2);
         let mut bytes = Vec::new();
         frame::encode("message", &mut bytes).map(|()| bytes).unwrap()
     };

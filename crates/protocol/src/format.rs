@@ -2,14 +2,90 @@
 //!
 //! One number covers every message and file. A release reads its own format and the one before, and writes the
 //! *committed* one, which rises only when a person finalizes an upgrade. Until then the release before can read all
-//! that this one leaves behind. So whatever writes something new asks [`committed`] first, and marks what it writes,
-//! since processes learn of the rise at different times. A new installation begins with its release's newest.
+//! that this one leaves behind. So whatever writes something new first asks [`Features`] for it by name, and marks
+//! what it writes, since processes learn of the rise at different times. A new installation begins with its release's
+//! newest format.
 
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 pub type Format = u8;
+
+/// Something that this release adds to disks, logs or messages, and that the release before can't read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// The keepers save that a cluster's coordinators are seated, before its first write.
+    SeatedCoordinators,
+
+    /// A person's choice among differing replicas names the shards that it is for.
+    ChoicesByShard,
+
+    /// A shard's clock record has the size of a jump in the time of day.
+    ClockJumps,
+
+    /// A shard notes in a hidden row that the first release's receipts are gone.
+    SweptReceipts,
+
+    /// A table's footer names the log entries that bound it.
+    TablesNameEntries,
+
+    /// A gateway has its successor fence an address and slot before it redirects a write.
+    RedirectFences,
+}
+
+impl Feature {
+    /// The format that has them all.
+    pub const FORMAT: Format = 3;
+}
+
+/// The committed format, as one process knows it. Each core is handed one, so the simulator can run an upgrade.
+/// Clones rise together.
+#[derive(Clone, Debug)]
+pub struct Features(Arc<AtomicU8>);
+
+impl Features {
+    /// Those of this process, for the edge that makes a core, and for code that only real processes run.
+    pub fn of_process() -> &'static Features {
+        static OF_PROCESS: LazyLock<Features> = LazyLock::new(|| Features(Arc::default()));
+        &OF_PROCESS
+    }
+
+    pub fn at(format: Format) -> Features {
+        let features = Features(Arc::default());
+        features.commit(format);
+        features
+    }
+
+    /// As in an upgrade that isn't finalized.
+    pub fn unfinalized() -> Features {
+        Features::at(*build().formats.start())
+    }
+
+    pub fn has(&self, _: Feature) -> bool {
+        self.committed() >= Feature::FORMAT
+    }
+
+    /// The newest, if none was committed. `ebb` begins by committing the oldest, until it has read its home.
+    pub fn committed(&self) -> Format {
+        match self.0.load(Relaxed) {
+            0 => *build().formats.end(),
+            format => format,
+        }
+    }
+
+    pub fn commit(&self, format: Format) {
+        let formats = &build().formats;
+        self.0.fetch_max(format.clamp(*formats.start(), *formats.end()), Relaxed);
+    }
+}
+
+/// As in a new installation.
+impl Default for Features {
+    fn default() -> Features {
+        Features::at(*build().formats.end())
+    }
+}
 
 #[derive(Debug)]
 pub struct Build {
@@ -18,9 +94,8 @@ pub struct Build {
     pub formats: RangeInclusive<Format>,
 }
 
-pub static THIS_RELEASE: Build = Build { version: "0.5.0", formats: 1..=2 };
+pub static THIS_RELEASE: Build = Build { version: "0.6.0", formats: 2..=3 };
 static DECLARED: OnceLock<Build> = OnceLock::new();
-static COMMITTED: AtomicU8 = AtomicU8::new(0);
 
 pub fn build() -> &'static Build {
     DECLARED.get().unwrap_or(&THIS_RELEASE)
@@ -31,20 +106,32 @@ pub fn declare(build: Build) {
     DECLARED.set(build).expect("a program is one build");
 }
 
-/// The newest, in a process that has committed none. `ebb` begins by committing the oldest, until it has read its home.
+/// This process's format.
 pub fn committed() -> Format {
-    match COMMITTED.load(Relaxed) {
-        0 => *build().formats.end(),
-        format => format,
-    }
+    Features::of_process().committed()
 }
 
-/// Whether format 2 may be written, which release 0.4.0 can't read.
+/// Whether format 2 may be written, which is always so. Its callers are to be deleted.
 pub fn is_finalized() -> bool {
-    committed() >= 2
+    true
 }
 
 pub fn commit(format: Format) {
-    let formats = &build().formats;
-    COMMITTED.fetch_max(format.clamp(*formats.start(), *formats.end()), Relaxed);
+    Features::of_process().commit(format);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feature_waits_for_the_finalize_and_never_goes_off_again() {
+        let (features, other) = (Features::unfinalized(), Features::unfinalized());
+        let in_a_core = features.clone();
+        assert!(!in_a_core.has(Feature::ClockJumps));
+        features.commit(Feature::FORMAT);
+        features.commit(Feature::FORMAT - 1);
+        assert!(in_a_core.has(Feature::ClockJumps));
+        assert!(!other.has(Feature::ClockJumps));
+    }
 }

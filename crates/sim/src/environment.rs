@@ -9,6 +9,7 @@ use ebb_protocol::{BootId, MemberId, Time};
 use rand::{Rng, SeedableRng};
 
 use crate::faults::Slowness;
+use crate::finalize::Finalize;
 use crate::member::Input;
 use crate::scenario::Conditions;
 use crate::world::Event;
@@ -119,6 +120,7 @@ pub struct Environment {
     pub now: Time,
     pub random: Random,
     pub conditions: Conditions,
+    pub finalize: Finalize,
     pub hosts: BTreeMap<MemberId, HostId>,
     pub drags: BTreeMap<MemberId, Drag>,
     /// When, the order of scheduling, and the place in `events`.
@@ -139,6 +141,7 @@ impl Environment {
             now,
             random,
             conditions,
+            finalize: Finalize::new(seed, None),
             hosts,
             drags,
             agenda,

@@ -14,6 +14,7 @@ mod cuts;
 mod dead_machine;
 mod environment;
 mod faults;
+mod finalize;
 pub mod fleet;
 pub mod guards;
 mod large_replies;

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub plot: Plot,
     /// What is damaged on every disk stays so, and a person gives it up. Otherwise its bits flip back in the end.
     pub keeps_damage: bool,
+    /// The run begins in an upgrade, which is finalized after this long.
+    pub finalizes_after: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -114,7 +116,8 @@ impl Scenario {
             during_creation: random.random_bool(0.1),
         };
         conditions.window = pick(random, &[None, None, Some(1), Some(4 * conditions.value_bytes + 300)]);
-        Scenario { seed, zones: zones as u8, spec, conditions, plot, keeps_damage: false }
+        let finalizes_after = random.random_bool(0.2).then(|| millis(random.random_range(0..20_000)));
+        Scenario { seed, zones: zones as u8, spec, conditions, plot, keeps_damage: false, finalizes_after }
     }
 
     pub fn shrink(seed: u64, crash: Option<Crash>) -> Scenario {
@@ -126,6 +129,7 @@ impl Scenario {
             conditions: Conditions::GOOD,
             plot,
             keeps_damage: false,
+            finalizes_after: None,
         }
     }
 
@@ -136,7 +140,15 @@ impl Scenario {
             shrinks: random.random(),
         };
         let conditions = Conditions { client_gap: millis(10), ..Conditions::GOOD };
-        Scenario { seed, zones: 5, spec: spec(10, 5, 5, 20), conditions, plot, keeps_damage: false }
+        Scenario {
+            seed,
+            zones: 5,
+            spec: spec(10, 5, 5, 20),
+            conditions,
+            plot,
+            keeps_damage: false,
+            finalizes_after: None,
+        }
     }
 
     pub fn shards(&self) -> usize {

@@ -12,6 +12,7 @@ use crate::clients::gateways::{GatewayId, GatewayInput, Gateways};
 use crate::clients::pipelines::{Clients, PipelineId};
 use crate::environment::{Environment, HostId, Site, Zone, millis};
 use crate::faults::{ControlStep, Fault, Nemesis, Repair, Sequel};
+use crate::finalize::Finalize;
 use crate::member::{Input, Member};
 use crate::operator::{Caller, Operator, OperatorInput};
 use crate::orchestrator::Orchestrator;
@@ -73,6 +74,7 @@ impl World {
         trace::enter(Default::default(), None);
         tracing::info!("{scenario:?}");
         let mut env = Environment::new(scenario.seed, scenario.conditions);
+        env.finalize = Finalize::new(scenario.seed, scenario.finalizes_after);
         let in_zone = |zone| (1..=HOSTS_PER_ZONE).map(move |number| HostId { zone: Zone(zone), number });
         World {
             hosts: (0..scenario.zones).flat_map(in_zone).map(|id| (id, Host::default())).collect(),
@@ -118,6 +120,7 @@ impl World {
             Event::StartPod(host, name, uid) => self.start_pod(host, &name, uid),
             Event::Pulse => {
                 self.env.after(millis(500), Event::Pulse);
+                self.env.finalize.advance(self.env.now);
                 self.tend_disks();
                 self.tick_orchestrator();
                 self.wake_agents();
