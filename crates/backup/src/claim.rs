@@ -23,8 +23,6 @@ pub struct Claim {
     /// Those in which it has written there, if that is recorded. Empty for a place of a copy's original.
     pub wrote_in: Option<BTreeSet<Lineage>>,
     pub is_copy: bool,
-    /// Release 0.4.0 starts a copy without saying so, and then a recovery looks the same.
-    pub may_be_unmarked_copy: bool,
     /// An admin has told it to write there, whatever the place holds of this cluster.
     pub takes_over: bool,
 }
@@ -101,7 +99,7 @@ impl Claim {
     fn has_written_in(&self, lineage: Lineage) -> bool {
         let unrecorded = lineage < self.lineage && !self.is_copy;
         let is_earlier = self.wrote_in.as_ref().map_or(unrecorded, |it| it.contains(&lineage));
-        lineage == self.lineage || is_earlier && !self.may_be_unmarked_copy
+        lineage == self.lineage || is_earlier
     }
 
     fn emptied(&self, url: &str) -> Error {

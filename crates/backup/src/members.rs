@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Stream};
 use ebb_protocol::backup::{Cutter, Hold, KeptLog, ShardCut, cover_all};
-use ebb_protocol::format::is_finalized;
 use ebb_protocol::{MemberId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -323,7 +322,7 @@ impl Members {
             }
         };
         let shards = timeout(ANSWER_WITHIN, confirm).await.ok()??;
-        let at = if is_finalized() && !is_for_export { self.date(own, instant).await } else { own };
+        let at = if is_for_export { own } else { self.date(own, instant).await };
         Some(Cut { at, shards, connections })
     }
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use ebb_protocol::backup::{KeptLog, ShardCut, Slots, cover_all, overlap};
 use ebb_protocol::comparison::Mismatches;
-use ebb_protocol::format::is_finalized;
 use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 use tokio::sync::{Mutex, watch};
@@ -190,25 +189,21 @@ async fn upload(
 ) -> Result<Uploaded> {
     let call = |member, ask| members.call_while_alive(member, ask, PATIENCE);
     let wrong_kind = || Error::Cluster("a member gave the wrong kind of answer".into());
-    let (answer, expected) = if is_finalized() {
-        let id = rand::random();
-        let pin = |end| Ask::Pin(Pin { id, shard: order.shard, slots: order.slots.clone(), end });
-        let (mut end, mut pinned) = (order.end, Pinned { id, millis: 0 });
-        for member in [other, giver] {
-            let Answer::Pinned { entry, millis } = call(member, pin(end)).await? else {
-                return Err(wrong_kind());
-            };
-            (end, pinned.millis) = (entry, millis.max(pinned.millis));
-        }
-        match tokio::try_join!(
-            call(giver, Ask::UploadPinned(pinned, order)),
-            call(other, Ask::Digest(pinned, end))
-        )? {
-            (answer, Answer::Digest(digest)) => (answer, Some(digest)),
-            _ => return Err(wrong_kind()),
-        }
-    } else {
-        (call(giver, Ask::Upload(order)).await?, None)
+    let id = rand::random();
+    let pin = |end| Ask::Pin(Pin { id, shard: order.shard, slots: order.slots.clone(), end });
+    let (mut end, mut pinned) = (order.end, Pinned { id, millis: 0 });
+    for member in [other, giver] {
+        let Answer::Pinned { entry, millis } = call(member, pin(end)).await? else {
+            return Err(wrong_kind());
+        };
+        (end, pinned.millis) = (entry, millis.max(pinned.millis));
+    }
+    let (answer, expected) = match tokio::try_join!(
+        call(giver, Ask::UploadPinned(pinned, order)),
+        call(other, Ask::Digest(pinned, end))
+    )? {
+        (answer, Answer::Digest(digest)) => (answer, Some(digest)),
+        _ => return Err(wrong_kind()),
     };
     let Answer::Uploaded(piece) = answer else { return Err(wrong_kind()) };
     let (_, digest) = archive.tables(&piece.tables).await.map_err(|error| unshared(giver, error))?;

@@ -13,6 +13,7 @@ use ebb_gateway::wire::Forward;
 use ebb_member::core::{Core, Identity, Outputs};
 use ebb_net::frame;
 use ebb_protocol::control::{Order, Report, ShardNews};
+use ebb_protocol::format::Features;
 use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord};
 use ebb_protocol::operation::Session;
 use ebb_protocol::slots::slot_of;
@@ -167,7 +168,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
         };
         let identity =
             Identity { member, boot: BOOT, address: ([127, 0, 0, 1], 1).into(), config: Default::default() };
-        Core::new(identity, DiskStore::open(options).unwrap())
+        Core::new(identity, DiskStore::open(options).unwrap(), Features::default())
     };
     let members: Vec<_> = (0..3).map(open).collect();
     let replica = |(id, core): (u32, &Core<DiskStore, Request>)| Replica {

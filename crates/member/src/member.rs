@@ -10,6 +10,7 @@ use std::time::SystemTime;
 use ebb_coordinator::ControlPlane;
 use ebb_gateway::wire::Verdict;
 use ebb_net::{Endpoint, Stopwatch};
+use ebb_protocol::format::Features;
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::{BootId, Time};
 use ebb_replication::{MachineClock, Output};
@@ -60,7 +61,7 @@ impl Member {
     ) -> Self {
         let identity =
             Identity { member: launch.member, boot, address: launch.address, config: launch.config };
-        let mut core = Core::new(identity, store);
+        let mut core = Core::new(identity, store, Features::of_process().clone());
         core.recall(Notes {
             commits: note::CommitsNote::open(&launch.marks).read(),
             neighbours_commits: note::neighbours_commits(&launch).read(),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
 use ebb_member::core::{Command, Core, Identity, Outputs};
 use ebb_protocol::control::{Order, Report, ShardNews};
+use ebb_protocol::format::Features;
 use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Proposal, Replica, ShardRecord};
 use ebb_protocol::operation::{Keys, Lifetime, Operation, Serials, Session, Stamp, Turn};
 use ebb_protocol::recovery::{Decision, next_era};
@@ -67,7 +68,8 @@ impl Cluster {
         let members = [0, 1, 2, 3, 4].map(|id| {
             let (member, address) = (MemberId(id), ([127, 0, 0, 1], 1).into());
             let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BOOT);
-            Core::new(Identity { member, boot: BOOT, address, config: Default::default() }, store)
+            let identity = Identity { member, boot: BOOT, address, config: Default::default() };
+            Core::new(identity, store, Features::default())
         });
         let replica = |id| Replica { member: MemberId(id), boot: BOOT, disk: DiskId(1), full: true };
         let epoch = Epoch { number: 1, primary: MemberId(0), replicas: (0..3).map(replica).collect() };

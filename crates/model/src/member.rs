@@ -10,6 +10,7 @@ use ebb_protocol::admin::{Change, MemberSpec};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
 use ebb_protocol::copy::CopyFailure;
+use ebb_protocol::format::Features;
 use ebb_protocol::log::Position;
 use ebb_protocol::store::{ReplicaState, Store, SyncId};
 use ebb_protocol::waits::{Load, Sidelined};
@@ -175,7 +176,8 @@ impl<H: Hardware> World<H> {
         }
         let address = self.hardware.address(id, boot);
         let store = MemoryStore::open(member.disk.clone(), member.mark.clone(), boot);
-        let mut core = Core::new(Identity { member: id, boot, address, config: Default::default() }, store);
+        let identity = Identity { member: id, boot, address, config: Default::default() };
+        let mut core = Core::new(identity, store, Features::default());
         let (commits, neighbours_commits) = (member.commits.clone(), member.neighbours_commits.clone());
         core.recall(Notes { commits, neighbours_commits, map_version: member.map_version });
         self.member(id).process = Some(Process {

@@ -12,7 +12,7 @@ use ebb_protocol::log::{EntryId, LogShape, Position};
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::{self, Decision};
 use ebb_protocol::store::{Store, SyncId};
-use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time, format};
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::local::{Local, Term};
 use crate::message::{Answer, Ask, Testimony, Witness};
@@ -340,7 +340,7 @@ impl Candidate {
             best_log: self.testimonies.values().map(|theirs| theirs.log.last()).max().unwrap_or_default(),
             committed: commits.filter(|committed| committed.epoch == old.epoch.number).max(),
             // A leader of the release before lifts the caveat only once the shard serves.
-            commits_lag: local.commits.may_lag.contains(&self.term.shard) && format::is_finalized(),
+            commits_lag: local.commits.may_lag.contains(&self.term.shard),
         };
         // The first entry of a superseded proposal outranks any commit, whatever the log lacks before it.
         let is_lacked = |committed: Position| {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::format::Features;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Checksum, Entry, EntryId, LogShape, Position};
 use ebb_protocol::map::{Epoch, Replica};
@@ -71,6 +72,7 @@ pub(crate) struct Local<S, Reply> {
     pub boot: BootId,
     pub now: Time,
     pub store: S,
+    pub features: Features,
     pub routing: Routing,
     pub commits: Commits,
     pub neighbours: Neighbours,
@@ -97,13 +99,14 @@ pub(crate) struct Local<S, Reply> {
 }
 
 impl<S: Store, Reply> Local<S, Reply> {
-    pub fn new(me: MemberId, boot: BootId, store: S, now: Time) -> Self {
+    pub fn new(me: MemberId, boot: BootId, store: S, features: Features, now: Time) -> Self {
         let routing = Routing::default();
         Self {
             me,
             boot,
             now,
             store,
+            features,
             routing,
             commits: Commits::default(),
             neighbours: Neighbours::default(),

@@ -61,7 +61,7 @@ pub(crate) enum Body {
     Clocks(ClockMessage),
     Ping(Ping),
     Echo(Ping),
-    /// See [`crate::neighbours`]. Since format 2.
+    /// See [`crate::neighbours`].
     Commits(Vec<(ShardId, Position)>),
 }
 
@@ -108,7 +108,7 @@ pub(crate) enum Ask {
         exclusion: Exclusion,
     },
     Digest(Marker),
-    /// A seal that is answered only once the replica has read its files back. It is sent from format 2.
+    /// A seal that is answered only once the replica has read its files back.
     ReadBack,
 }
 

@@ -12,7 +12,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Epoch, Peer};
 use ebb_protocol::store::Store;
-use ebb_protocol::{COPIES, MemberId, ShardId, Time, format};
+use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
 use crate::local::{Local, Output};
 use crate::message::{Body, Message};
@@ -34,10 +34,6 @@ pub struct Neighbours {
     /// The shards that it leads whose last commit only their replicas know of, each with whom to tell.
     untold: BTreeMap<ShardId, MemberId>,
     outsiders_are_due: Time,
-}
-
-fn are_told() -> bool {
-    format::is_finalized() && Guard::NeighboursKeepCommits.holds()
 }
 
 impl Neighbours {
@@ -71,7 +67,7 @@ impl<S: Store, Reply> Local<S, Reply> {
 
     /// For a shard that it leads in this epoch.
     pub fn note_own_commit(&mut self, shard: ShardId, epoch: &Epoch) {
-        if !are_told() || self.neighbours.untold.contains_key(&shard) {
+        if !Guard::NeighboursKeepCommits.holds() || self.neighbours.untold.contains_key(&shard) {
             return;
         }
         let shares_a_zone = |peer: &&Peer| {
@@ -99,7 +95,7 @@ impl<S: Store, Reply> Local<S, Reply> {
 
     pub fn tell_neighbours(&mut self) {
         let is_due = self.since(self.neighbours.told_at) >= TELL_EVERY;
-        if !(is_due && are_told()) {
+        if !(is_due && Guard::NeighboursKeepCommits.holds()) {
             return;
         }
         self.neighbours.told_at = self.now;

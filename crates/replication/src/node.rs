@@ -8,6 +8,7 @@ use ebb_protocol::control::{
     COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Holding, Order, Pong, Report, SLOW_COMMIT,
 };
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
+use ebb_protocol::format::Features;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::lease::{Revoked, Weights};
 use ebb_protocol::log::Position;
@@ -102,12 +103,12 @@ impl<O: Operation> Shards<O> {
 }
 
 impl<S: Store, O: Operation> Node<S, O> {
-    pub fn new(me: MemberId, boot: BootId, mut store: S, now: Time) -> Self {
+    pub fn new(me: MemberId, boot: BootId, mut store: S, features: Features, now: Time) -> Self {
         // Until the map says otherwise, any of them may be half way to a receiver.
         store.shards().into_iter().for_each(|shard| store.hold_files(shard, true));
         let shards = Shards { all: BTreeMap::new(), touched: Vec::new(), active: BTreeSet::new() };
         Self {
-            local: Local::new(me, boot, store, now),
+            local: Local::new(me, boot, store, features, now),
             shards,
             split_filter: SplitFilter::default(),
             unrouted: VecDeque::new(),
@@ -118,6 +119,10 @@ impl<S: Store, O: Operation> Node<S, O> {
             copies_reported_at: None,
             sidelined: None,
         }
+    }
+
+    pub fn features(&self) -> &Features {
+        &self.local.features
     }
 
     pub fn store(&self) -> &S {

@@ -359,7 +359,7 @@ mod tests {
         overlay.add(1, keys.iter().map(effect).collect());
         let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
         let epoch = Epoch { number: 1, primary: MemberId(1), replicas: Vec::new() };
-        (epoch, Local::new(MemberId(1), BootId(1), store, Time::ZERO), overlay)
+        (epoch, Local::new(MemberId(1), BootId(1), store, Default::default(), Time::ZERO), overlay)
     }
 
     #[test]

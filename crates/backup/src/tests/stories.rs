@@ -150,9 +150,7 @@ async fn a_place_changes_hands_or_begins_again_only_when_an_admin_says_so() {
     world.run(5).await;
     let copy = Claim { lineage: 7, is_copy: true, ..Claim::default() };
     let original = Claim { wrote_in: Some([0].into()), ..Claim::default() };
-    let unmarked = Claim { lineage: 5, may_be_unmarked_copy: true, ..original.clone() };
-    for (claim, is_emptied) in [(unmarked, false), (copy, false), (original.clone(), false), (original, true)]
-    {
+    for (claim, is_emptied) in [(copy, false), (original.clone(), false), (original, true)] {
         for object in objects(&world).await.iter().filter(|_| is_emptied) {
             world.store.sound.delete(object).await.unwrap();
         }

@@ -30,7 +30,7 @@ use std::time::Duration;
 use ebb_gateway::wire::{Answer, Forward};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
-use ebb_protocol::format;
+use ebb_protocol::format::Features;
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::read_back::{ReadBackOrder, ReadBackReport};
 use ebb_protocol::waits::Load;
@@ -135,11 +135,11 @@ pub struct Core<S, C: Command> {
 }
 
 impl<S: MemberStore, C: Command> Core<S, C> {
-    pub fn new(identity: Identity, mut store: S) -> Self {
+    pub fn new(identity: Identity, mut store: S, features: Features) -> Self {
         let removal = Removal::new(&mut store);
         Self {
             identity,
-            node: Node::new(identity.member, identity.boot, store, Time::ZERO),
+            node: Node::new(identity.member, identity.boot, store, features, Time::ZERO),
             admission: Admission::default(),
             ticker: Ticker::default(),
             reported_sizes: BTreeMap::new(),
@@ -185,7 +185,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             sidelined,
             map_version: self.map_version,
             commits: Vec::from_iter(self.node.commits().all().clone()),
-            commits_lag: !format::is_finalized(),
+            commits_lag: false,
         })
     }
 
@@ -201,13 +201,13 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         let read_back = self.removal.beat(self.node.store_mut(), now, self.pace.share(), surveys);
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();
-        let (commits_lag, weights) = (!format::is_finalized(), self.node.weights().digest());
+        let weights = self.node.weights().digest();
         let requests = self.admission.meter.take_recent();
         Report::Heartbeat(Heartbeat {
             sizes,
             requests,
             commits,
-            commits_lag,
+            commits_lag: false,
             weights,
             disk,
             copied_bytes,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use ebb_api::{BACKUP_IS_LATE_AFTER, BackupOutcome, BackupStatus, Cluster, Requests, Write};
 use ebb_backup::wire::Ask;
 use ebb_backup::{Claim, Error, Members, Observed, Schedule, Stepped, Wish, Writer};
-use ebb_protocol::format::is_finalized;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -130,7 +129,7 @@ impl Job {
     fn wish(&self, cluster: &Cluster) -> Option<Wish> {
         let own = cluster.spec.backup.as_ref().filter(|it| it.to.trim_end_matches('/') == self.to);
         let mut spec = serde_json::json!(cluster.spec);
-        if is_finalized() && !cluster.metadata.labels.is_empty() {
+        if !cluster.metadata.labels.is_empty() {
             spec["labels"] = serde_json::json!(cluster.metadata.labels);
         }
         wanted(cluster).contains(&Work::Backup(self.to.clone())).then(|| Wish {
@@ -148,7 +147,6 @@ impl Job {
             lineage: cluster.state.lineage,
             wrote_in: backup_places.lineages(&self.to).cloned(),
             is_copy: backup_places.is_copy,
-            may_be_unmarked_copy: !is_finalized(),
             takes_over: wish.request.is_some() && backup.as_ref().is_some_and(|it| it.takes_over),
         };
         self.writer.take_if(|writer| writer.lineage != claim.lineage || is_disowned(cluster, &self.to));

@@ -13,7 +13,6 @@ use ebb_net::admin::AdminClient;
 use ebb_net::{Endpoint, OPERATOR};
 use ebb_protocol::BootId;
 use ebb_protocol::admin::AdminRequest;
-use ebb_protocol::format::is_finalized;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tracing::Instrument;
@@ -27,11 +26,9 @@ async fn ask_for_lulls(link: OrchestratorLink, peer_key: String, mut wanted: wat
     let cluster = link.snapshots.borrow().cluster.id;
     let mut client = AdminClient::new(cluster, &peer_key, &link.session.keyring, Default::default());
     while wanted.changed().await.is_ok() {
-        if is_finalized() {
-            client.set_directory(ebb_plan::directory(&link.snapshots.borrow()));
-            let request = AdminRequest::Lull(*wanted.borrow_and_update());
-            let _ = client.request(&request).await;
-        }
+        client.set_directory(ebb_plan::directory(&link.snapshots.borrow()));
+        let request = AdminRequest::Lull(*wanted.borrow_and_update());
+        let _ = client.request(&request).await;
     }
 }
 

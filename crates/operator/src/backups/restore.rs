@@ -6,7 +6,6 @@ use ebb_api::{Restore, RestoreStatus, Write};
 use ebb_backup::wire::{Answer, Ask, Source};
 use ebb_backup::{Error, Members};
 use ebb_protocol::backup::cover_all;
-use ebb_protocol::format::is_finalized;
 use ebb_protocol::slots::SLOTS;
 use tokio::time::sleep;
 
@@ -27,9 +26,7 @@ pub async fn run(mut link: OrchestratorLink, members: Members) {
             .filter(|_| wanted(&snapshot.cluster).contains(&Work::Restore));
         let Some(Restore { from, cluster, step, at, hold, .. }) = open else { return };
         if snapshot.cluster.requests.paused {
-            if is_finalized() {
-                members.ask_all(Ask::PauseRestore).await;
-            }
+            members.ask_all(Ask::PauseRestore).await;
             sleep(ASK_EVERY).await;
             continue;
         }

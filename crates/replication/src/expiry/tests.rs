@@ -27,7 +27,7 @@ type Machine = (u64, i64);
 impl Primary {
     fn blank() -> Self {
         let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
-        Self(Local::new(MemberId(0), BootId(1), store, Time::ZERO), ShardClock::default())
+        Self(Local::new(MemberId(0), BootId(1), store, Default::default(), Time::ZERO), ShardClock::default())
     }
 
     fn new() -> Self {

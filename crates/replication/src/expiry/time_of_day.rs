@@ -5,7 +5,6 @@
 //! wrong alike, so the orchestrator's clock counts too. That may be heard late or never, so it changes no record.
 
 use ebb_protocol::expiry::{Bounds, ClockRecord, Micros};
-use ebb_protocol::format::is_finalized;
 
 use super::{SECOND, agreed};
 
@@ -51,8 +50,7 @@ impl Offset {
 
     /// Returns whether the lag has grown.
     pub fn note_lag(&mut self) -> bool {
-        let has_grown =
-            is_finalized() && self.jump.is_none() && self.lag > 1000 * self.noted_lag_millis + JITTER;
+        let has_grown = self.jump.is_none() && self.lag > 1000 * self.noted_lag_millis + JITTER;
         if has_grown {
             self.noted_lag_millis = self.lag / 1000 + 1;
         }

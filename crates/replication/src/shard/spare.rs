@@ -11,7 +11,7 @@ use ebb_protocol::log::Position;
 use ebb_protocol::map::{ActiveEpoch, Replica};
 use ebb_protocol::operation::Operation;
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, MemberId, Time, format};
+use ebb_protocol::{BootId, MemberId, Time};
 
 use super::{Role, Shard};
 use crate::copying::Copying;
@@ -33,7 +33,7 @@ impl<O: Operation> Shard<O> {
         let mut roll_call =
             earlier.filter(|it| it.term == term).unwrap_or_else(|| Box::new(RollCall::new(term)));
         let was_copied = self.copied_to.is_some_and(|to| active.epoch.replica(to).is_some());
-        let reads_back = has_copy && local.is_full(self.id) && !was_copied && format::is_finalized();
+        let reads_back = has_copy && local.is_full(self.id) && !was_copied;
         if Guard::FencedDrop.holds() && !roll_call.is_complete(local, active, reads_back) {
             self.roll_call = Some(roll_call);
             return;

@@ -178,7 +178,13 @@ impl Cluster {
 
     fn start(&mut self, member: u32, disk: MemoryDisk, mark: Option<ebb_storage::Mark>) {
         let boot = BootId(self.next());
-        let node = Node::new(MemberId(member), boot, MemoryStore::open(disk, mark, boot), self.now);
+        let node = Node::new(
+            MemberId(member),
+            boot,
+            MemoryStore::open(disk, mark, boot),
+            Default::default(),
+            self.now,
+        );
         self.nodes.insert(member, (boot, node));
     }
 

@@ -178,7 +178,8 @@ impl World {
         info!("starts member {id} as boot {boot}");
         let store = MemoryStore::open(member.disk.data.clone(), member.marks.data.clone(), boot);
         self.checks.logs.note_durable(id, member.host.zone, store.disk());
-        let mut node = Core::new(Identity { member: id, boot, address, config }, store);
+        let features = env.finalize.features(Some(member.host));
+        let mut node = Core::new(Identity { member: id, boot, address, config }, store, features);
         node.enter_lineage(member.disk.lineage);
         let (neighbours_commits, map_version) =
             (member.disk.neighbours_commits.clone(), member.disk.map_version);

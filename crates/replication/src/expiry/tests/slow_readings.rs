@@ -19,7 +19,7 @@ impl Primary {
     fn hand_over(&self, to: u32) -> Self {
         let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
         let clock = ShardClock::new(self.1.last_record().cloned());
-        Self(Local::new(MemberId(to), BootId(1), store, Time::ZERO), clock)
+        Self(Local::new(MemberId(to), BootId(1), store, Default::default(), Time::ZERO), clock)
     }
 
     /// Logs a record after answers that arrive at `now`. Each has its member, and how long each way took.
