@@ -1,0 +1,5 @@
+//! The API's documents and files.
+
+mod controller_list;
+mod recovery_file;
+mod spec;
