@@ -1,0 +1,5 @@
+//! The gateway's forwarding, links and limits.
+
+mod forwarding;
+mod links;
+mod overload;
