@@ -1,14 +1,13 @@
 //! Replicas that return on old disks, with no marks to show it.
 
-mod support;
-
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Caveat, PassedOver};
 use ebb_protocol::operation::Outcome::Done;
-use support::Cluster;
-use support::Op::{Increment, Read};
+
+use crate::support::Cluster;
+use crate::support::Op::{Increment, Read};
 
 #[test]
 fn two_witnesses_with_no_marks_wait_for_the_third() {

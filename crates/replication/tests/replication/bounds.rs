@@ -1,10 +1,9 @@
 //! What requests leave in a primary stays bounded where no admission counts it.
 
-mod support;
-
 use ebb_protocol::operation::Outcome::{Done, TryAgain, Uncertain};
-use support::Cluster;
-use support::Op::{Bulk, Numbered, ReadBulk};
+
+use crate::support::Cluster;
+use crate::support::Op::{Bulk, Numbered, ReadBulk};
 
 #[test]
 fn requests_that_waited_for_a_primary_read_only_so_much_in_one_go() {

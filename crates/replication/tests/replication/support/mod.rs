@@ -1,7 +1,5 @@
 //! One shard on a few members, with the test playing network, disks and coordinators.
 
-#![allow(dead_code, reason = "each test file uses a different part")]
-
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 

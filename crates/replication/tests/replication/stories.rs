@@ -1,14 +1,13 @@
 //! One story for each rule of the protocol. The simulator covers their combinations.
 
-mod support;
-
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::operation::Outcome::{ClusterDown, Done, Moved, TryAgain, Uncertain};
 use ebb_protocol::store::{ReplicaState, Store};
 use ebb_replication::TICK;
-use support::Op::{Bulk, Increment, Read, Scan};
-use support::{Cluster, SHARD, address};
+
+use crate::support::Op::{Bulk, Increment, Read, Scan};
+use crate::support::{Cluster, SHARD, address};
 
 fn is_filled(cluster: &Cluster, id: u32) -> bool {
     cluster.news.iter().any(|news| matches!(news, ShardNews::Filled { member, .. } if member.0 == id))
@@ -173,7 +172,7 @@ fn a_replica_whose_clock_is_out_of_reach_is_reported_though_nothing_is_logged() 
     cluster.cut_links.insert((1, 3));
     cluster.wait_seconds(6);
     assert!(!cluster.news.contains(&ShardNews::Stalled(MemberId(3))), "it owes nothing yet");
-    assert!(matches!(cluster.ask(1, support::Op::Clock), Some(ClusterDown(_))));
+    assert!(matches!(cluster.ask(1, crate::support::Op::Clock), Some(ClusterDown(_))));
     cluster.wait_seconds(2);
     let is_reported = |member| cluster.news.contains(&ShardNews::Stalled(MemberId(member)));
     assert_eq!([2, 3].map(is_reported), [false, true]);

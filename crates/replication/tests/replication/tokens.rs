@@ -1,15 +1,14 @@
 //! A token of `ONCE` goes wherever its write does, lasts for its window of serving, and then gives its room back.
 
-mod support;
-
 use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::operation::Outcome::Done;
 use ebb_protocol::store::Store;
 use ebb_protocol::token::Token;
-use support::Op::{Named, Read, Scan};
-use support::{Cluster, SHARD};
+
+use crate::support::Op::{Named, Read, Scan};
+use crate::support::{Cluster, SHARD};
 
 fn with_window(seconds: u64) -> Cluster {
     let mut cluster = Cluster::new();

@@ -1,11 +1,10 @@
 //! The primary's machine is copied while it runs, and both copies reach the followers.
 
-mod support;
-
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Outcome;
 use ebb_protocol::store::Store;
-use support::{Cluster, Op, SHARD};
+
+use crate::support::{Cluster, Op, SHARD};
 
 /// The original takes an increment. Then its copy, which is left in its place, takes another write at that position.
 /// Returns whether that was acknowledged too.

@@ -1,12 +1,11 @@
 //! Holes that the epoch's own replicas can't fill, and logs that are damaged on all of them.
 
-mod support;
-
 use ebb_protocol::operation::Outcome::Done;
 use ebb_protocol::slots::{first_rank, rank_of};
 use ebb_protocol::store::{Ranks, Store};
-use support::Op::{Bulk, Increment, IncrementOnce, Read};
-use support::{Cluster, SHARD};
+
+use crate::support::Op::{Bulk, Increment, IncrementOnce, Read};
+use crate::support::{Cluster, SHARD};
 
 fn ranks_of(key: &[u8]) -> std::ops::Range<u64> {
     rank_of(key)..rank_of(key) + 1

@@ -1,15 +1,14 @@
 //! Holes that only a tree with a damaged log can fill.
 
-mod support;
-
 use ebb_protocol::MemberId;
 use ebb_protocol::operation::Outcome::Done;
 use ebb_protocol::recovery::{Survey, best_copy};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_replication::TICK;
-use support::Op::{Bulk, Increment, Read};
-use support::{Cluster, SHARD};
+
+use crate::support::Op::{Bulk, Increment, Read};
+use crate::support::{Cluster, SHARD};
 
 fn damage(cluster: &mut Cluster, member: u32, key: &[u8]) {
     cluster.store(member).damage_ranks(SHARD, rank_of(key)..rank_of(key) + 1);

@@ -1,13 +1,12 @@
 //! A primary's part in the cuts of backups and exports.
 
-mod support;
-
 use std::time::Duration;
 
 use ebb_protocol::backup::Hold;
 use ebb_protocol::operation::Outcome::{Done, Uncertain};
-use support::Cluster;
-use support::Op::{Increment, Read};
+
+use crate::support::Cluster;
+use crate::support::Op::{Increment, Read};
 
 /// Another shard's part of the cut may have the client's next write.
 #[test]

@@ -1,0 +1,11 @@
+//! A shard's replicas, driven by hand.
+
+mod bounds;
+mod copied_primary;
+mod cuts;
+mod damage;
+mod fragments;
+mod old_disks;
+mod stories;
+mod support;
+mod tokens;
