@@ -3,7 +3,7 @@
 
 #![no_main]
 
-#[path = "../../crates/resp/tests/support/mod.rs"]
+#[path = "../../crates/resp/tests/resp/support/mod.rs"]
 mod support;
 
 use support::Connection;

@@ -1,13 +1,12 @@
 //! What is Ebb's own. The `ebb` crate's tests compare the replies on keys with those of a real Redis server.
 
-mod support;
-
 use std::collections::BTreeSet;
 
 use bytes::BytesMut;
 use ebb_protocol::operation::Outcome;
 use ebb_resp::Protocol;
-use support::{Connection, readable};
+
+use crate::support::{Connection, readable};
 
 #[test]
 fn nothing_is_told_or_changed_without_the_password() {
@@ -57,7 +56,7 @@ fn what_ebb_lacks_is_refused_by_name_and_aborts_a_transaction() {
 
 #[test]
 fn a_clients_bytes_cannot_add_a_line_to_an_error() {
-    let reply = Connection::logged_in().feed(&support::request(&["x\r\n+OK\r\n"]));
+    let reply = Connection::logged_in().feed(&crate::support::request(&["x\r\n+OK\r\n"]));
     assert_eq!(reply.iter().filter(|&&byte| byte == b'\n').count(), 1);
 }
 

@@ -1,13 +1,12 @@
 //! Oversized, endless, cut and mangled requests. `PROPTEST_CASES=1000000` turns the properties into a fuzzing pass.
 
-mod support;
-
 use ebb_protocol::slots::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use ebb_resp::Skimmer;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use support::{Connection, readable, request};
+
+use crate::support::{Connection, readable, request};
 
 #[test]
 fn the_largest_key_and_value_fit_and_one_byte_more_gets_an_error_on_a_usable_connection() {

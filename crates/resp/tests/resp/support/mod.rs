@@ -1,6 +1,6 @@
 //! One connection to a member that keeps its keys in memory.
 
-#![allow(dead_code, reason = "each test file uses a different part")]
+#![allow(dead_code, reason = "the fuzzer uses only a part")]
 
 use std::collections::BTreeMap;
 

@@ -1,8 +1,6 @@
 //! `ONCE` as a client sees it.
 
-mod support;
-
-use support::Connection;
+use crate::support::Connection;
 
 const OTHER_COMMAND: &str = "-ERR this token of ONCE was used with another command";
 

@@ -1,8 +1,6 @@
 //! Deadlines and `WATCH`, on a clock that the test moves. A comparison with a real server covers the rest.
 
-mod support;
-
-use support::Connection;
+use crate::support::Connection;
 
 #[test]
 fn a_key_lasts_through_its_deadline_and_edits_keep_that() {

@@ -1,0 +1,7 @@
+//! The Redis protocol, as a client sees it.
+
+mod bad_input;
+mod commands;
+mod expiry;
+mod once;
+mod support;
