@@ -1,0 +1,4 @@
+//! Certificates and sessions.
+
+mod certificates;
+mod sessions;
