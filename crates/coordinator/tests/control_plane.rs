@@ -297,7 +297,8 @@ fn a_coordinator_replaces_a_connection_that_leads_nowhere_though_the_other_direc
     let endpoint = Endpoint::new(CLUSTER, voter, BootId(1), KEY, &KEYRING);
     cluster.runtime.block_on(async {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let dialled = endpoint.dial(leader, cluster.directory.members[&leader], Channel::Raft).await;
+        let dialled =
+            endpoint.dial(leader, cluster.directory.members[&leader], Channel::AcknowledgedRaft).await;
         let (_, mut writer) = endpoint.framed(leader, dialled.unwrap().1);
         writer.send(&listener.local_addr().unwrap()).await.unwrap();
         let keep_asking = async {
@@ -306,15 +307,16 @@ fn a_coordinator_replaces_a_connection_that_leads_nowhere_though_the_other_direc
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         };
-        let take_two_connections = async {
-            let mut held = Vec::new();
-            while held.len() < 2 {
-                let accepted = endpoint.accept(listener.accept().await.unwrap().0).await;
-                held.extend(accepted.ok().filter(|(peer, _)| {
-                    peer.member == leader && matches!(peer.channel, Channel::Raft | Channel::AcknowledgedRaft)
-                }));
-            }
-        };
+        let take_two_connections =
+            async {
+                let mut held = Vec::new();
+                while held.len() < 2 {
+                    let accepted = endpoint.accept(listener.accept().await.unwrap().0).await;
+                    held.extend(accepted.ok().filter(|(peer, _)| {
+                        peer.member == leader && peer.channel == Channel::AcknowledgedRaft
+                    }));
+                }
+            };
         tokio::select! {
             () = keep_asking => panic!("the sound connection was closed"),
             taken = tokio::time::timeout(Duration::from_secs(30), take_two_connections) => taken.unwrap(),

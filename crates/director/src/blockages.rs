@@ -65,7 +65,7 @@ impl Situation<'_> {
         if self.is_disputed() {
             let text =
                 "nothing shows which replica is right, so none is copied until you `ebb replace` the others";
-            return Some((disputed(), text.into()));
+            return Some((Hindrance::Disputed, text.into()));
         }
         if self.live_copies() > 0 && self.senders().next().is_none() {
             let text = format!(
@@ -83,7 +83,7 @@ impl Situation<'_> {
             if self.live_copies() > 0 {
                 let text = "the only whole copy is known to differ, so keys that the others can't read get an error; if \
                             those can't mend each other, `ebb replace` them to go on from it";
-                return Some((disputed(), text.into()));
+                return Some((Hindrance::Disputed, text.into()));
             }
             let text = "every copy that is up is damaged; keys that none of them can read get an error";
             return Some((Hindrance::Damaged, text.into()));
@@ -125,11 +125,6 @@ impl Situation<'_> {
         };
         Some((kind, text.into()))
     }
-}
-
-/// The release before can't read that kind.
-fn disputed() -> Hindrance {
-    if ebb_protocol::format::is_finalized() { Hindrance::Disputed } else { Hindrance::MemberDown }
 }
 
 impl Observer<'_> {

@@ -93,7 +93,7 @@ pub(crate) enum Step {
     Returned(MemberId, Vec<ShardId>),
     /// The member has these entries of proposed epochs, which a lost commit may have activated.
     MustReach(MemberId, Vec<(ShardId, Position)>),
-    /// Today's members are to keep the notes of the map's version. Leavers do so until their proof.
+    /// `NameStayingNoters`, as format 1 wrote it. Leavers keep the notes until their proof.
     NameNoters,
     /// Those who keep them now have noted this version, which named the next.
     SeatNoters(u64),
@@ -103,18 +103,18 @@ pub(crate) enum Step {
         shard: ShardId,
         odd: BTreeSet<MemberId>,
     },
-    /// A member is to take another's rows, and not only the log that it missed. From format 2.
+    /// A member is to take another's rows, and not only the log that it missed.
     Sourced(ShardId, CopyOrder),
-    /// A member whose rows differed has put a sound replica's in their place. From format 2.
+    /// A member whose rows differed has put a sound replica's in their place.
     Refilled(ShardId, MemberId),
-    /// `NameNoters`, without the leavers that can be spared. From format 2.
+    /// Today's members, but for the leavers that can be spared, are to keep the notes of the map's version.
     NameStayingNoters,
-    /// The `Change` that ends a proof. It is refused while a leaver is needed as a noter. From format 2.
+    /// The `Change` that ends a proof. It is refused while a leaver is needed as a noter.
     Proved {
         fence: u64,
         change: Change,
     },
-    /// `Change::Overrule`, in each shard that was waiting for it. From format 2.
+    /// `Change::Overrule`, in each shard that was waiting for it.
     Overrule {
         fence: u64,
         members: BTreeSet<MemberId>,

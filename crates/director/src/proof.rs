@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use ebb_protocol::admin::{AdminReply, Change, LONGEST_PROOF, Proof, Refusal};
 use ebb_protocol::control::Order;
-use ebb_protocol::format::is_finalized;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::read_back::Exclusion;
@@ -123,7 +122,7 @@ impl Proofs {
             let late = view.now.checked_sub(round.began + TIME_LIMIT);
             let awaits_noters = || {
                 view.now < round.began + WAIT_FOR_NOTERS
-                    && round.leavers.iter().any(|it| is_held_as_noter(view, *it))
+                    && round.leavers.iter().any(|it| view.map.is_needed_as_noter(*it))
             };
             if round.open.is_empty() && !awaits_noters()
                 || late.is_some_and(|late| late >= round.stretch || !may_end_well())
@@ -186,7 +185,7 @@ impl Proofs {
         let leavers = sift(view.map, leavers, stands, "a replica failed during the proof")?;
         // The map refuses a noter, and everyone who is proved together with one.
         let (noters, others): (BTreeSet<_>, _) =
-            leavers.into_iter().partition(|it| is_held_as_noter(view, *it));
+            leavers.into_iter().partition(|it| view.map.is_needed_as_noter(*it));
         let leavers = if others.is_empty() { noters } else { others };
 
         let shards = shards_to_prove(view.map, &leavers);
@@ -201,17 +200,10 @@ impl Proofs {
         };
         let change =
             if round.retires { Change::ProveAndRetire(leavers) } else { Change::MarkProved(leavers) };
-        let fence = round.fence;
-        let step =
-            if is_finalized() { Step::Proved { fence, change } } else { Step::Change { fence, change } };
+        let step = Step::Proved { fence: round.fence, change };
         proposer.push_for(round.request, step, AdminReply::Proved(proof));
         Ok(())
     }
-}
-
-/// In format 1 a leaver is a noter until its proof.
-fn is_held_as_noter(view: View, leaver: MemberId) -> bool {
-    is_finalized() && view.map.is_needed_as_noter(leaver)
 }
 
 /// A quick step earns none, so one slow member doesn't make every ticket last longer.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ebb_protocol::admin::Standing;
 use ebb_protocol::control::Order;
 use ebb_protocol::map::{Caveat, GatewayAddress, MapUpdate, Peer, ShardRecord};
-use ebb_protocol::{MemberId, ShardId, Time, format};
+use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::Action;
 use crate::facts::View;
@@ -204,11 +204,11 @@ impl Publisher {
             let is_unnoted = view.roster.noted_by_most < view.known(shard).version_to_note;
             let odd = view.map.odd_holders(shard);
             let ended = view.map.is_unrecovered(shard).then(|| view.situation(shard).ended_below());
-            let of_format_2 = odd.map(Caveat::Odd).chain(ended.map(Caveat::EndedBelow));
             let caveats = (view.map.passed_over(shard).map(Caveat::PassedOver))
                 .chain(view.map.must_reach.get(&shard).copied().map(Caveat::MustReach))
                 .chain(view.map.continued.get(&shard).copied().map(Caveat::Continued))
-                .chain(of_format_2.filter(|_| format::is_finalized()))
+                .chain(odd.map(Caveat::Odd))
+                .chain(ended.map(Caveat::EndedBelow))
                 .chain(is_unnoted.then_some(Caveat::Unnoted))
                 .chain(may_lag.then_some(Caveat::CommitsLag));
             update.caveats.extend(caveats.map(|caveat| (shard, caveat)));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_protocol::{COPIES, MemberId, format};
+use ebb_protocol::{COPIES, MemberId};
 
 use crate::situation::Situation;
 
@@ -28,11 +28,8 @@ impl Situation<'_> {
     }
 
     pub fn doubt(&self, member: MemberId) -> Doubt {
-        // Before format 2, the coordinators aren't told why a member leaves.
-        let may_be_overruled = || !format::is_finalized() && self.is_leaving(member);
         match self.is_odd(member) {
             _ if self.is_overruled(member) && self.has_odd_holders() => Doubt::Overruled,
-            true if may_be_overruled() => Doubt::Overruled,
             true => Doubt::Odd,
             false => Doubt::None,
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{Host, OperatorState, PodStatus};
 use ebb_protocol::admin::{Change, MemberView, Observation};
-use ebb_protocol::{COPIES, ForgetId, MemberId, format};
+use ebb_protocol::{COPIES, ForgetId, MemberId};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::blockers::forget_command;
@@ -39,10 +39,7 @@ pub fn change(world: &World, seen: &Observation) -> Option<Change> {
     let given_up = given_up(world.state, with_hosts(world, seen.members.iter()));
     // They don't say which commands they have, and a new request may be another for the same members.
     let may_be_new = !given_up.is_empty() && request_note(world.snapshot, seen).is_some();
-    (may_be_new || given_up.keys().ne(&seen.given_up)).then(|| match format::is_finalized() {
-        true => Change::GiveUpUntilBack(given_up),
-        false => Change::GiveUp(given_up.into_keys().collect()),
-    })
+    (may_be_new || given_up.keys().ne(&seen.given_up)).then_some(Change::GiveUpUntilBack(given_up))
 }
 
 /// Each with whether it is up.

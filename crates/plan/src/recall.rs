@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ebb_api::Stage;
 use ebb_protocol::lease::{LEASE, Weights};
-use ebb_protocol::{COPIES, MemberId, format};
+use ebb_protocol::{COPIES, MemberId};
 
 use crate::world::{Member, World, ids};
 
@@ -16,7 +16,7 @@ use crate::world::{Member, World, ids};
 const WAIT_IF_VERIFIED: Duration = Duration::from_secs(30);
 
 pub fn needed_leavers(world: &World) -> BTreeSet<MemberId> {
-    if !format::is_finalized() || world.staying().all(|it| it.down_for() < LEASE / 2) {
+    if world.staying().all(|it| it.down_for() < LEASE / 2) {
         return BTreeSet::new();
     }
     // The first are back before the leases run out.

@@ -75,7 +75,9 @@ impl ControlPlane {
     /// Takes a connection on any channel that isn't the member's own.
     pub fn accept(&self, peer: Handshake, stream: Stream) {
         match peer.channel {
-            Channel::Raft | Channel::AcknowledgedRaft | Channel::Direct => self.pass_to_service(peer, stream),
+            // Only format 1 dialled it.
+            Channel::Raft => {}
+            Channel::AcknowledgedRaft | Channel::Direct => self.pass_to_service(peer, stream),
             Channel::RelayedSession => {
                 if self.shared.belief.borrow().serving {
                     self.pass_to_service(peer, stream);

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use ebb_director::ClusterMap;
 use ebb_net::acknowledgements::{self, Acknowledger};
-use ebb_net::{Channel, FrameReader, Handshake, NetError, Stream};
+use ebb_net::{Channel, FrameReader, NetError, Stream};
+use ebb_protocol::MemberId;
 use ebb_protocol::launch::Directory;
-use ebb_protocol::{MemberId, format};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -116,13 +116,13 @@ impl Peers {
         self.outbound.insert(member, Outbound { queue, unanswered_since: None, _task: task });
     }
 
-    pub fn accept(&mut self, Handshake { member: from, channel, .. }: Handshake, stream: Stream) {
+    pub fn accept(&mut self, from: MemberId, stream: Stream) {
         let events = self.events.clone();
         let task = Task::spawn(async move {
             let source = Acknowledger::new(stream);
             tokio::select! {
                 _ = receive(from, FrameReader::new(&source), &events) => {}
-                _ = source.run(), if channel == Channel::AcknowledgedRaft => {}
+                _ = source.run() => {}
             }
             events.send(Event::Input(Input::Raft(RaftInput::PeerLost(from))));
         });
@@ -147,7 +147,7 @@ async fn transmit(
     addresses: Vec<SocketAddr>,
     mut messages: mpsc::Receiver<PeerMessage>,
 ) -> Result<(), NetError> {
-    let channel = if format::is_finalized() { Channel::AcknowledgedRaft } else { Channel::Raft };
+    let channel = Channel::AcknowledgedRaft;
     let dials = addresses.into_iter().map(|address| Box::pin(shared.endpoint.dial(member, address, channel)));
     let dials: Vec<_> = dials.collect();
     if dials.is_empty() {
@@ -161,7 +161,7 @@ async fn transmit(
         let mut batch = Vec::new();
         while messages.recv_many(&mut batch, QUEUED_MESSAGES).await > 0 {
             batch.drain(..).try_for_each(|message| writer.push(&message))?;
-            sending.send_if_modified(|()| channel == Channel::AcknowledgedRaft);
+            sending.send_replace(());
             writer.flush().await?;
         }
         Ok(())

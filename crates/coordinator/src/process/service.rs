@@ -211,7 +211,7 @@ impl Service {
         self.core.handle(self.started.elapsed(), Input::Connected);
         let Ok(stream) = Stream::new(stream) else { return };
         match (peer.channel, self.core.serving_term()) {
-            (Channel::Raft | Channel::AcknowledgedRaft, _) => self.peers.accept(peer, stream),
+            (Channel::AcknowledgedRaft, _) => self.peers.accept(peer.member, stream),
             (Channel::Direct, _) => {
                 tokio::spawn(answer_directly(self.shared.clone(), peer.member, stream, self.events.clone()));
             }

@@ -40,11 +40,9 @@ impl Notes {
 impl Director {
     /// A change waits for a sweep, so that members who come together are named together.
     pub(super) fn name_noters(&mut self, map: &ClusterMap, sweeping: bool) {
-        let spares_leavers = ebb_protocol::format::is_finalized();
-        if (sweeping || map.noters.is_none()) && !self.notes.is_naming && map.needs_new_noters(spares_leavers)
-        {
+        if (sweeping || map.noters.is_none()) && !self.notes.is_naming && map.needs_new_noters() {
             self.notes.is_naming = true;
-            self.proposer.push(if spares_leavers { Step::NameStayingNoters } else { Step::NameNoters });
+            self.proposer.push(Step::NameStayingNoters);
         }
     }
 

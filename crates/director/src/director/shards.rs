@@ -5,7 +5,7 @@ use std::time::Duration;
 use ebb_protocol::control::{HUNG_DISK, Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Epoch;
-use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, format};
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 use super::Director;
 use crate::ClusterMap;
@@ -124,9 +124,7 @@ impl Director {
     }
 
     pub(super) fn propose_for_shard(&mut self, map: &ClusterMap, shard: ShardId, step: ShardStep) {
-        if let ShardStep::SetCopies(orders) = &step
-            && format::is_finalized()
-        {
+        if let ShardStep::SetCopies(orders) = &step {
             let situation = self.facts.view(map).situation(shard);
             let new = orders.iter().filter(|it| !situation.record.copies.contains(it));
             for order in new.filter(|it| !situation.is_returning(it.to)) {
@@ -217,9 +215,7 @@ impl Director {
                 known.damaged.remove(&from);
                 let holder = known.holders.entry(from).or_default();
                 (holder.has_installed, holder.last) = (true, last);
-                if let Some(order) = record.copies.iter().find(|it| it.to == from)
-                    && format::is_finalized()
-                {
+                if let Some(order) = record.copies.iter().find(|it| it.to == from) {
                     // A former replica may have needed the files after all.
                     if record.former.contains(&from) {
                         self.proposer.push(Step::Sourced(shard, *order));

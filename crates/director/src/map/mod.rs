@@ -77,7 +77,7 @@ pub struct ClusterMap {
     exclusions: BTreeMap<MemberId, Exclusion>,
     /// For those in `unwritten`: where the keys that no holder can read may be deleted.
     pub(crate) given_up_ranks: BTreeMap<ShardId, Ranks>,
-    /// Only the release before reads it.
+    /// Unused. Stored maps have a place for it.
     recorded_epochs: BTreeMap<ShardId, EpochNumber>,
     /// Of those in `commits`.
     commit_checksums: BTreeMap<ShardId, Checksum>,
@@ -86,7 +86,7 @@ pub struct ClusterMap {
     /// Of the epochs for which the shards were last blanked, if they were another recovery's.
     pub(crate) rival: Option<Count>,
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
-    /// Only the release before reads it.
+    /// Unused. Stored maps have a place for it.
     pub(crate) awaited_witnesses: BTreeSet<MemberId>,
     /// No shard gets an epoch meanwhile.
     pub(crate) unconfirmed: Option<unconfirmed::Unconfirmed>,

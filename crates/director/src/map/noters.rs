@@ -70,10 +70,10 @@ impl ClusterMap {
         self.fit_noters(spares_leavers).map(|id| (id, self.members[&id].spec.zone.clone())).collect()
     }
 
-    pub(crate) fn needs_new_noters(&self, spares_leavers: bool) -> bool {
+    pub(crate) fn needs_new_noters(&self) -> bool {
         let is_outdated = |it: &Noters| {
             it.next.is_none()
-                && (self.fit_noters(spares_leavers).ne(it.present.keys().copied())
+                && (self.fit_noters(true).ne(it.present.keys().copied())
                     || it.newcomers.keys().any(|id| it.present.contains_key(id)))
         };
         !self.shards.is_empty() && self.unconfirmed.is_none() && self.noters.as_ref().is_none_or(is_outdated)

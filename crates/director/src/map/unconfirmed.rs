@@ -16,7 +16,7 @@ use ebb_protocol::control::Registration;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::Continued;
-use ebb_protocol::{DiskId, ForgetId, Lineage, MemberId, ShardId, format};
+use ebb_protocol::{DiskId, ForgetId, Lineage, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, shards};
@@ -63,8 +63,7 @@ impl ClusterMap {
     pub fn resume(&mut self, lineage: Lineage, given_up: &BTreeMap<MemberId, ForgetId>) {
         let mut known = given_up.clone();
         known.retain(|member, _| self.members.contains_key(member));
-        self.given_up =
-            if format::is_finalized() { self.forgets.take(&known) } else { known.into_keys().collect() };
+        self.given_up = self.forgets.take(&known);
         let (version, mut unheard, mut lost_versions) = (self.version, self.possible_holders(), Vec::new());
         if let Some(earlier) = self.unconfirmed.take() {
             // A disk that was emptied before an earlier restart still proves nothing.
