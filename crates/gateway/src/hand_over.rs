@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::{Time, format};
+use ebb_protocol::Time;
 
 use crate::connection::{Connection, Order, Outstanding, Socket, Stage, TO_READ_REPLIES};
 use crate::moves::{INTRODUCE_EVERY, Letter, Message, Moves, Tie};
@@ -201,9 +201,7 @@ impl HandOver {
             is_expected: false,
         };
         let of_client = |client, Progress { stage, next_map, .. }: &Progress| Order {
-            // Release 0.4.0 acknowledges nothing.
-            is_expected: !format::is_finalized()
-                || next_map.gateway.is_some_and(|to| self.expected.contains(&(client, to))),
+            is_expected: next_map.gateway.is_some_and(|to| self.expected.contains(&(client, to))),
             ..order(*stage, *next_map)
         };
         Plan {

@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use ebb_protocol::{Time, format};
+use ebb_protocol::Time;
 
 use super::departure::Departure;
 use super::orders::Stage;
@@ -33,11 +33,7 @@ impl<S> Connection<S> {
     pub(super) fn report_late_login(&mut self, backend: &mut impl Backend, now: Time) {
         let Some(order) = self.departure.as_ref().map(|it| it.order).filter(|it| it.is_seal) else { return };
         let has_just_named_itself = self.current_library().connects_first && !self.library.connects_first;
-        if has_just_named_itself
-            && self.redirects.is_none()
-            && self.has_no_backlog()
-            && format::is_finalized()
-        {
+        if has_just_named_itself && self.redirects.is_none() && self.has_no_backlog() {
             self.late_login = LateLogin::Kept(now + LEAST_WAIT, None);
         }
         let (caller, connection) = (self.caller(backend.source()), self.session.id());
@@ -71,7 +67,6 @@ impl<S> Connection<S> {
             && self.library.connects_first
             && self.session.speaks_resp3()
             && matches!(self.late_login, LateLogin::No)
-            && format::is_finalized()
         {
             self.replies.push_unasked(&Bytes::from_static(STALE));
             // Or it would pass for a late reply, and the pool's close for a timeout.

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::arrival::digest;
@@ -67,8 +67,6 @@ impl<S> Connection<S> {
         self.current_library().stops_over
             && self.follows_redirects()
             && order.to.is_some_and(|to| backend.has_side_ports(to))
-            // A successor of release 0.4.0 would have the client close that port under its calls.
-            && format::is_finalized()
             && Guard::PilotsHaveTheirOwnPort.holds()
     }
 
@@ -134,9 +132,7 @@ impl<S> Connection<S> {
 
     /// Whether redirects take its plain commands to that gateway's unlisted port, where it has no connection and sends no others.
     pub(super) fn resends_at_the_unlisted_port(&self, gateway: SocketAddr, backend: &impl Backend) -> bool {
-        self.current_library().resends_in_any_order
-            && format::is_finalized()
-            && backend.has_side_ports(gateway)
+        self.current_library().resends_in_any_order && backend.has_side_ports(gateway)
     }
 
     /// If a detour fails, the client queues the pilot again, and it comes to a successor that doesn't know it.

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ebb_protocol::Time;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Operation;
-use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::arrival::digest;
@@ -85,8 +85,7 @@ impl<S> Connection<S> {
         let caller = self.caller(backend.source());
         let footprint = Footprint::of(request, caller.hash());
         let must_reload = self.current_library().resends_in_any_order && request.is_watch();
-        // Release 0.4.0 issues no tickets.
-        if footprint.keys.is_empty() || !format::is_finalized() || !Guard::RedirectsNeedTickets.holds() {
+        if footprint.keys.is_empty() || !Guard::RedirectsNeedTickets.holds() {
             return self.replies.push(moved(request.slot(), target.node, must_reload));
         }
         if let Some(departure) = self.departure.as_mut().filter(|_| self.library.stops_over) {

@@ -7,7 +7,7 @@
 //! Maps name the port as a replica, or ioredis would close it under those calls. The client then tells it of each change of role:
 //! `READONLY` ends the stopover, and `READWRITE` shows that the client had been at the main port before it came.
 
-use ebb_protocol::{Time, format};
+use ebb_protocol::Time;
 use ebb_resp::Role;
 
 use super::departure::KEPT_IDLE;
@@ -65,7 +65,6 @@ impl<S> Connection<S> {
         (self.side_port == Some(SidePort::UNLISTED) || self.departure.is_some())
             && self.library.stops_over
             && self.follows_redirects()
-            && format::is_finalized()
     }
 
     pub(super) fn is_stopping_over(&self) -> bool {

@@ -6,8 +6,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
-use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::redirecting::Target;
@@ -68,7 +68,6 @@ impl<S> Connection<S> {
             && self.current_library().stops_over
             && self.follows_redirects()
             && !(request.may_write() || self.is_stopping_over())
-            && format::is_finalized()
     }
 
     /// `None` if it may be served here.
@@ -103,7 +102,7 @@ impl<S> Connection<S> {
             (may_be_for_a_replica || self.is_to_a_spare(), self.current_library());
         // A pool closes its other connections at a redirect, and sends their writes again.
         let keeps_to_its_map = (library.is_pooled || library.has_no_standby) && !may_be_scattered;
-        let is_exempt = keeps_to_its_map || !self.is_a_cluster_library() || !format::is_finalized();
+        let is_exempt = keeps_to_its_map || !self.is_a_cluster_library();
         let caller = self.caller(backend.source());
         let home =
             if is_exempt { None } else { backend.moves(|moves, _| moves.home_elsewhere(caller.source)) };

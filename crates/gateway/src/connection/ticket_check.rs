@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
-use ebb_protocol::{Time, format};
 use ebb_resp::Request;
 
 use super::arrival::digest;
@@ -136,7 +136,7 @@ impl<S> Connection<S> {
 
     /// A pool also sends `ASKING` for a request that was never redirected from another gateway.
     pub(super) fn may_mark_its_resends(&self) -> bool {
-        self.takes_notices() && !self.current_library().is_pooled && format::is_finalized()
+        self.takes_notices() && !self.current_library().is_pooled
     }
 
     /// Due after each command. `ASKING` covers a whole transaction.

@@ -121,7 +121,6 @@ pub enum Message {
     Acknowledgement {
         client: Source,
     },
-    /// Release 0.4.0 doesn't answer these.
     Notes(NoteMessage),
 }
 
@@ -132,7 +131,7 @@ pub struct Letter {
     pub message: Message,
 }
 
-/// The fields that a [`Message`] of release 0.4.0 lacks. They follow in a frame of their own, which that release ignores.
+/// The fields that a [`Message`] skips. They follow it in a frame of their own.
 #[derive(Default, Serialize, Deserialize)]
 struct Postscript {
     successor: Option<SocketAddr>,

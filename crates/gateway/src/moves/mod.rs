@@ -25,6 +25,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use ebb_protocol::format::Features;
 use ebb_protocol::guard::Guard;
 
 use self::applications::Applications;
@@ -61,6 +62,7 @@ const MOST_ONCE_RANKED: usize = 30;
 /// One for each cluster at a gateway.
 pub struct Moves {
     pub(crate) myself: SocketAddr,
+    pub features: Features,
     /// Maps can name this gateway.
     is_a_hosts: bool,
     ranking: Ranking,
@@ -102,9 +104,10 @@ pub struct Errands {
 
 impl Moves {
     /// `first_number` must be random.
-    pub fn new(myself: SocketAddr, is_a_hosts: bool, first_number: u32) -> Self {
+    pub fn new(myself: SocketAddr, is_a_hosts: bool, first_number: u32, features: Features) -> Self {
         Self {
             myself,
+            features,
             is_a_hosts,
             ranking: Ranking::default(),
             once_ranked: Vec::new(),

@@ -277,7 +277,8 @@ mod tests {
 
     impl Gateways {
         fn new() -> Self {
-            let mut all = Self([0, 1, 2].map(|it| Moves::new(address(it), true, 0)), Time::ZERO);
+            let mut all =
+                Self([0, 1, 2].map(|it| Moves::new(address(it), true, 0, Default::default())), Time::ZERO);
             all.send_clients_to(0);
             all
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ebb_net::{
     Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, Socket, Stream, relay,
 };
+use ebb_protocol::format::Features;
 use ebb_protocol::{BootId, MemberId};
 use futures::{FutureExt, TryFutureExt};
 use rand::seq::SliceRandom;
@@ -141,7 +142,12 @@ impl Contacts {
                 &gateway.handshakes.keyring,
             ),
             post: Post::new(
-                Moves::new(address, gateway.role == Role::Host, rand::random()),
+                Moves::new(
+                    address,
+                    gateway.role == Role::Host,
+                    rand::random(),
+                    Features::of_process().clone(),
+                ),
                 &access.peer_key,
             ),
             access,

@@ -5,15 +5,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ebb_protocol::MemberId;
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::{MemberId, ShardId, format};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Event;
 use super::contacts::Contacts;
 use super::loops::LoopId;
-use super::view::{KeyCount, Question, ShardCount, View};
+use super::view::{KeyCount, Question, ShardCount};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const COUNT_WITHIN: Duration = Duration::from_millis(1250);
@@ -88,18 +88,7 @@ async fn count_in_turn(contacts: Arc<Contacts>, end: Instant) {
 
 async fn ask(contacts: &Contacts, member: MemberId, mapped: Option<SocketAddr>) -> Option<Vec<ShardCount>> {
     let mut line = contacts.in_turn(contacts.open_line(member, mapped)).await?;
-    if format::is_finalized() {
-        return line.ask(&Question::KeysByShard).await.ok();
-    }
-    // One sum stands for all the shards that the member's own map gives it.
-    let view = View::default().follow(line.ask(&Question::Map).await.ok()?).view?;
-    let mut sum: KeyCount = line.ask(&Question::Keys).await.ok()?;
-    let led = (0..).zip(&view.primaries).filter(|(_, primary)| **primary == Some(member));
-    let count = |(shard, _)| {
-        let (first_slot, last_slot) = view.sharding.slots(ShardId(shard)).into_inner();
-        ShardCount { first_slot, last_slot, count: std::mem::take(&mut sum) }
-    };
-    Some(led.map(count).collect())
+    line.ask(&Question::KeysByShard).await.ok()
 }
 
 #[cfg(test)]

@@ -241,7 +241,6 @@ async fn check_in(
                 });
                 let unreachable = contacts.unreachable.borrow().clone();
                 if !unreachable.is_empty()
-                    && ebb_protocol::format::is_finalized()
                     && line.ask::<()>(&Question::Unreachable(unreachable)).await.is_err()
                 {
                     break;

@@ -86,7 +86,8 @@ mod tests {
     fn only_a_letter_that_a_peer_signed_counts() {
         let (client, from, to) =
             (std::net::IpAddr::from([10, 0, 0, 1]), ([10, 0, 0, 2], 1).into(), ([10, 0, 0, 3], 1).into());
-        let [post, other] = ["key", "password"].map(|key| Post::new(Moves::new(to, true, 0), key));
+        let [post, other] =
+            ["key", "password"].map(|key| Post::new(Moves::new(to, true, 0, Default::default()), key));
         let [text, other_text] = [Tie::Serving, Tie::Done].map(|tie| {
             Letter {
                 from,

@@ -12,7 +12,7 @@ use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::{Outcome, Session};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::users::Users;
-use ebb_protocol::{MemberId, Time, format};
+use ebb_protocol::{MemberId, Time};
 use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
@@ -218,8 +218,7 @@ impl Server for Front<'_> {
             return map.topology(viewer.without_standby(), &[]);
         }
         // ioredis asks the endpoint only as it starts, and keeps a node for good if it has no connection there to lose.
-        let keeps_spares = viewer.stops_over && format::is_finalized();
-        if keeps_spares && contacts.role == Role::Endpoint || !viewer.may_know_spare_nodes() {
+        if viewer.stops_over && contacts.role == Role::Endpoint || !viewer.may_know_spare_nodes() {
             return map.topology(viewer, &[]);
         }
         let (spares, successors) = contacts.post.moves(|moves, now| {
@@ -231,7 +230,7 @@ impl Server for Front<'_> {
                         .iter()
                         .any(|&(caller, origin)| origin == *it || moves.barriers.is_open(caller, *it))
                 });
-            } else if keeps_spares {
+            } else if viewer.stops_over {
                 spares.retain(|at, tie| {
                     *tie != Tie::Done && moves.predecessors.may_have_ioredis(viewer.source, *at, now)
                 });

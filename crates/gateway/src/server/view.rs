@@ -25,17 +25,17 @@ pub enum Question {
     Map,
     /// The gateway of the member's host is alive. One that is leaving is to be in no map. Answered by [`Welcome`].
     CheckIn { address: GatewayAddress, metrics: GatewayMetrics, is_leaving: bool },
-    /// Answered by the [`KeyCount`] of the shards that the member leads.
+    /// No longer asked.
     Keys,
-    /// From format 2. Answered by a [`ShardCount`] for each of those.
+    /// Answered by a [`ShardCount`] for each shard that the member leads.
     KeysByShard,
-    /// From format 2. These are up, and can't be dialled, even through others. Answered by `()`.
+    /// These are up, and can't be dialled, even through others. Answered by `()`.
     Unreachable(BTreeSet<MemberId>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Welcome {
-    /// Only release 0.4.0 reads it.
+    /// No longer read.
     pub keys: KeyCount,
     /// The member is sidelined because its answers reach the others late.
     pub is_slow: bool,

@@ -10,6 +10,7 @@ use ebb_gateway::forward::{PATIENCE, Patience, Submission, Tag};
 use ebb_gateway::hand_over::{Census, Plan};
 use ebb_gateway::moves::{Errands, Letter, Moves};
 use ebb_gateway::ranking::{Candidate, Ranking, Source};
+use ebb_protocol::format::Features;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::sharding::Sharding;
@@ -47,8 +48,8 @@ fn ranking(mapped: usize) -> Ranking {
 }
 
 impl Gateway {
-    pub fn new(number: usize) -> Self {
-        let moves = Rc::new(RefCell::new(Moves::new(address(number), true, 0)));
+    pub fn new(number: usize, features: Features) -> Self {
+        let moves = Rc::new(RefCell::new(Moves::new(address(number), true, 0, features)));
         let gateway = Self { number, moves, clients: Vec::new(), scratch: vec![0; 16 << 10] };
         gateway.hear_of(OLD, Time::ZERO);
         gateway

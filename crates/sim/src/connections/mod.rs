@@ -25,7 +25,8 @@ use self::client::{Client, Crowd};
 use self::gateway::{Gateway, Store};
 use self::latecomer::Latecomer;
 use self::watcher::Watcher;
-use crate::environment::millis;
+use crate::environment::{HostId, Zone, millis};
+use crate::finalize::Finalize;
 use crate::verdict::{self, require};
 use crate::{Broken, Summary};
 
@@ -38,11 +39,16 @@ fn address(gateway: usize) -> SocketAddr {
 }
 
 pub fn run(seed: u64) -> Result<Summary, Broken> {
-    verdict::catch(|| play(&mut Random::seed_from_u64(seed)))
+    verdict::catch(|| play(seed))
 }
 
-fn play(random: &mut Random) -> Summary {
-    let (mut gateways, mut store) = ([OLD, NEW].map(Gateway::new), Store::default());
+fn play(seed: u64) -> Summary {
+    let random = &mut Random::seed_from_u64(seed);
+    let mut finalize = Finalize::new(seed, seed.is_multiple_of(5).then(|| millis(seed / 5 * 997 % 12_000)));
+    let gateway = |number| {
+        Gateway::new(number, finalize.features(Some(HostId { zone: Zone(0), number: number as u8 })))
+    };
+    let (mut gateways, mut store) = ([OLD, NEW].map(gateway), Store::default());
     let is_alike = random.random_bool(0.25);
     let crowd = Crowd { is_alike, may_be_late: is_alike && random.random_bool(0.2) };
     let mut clients =
@@ -68,6 +74,7 @@ fn play(random: &mut Random) -> Summary {
     while now < last_call || clients.iter().any(Client::is_busy) || latecomer.iter().any(Latecomer::is_busy) {
         now += millis(1);
         crate::trace::enter(now, None);
+        finalize.advance(now);
         if now == millis(1) {
             standby = Some(Latecomer::open_standby(&mut gateways, now));
         }

@@ -36,7 +36,7 @@ impl Move {
         crate::trace::enter(Time::ZERO, None);
         let mut it = Self {
             now: Time::ZERO,
-            gateways: [OLD, NEW].map(Gateway::new),
+            gateways: [OLD, NEW].map(|it| Gateway::new(it, Default::default())),
             store: Store::default(),
             is_store_stalled: false,
             post: Vec::new(),

@@ -42,7 +42,8 @@ impl Cluster {
 
     fn restart(&mut self, gateway: usize) {
         self.processes += 1;
-        let mut moves = Moves::new(address(gateway), gateway < GATEWAYS - 1, self.processes);
+        let mut moves =
+            Moves::new(address(gateway), gateway < GATEWAYS - 1, self.processes, Default::default());
         let candidate = |it| Candidate {
             member: MemberId(it as u32),
             gateway: address(it),
