@@ -75,7 +75,7 @@ pub enum Command {
         members: BTreeSet<MemberId>,
         /// And any volume that the store has yet to learn of.
         unknown: bool,
-        /// It also gives up tokens of `ONCE`.
+        /// It also gives up tokens of `ONCE`. Only release 0.5.0 reads this.
         #[serde(default)]
         loses_tokens: bool,
     },

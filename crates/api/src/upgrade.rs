@@ -73,7 +73,7 @@ pub struct Upgrade {
     /// The releases before `from`, oldest first, back to the last that was finalized.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier: Vec<Release>,
-    /// When `ebb recover` last gave up tokens of `ONCE`. Release 0.4.0 would run their repeats.
+    /// Only release 0.5.0 uses it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tokens_lost_at: BTreeMap<String, Timestamp>,
 }
@@ -182,10 +182,6 @@ impl Upgrade {
 
     pub fn release_of_cluster(&self, cluster: ClusterId) -> &Release {
         self.release(self.clusters.contains(&cluster))
-    }
-
-    pub fn has_moved_every_zone(&self) -> bool {
-        self.zones == Scope::All && self.from != self.to && !self.stage.is_undone()
     }
 
     /// `zone` is that of its host, if it has one.

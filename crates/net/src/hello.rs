@@ -37,13 +37,13 @@ pub enum Channel {
     Revoke,
     /// Cuts, uploads and restores.
     Backup,
-    /// Since format 2. The member lists the clients at its own port, in JSON, and hangs up.
+    /// The member lists the clients at its own port, in JSON, and hangs up.
     Clients,
-    /// Since format 2. The member carries the caller's session to the leader that it follows.
+    /// The member carries the caller's session to the leader that it follows.
     SessionRelay,
-    /// Since format 2. The second leg of that: the caller names a member, and the rest is that member's session.
+    /// The second leg of that: the caller names a member, and the rest is that member's session.
     RelayedSession,
-    /// Since format 2. `Raft` with [acknowledgements](crate::acknowledgements).
+    /// `Raft` with [acknowledgements](crate::acknowledgements).
     AcknowledgedRaft,
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ebb_protocol::format;
 use ebb_protocol::launch::Directory;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -83,7 +82,6 @@ pub async fn find_leader(
             });
         }
         if channel == Channel::Session
-            && format::is_finalized()
             && let Some(relay) = relays.due(start.elapsed())
         {
             relayed_lines.spawn(ask_once(endpoint.clone(), relay, Channel::SessionRelay));

@@ -79,9 +79,6 @@ impl Collector {
 
     /// Those at members' own ports.
     pub async fn clients_of_members(&self, cluster: &str) -> Vec<ClientInfo> {
-        if !ebb_protocol::format::is_finalized() {
-            return Vec::new();
-        }
         let answers = self.ask_members::<String>(cluster, Channel::Clients).await.into_values();
         answers.flat_map(|(_, json)| serde_json::from_str::<Vec<_>>(&json).unwrap_or_default()).collect()
     }

@@ -4,8 +4,7 @@ use std::{fs::File, io, path::Path, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Home, Period, RootKey};
-use ebb_release::Programs;
-use ebb_tls::Identity;
+use ebb_protocol::format::Features;
 
 use crate::{
     Entry, Settings,
@@ -35,7 +34,8 @@ pub fn run(home: &Path) -> ExitCode {
 }
 
 fn settings_from_environment() -> Result<Settings> {
-    let mut settings = Settings { release: ebb_release::own().clone(), ..Settings::default() };
+    let (release, features) = (ebb_release::own().clone(), Features::of_process().clone());
+    let mut settings = Settings { release, features, ..Settings::default() };
     for (variable, setting) in [
         ("EBB_TICKET_LIFETIME", &mut settings.ticket_lifetime),
         ("EBB_OPERATOR_TIMEOUT", &mut settings.operator_timeout),
@@ -56,12 +56,9 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
     ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
     let alone = (!is_replicated(home)).then(|| open_store(home)).transpose()?;
     let port = Port::bind(home)?;
-    let is_rebuilt = home.recovery_file().exists() && !Identity::file_in(home.root()).exists();
     let issuer = Issuer::start(home, port.place(home)).await?;
-    let expects_signatures =
-        is_rebuilt || Programs::of(home).upgrade().is_some_and(|it| it.has_moved_every_zone());
     let root_key = RootKey(issuer.shared().authority.root_key);
-    let settings = Settings { root_key, expects_signatures, ..settings };
+    let settings = Settings { root_key, ..settings };
     let (controller, running) = Controller::start(home, port.place(home), issuer.into(), settings, alone);
     Ok(async move {
         let _lock = lock;

@@ -114,9 +114,9 @@ impl Grant {
     }
 
     /// Whether that word alone ends a controller's lead. A person's may be about a trial copy, which takes the same
-    /// tokens. The machines of release 0.4.0 have only the shared one.
+    /// tokens.
     pub fn vouches_for_controllers(&self) -> bool {
-        self.has(&Right::AnyHost) || self.role == CallerRole::Shared && !ebb_protocol::format::is_finalized()
+        self.has(&Right::AnyHost)
     }
 }
 

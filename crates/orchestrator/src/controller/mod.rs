@@ -312,10 +312,9 @@ impl Controller {
         self.issuer.keep_current(others, || Some((self.service()?, self.ballot()))).await
     }
 
-    /// For [`ebb_tls::Authority::ballot`], which controllers of format 1 would drop.
+    /// For [`ebb_tls::Authority::ballot`].
     pub fn ballot(&self) -> (Lineage, u64) {
-        let last = self.standing.borrow().log.last.filter(|_| ebb_protocol::format::is_finalized());
-        last.map_or((0, 0), |(lineage, term, _)| (lineage, term))
+        self.standing.borrow().log.last.map_or((0, 0), |(lineage, term, _)| (lineage, term))
     }
 
     pub fn standing(&self) -> Standing {

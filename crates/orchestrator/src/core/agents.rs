@@ -156,9 +156,6 @@ impl Transaction<'_> {
             return Err(not_joined(name));
         }
         self.core.heard.insert(name.clone(), self.now.monotonic);
-        if report.saved.term > 0 {
-            self.note_saved_by(name);
-        }
         let has_saved_more = self.core.saved.insert(name.clone(), report.saved) != Some(report.saved);
         self.concerns_keepers |= has_saved_more && self.objects().is_keeper(name);
         if let Some(host) = self.objects().hosts.get(name).filter(|host| !host.ready).cloned() {

@@ -98,7 +98,6 @@ impl Transaction<'_> {
         let mut cluster = self.objects().clusters[&name].clone();
         preview.changes.push(format!("data: {} as of {}", restore.from, restore.at));
         cluster.requests.latest.what = format!("restore from {} as of {}", restore.from, restore.at);
-        self.choose_release_for_restore(cluster.id)?;
         self.put_cluster(cluster);
         Ok(judged(vec![preview]))
     }

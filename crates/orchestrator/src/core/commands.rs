@@ -139,10 +139,7 @@ impl Transaction<'_> {
                 self.warn(Some(&cluster), &reason, format!("{message}, by {by}"));
                 Outcome::default()
             }
-            Command::KeepVolumes { cluster, members, unknown, loses_tokens } => {
-                if loses_tokens {
-                    self.note_lost_tokens(&cluster);
-                }
+            Command::KeepVolumes { cluster, members, unknown, .. } => {
                 self.keep_volumes(&cluster, &members, unknown)?
             }
             Command::RaiseLineage { cluster, lineage } => self.raise_lineage(&cluster, lineage)?,

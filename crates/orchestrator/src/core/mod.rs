@@ -59,7 +59,7 @@ pub use destroy::last_look;
 use ebb_api::{
     Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
 };
-use ebb_protocol::{ClusterId, Time, countdowns};
+use ebb_protocol::{ClusterId, Time, countdowns, format::Features};
 use jiff::Timestamp;
 use rand::{SeedableRng, rngs::StdRng};
 pub use rollouts::clusters_in_turn;
@@ -91,10 +91,7 @@ pub struct Settings {
     /// What this controller runs.
     pub release: Release,
     pub root_key: RootKey,
-    /// Whether format 2 is committed.
-    pub is_finalized: fn() -> bool,
-    /// The home has seen every zone move to this release, or was just rebuilt and so can't know.
-    pub expects_signatures: bool,
+    pub features: Features,
 }
 
 impl Default for Settings {
@@ -105,8 +102,7 @@ impl Default for Settings {
             operator_timeout: Duration::from_secs(4),
             release: Release::of_this_build(String::new()),
             root_key: RootKey([0; 32]),
-            is_finalized: ebb_protocol::format::is_finalized,
-            expects_signatures: false,
+            features: Features::default(),
         }
     }
 }
@@ -146,8 +142,6 @@ pub struct Core {
     heard: BTreeMap<String, Time>,
     /// Of the certificates with which they joined.
     generations: BTreeMap<String, u64>,
-    /// Those whose records are unsigned, each with whether they were believed.
-    unsigned: BTreeMap<String, bool>,
     /// When the operator last failed on each host.
     operator_failures: BTreeMap<String, Time>,
     /// Where its last pod was.
@@ -187,7 +181,6 @@ impl Core {
             random: StdRng::seed_from_u64(seed),
             heard: BTreeMap::new(),
             generations: BTreeMap::new(),
-            unsigned: BTreeMap::new(),
             operator_failures: BTreeMap::new(),
             last_operator_host: None,
             listening_since: now.monotonic,

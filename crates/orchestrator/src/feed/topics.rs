@@ -82,13 +82,9 @@ impl Topics {
                 (&volume.host, Vec::from_iter(is_its.then_some(&volume.cluster)))
             }
             Change::Host(name, Some(host)) => {
-                let has_the_key = |cluster: &&String| match host.gateway.held(cluster) {
-                    Some(held) => objects
-                        .secrets
-                        .get(*cluster)
-                        .is_some_and(|it| held.proof == Held::proof(name, &it.peer_key)),
-                    // Gateways of release 0.4.0 prove nothing.
-                    None => !ebb_protocol::format::is_finalized(),
+                let has_the_key = |cluster: &&String| {
+                    let shown = host.gateway.held(cluster).zip(objects.secrets.get(*cluster));
+                    shown.is_some_and(|(held, it)| held.proof == Held::proof(name, &it.peer_key))
                 };
                 let claimed = host.gateway.status.iter().flat_map(|status| status.clients.keys());
                 (name, claimed.filter(has_the_key).collect())

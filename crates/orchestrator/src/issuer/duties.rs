@@ -17,7 +17,6 @@ const ROUND: Duration = Duration::from_secs(1);
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
 const ENDS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-const ALL_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 impl Issuer {
     /// `others` gives the other controllers, and `leading` this one's service and ballot while it leads.
@@ -48,7 +47,6 @@ impl Issuer {
 
     /// Returns whether they all have this controller's authority.
     async fn copy_from(&self, others: Vec<(SocketAddr, Result<Link>)>) -> Result<bool> {
-        let asked_at = Instant::now();
         let ask =
             async |link: &Result<Link>| timeout(ANSWER_WITHIN, link.as_ref().ok()?.share()).await.ok()?.ok();
         let answers: Vec<Option<SharedIdentity>> = join_all(others.iter().map(|(_, link)| ask(link))).await;
@@ -78,7 +76,6 @@ impl Issuer {
         }
         if current == answers.len() {
             self.note_renewed(own.id, None);
-            self.agreed_at.send_replace(Some(asked_at));
         } else if current < answers.iter().flatten().count() {
             lock(&self.renewed).remove(&(own.id, None));
         }
@@ -136,8 +133,7 @@ impl Issuer {
     /// Saves a finalized format in the `recovery` file.
     pub async fn note_format(&self, service: &Service) -> Result<()> {
         let format = service.feed.read().objects.upgrade().map_or(0, |it| it.format);
-        // Controllers of format 1 drop the field, and would never seem to have copied the authority.
-        if format < 2 || format <= self.shared().authority.first_format {
+        if format <= self.shared().authority.first_format {
             return Ok(());
         }
         self.update(|SharedIdentity { authority, .. }| {
@@ -166,9 +162,6 @@ impl Issuer {
                 ));
             }
             sleep(ROUND / 10).await;
-        }
-        if !ebb_protocol::format::is_finalized() && !self.shared().authority.is_rotating() {
-            self.rule_out_a_rival_key(service).await?;
         }
         let mut was_rotating = false;
         self.update(|SharedIdentity { authority, .. }| {
@@ -208,22 +201,6 @@ impl Issuer {
             sleep(ROUND / 10).await;
         }
         Ok(Outcome { messages: vec![message.into()], unsaved, ..Outcome::default() })
-    }
-
-    /// An absent controller may have the key of a rotation that broke off. A release of format 1, which drops ballots, would
-    /// choose between the two by chance.
-    async fn rule_out_a_rival_key(&self, service: &Service) -> Result<()> {
-        if service.feed.read().objects.upgrade().is_some_and(|it| !it.stage.is_at_rest()) {
-            return Err(Error::refused("an upgrade is under way; rotate once `ebb wait --all` has returned"));
-        }
-        let (now, mut agreed) = (Instant::now(), self.agreed_at.subscribe());
-        let all_answer = timeout(ALL_ANSWER_WITHIN, agreed.wait_for(|at| *at >= Some(now))).await.is_ok();
-        all_answer.then_some(()).ok_or_else(|| {
-            Error::refused(
-                "until the upgrade from 0.4.0 is finalized, a rotation needs every controller; start or replace \
-                 those that `ebb get controllers` shows as away",
-            )
-        })
     }
 
     /// For `status`.

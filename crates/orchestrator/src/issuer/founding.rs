@@ -84,7 +84,6 @@ impl Issuer {
             admitted: Default::default(),
             last_revocation: crate::access::LastRevocation::read(home),
             held_by_most: Default::default(),
-            agreed_at: Default::default(),
             denied_at: Default::default(),
             latecomers: Mutex::new(latecomers_file(home).read()),
             began_from_old_token,

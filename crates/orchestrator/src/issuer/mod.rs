@@ -40,8 +40,6 @@ pub struct Issuer {
     pub last_revocation: crate::access::LastRevocation,
     /// The id of the last authority that most controllers were seen to have saved.
     held_by_most: tokio::sync::watch::Sender<u64>,
-    /// When the last round began in which every controller had this one's authority.
-    agreed_at: tokio::sync::watch::Sender<Option<tokio::time::Instant>>,
     /// When the refusal of each host's certificate was last audited.
     denied_at: Mutex<BTreeMap<String, Instant>>,
     /// Controllers of an earlier release that have yet to fetch the authority, with nothing to show but its token.

@@ -1,5 +1,7 @@
 //! Records and labels that a host has edited, or has from another installation or an earlier release.
 
+use ebb_protocol::format::Features;
+
 use super::*;
 
 fn stripped(mut join: Join) -> Join {
@@ -16,7 +18,7 @@ fn lost_store(settings: Settings) -> Story {
 }
 
 fn unfinalized() -> Settings {
-    Settings { is_finalized: || false, ..Settings::default() }
+    Settings { features: Features::unfinalized(), ..Settings::default() }
 }
 
 fn finalized_upgrade(key: &RootKey) -> RequestRecord {
@@ -92,70 +94,22 @@ fn a_label_without_the_clusters_key_gets_its_host_no_volume() {
 }
 
 #[test]
-fn unsigned_records_rebuild_a_store_until_any_host_shows_that_the_upgrade_is_final() {
+fn no_number_of_hosts_makes_an_unsigned_record_count() {
     let disks = Story::with_cluster().objects().clone();
-    for (is_final, volumes) in [(false, 10), (true, 0)] {
-        let mut story = lost_store(unfinalized());
-        for zone in ZONES {
-            let mut join = stripped(join_with(zone, &disks));
-            join.records
-                .extend((is_final && zone == "a").then(|| finalized_upgrade(&story.settings.root_key)));
-            story.send(Request::Join(join)).unwrap();
-        }
-        assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (volumes, 0));
-        assert!(story.objects().records.values().all(|it| it.verified(&story.settings.root_key).is_some()));
-    }
-}
-
-fn doubting_store() -> Story {
-    let mut story = lost_store(Settings { expects_signatures: true, ..unfinalized() });
-    story.core = Core::restore([], story.settings.clone(), 2, story.now).having_had_hosts(true);
-    story
-}
-
-#[test]
-fn one_hosts_unsigned_records_do_not_count_where_all_should_be_signed() {
-    let disks = Story::with_cluster().objects().clone();
-    for forger in ["a", "e"] {
-        let mut story = doubting_store();
-        for zone in ZONES.into_iter().flat_map(|zone| [zone; 2]) {
+    for (forgers, settings) in (1..=ZONES.len()).zip([Settings::default(), unfinalized()].iter().cycle()) {
+        let mut story = lost_store(settings.clone());
+        for (index, zone) in ZONES.into_iter().enumerate() {
             let mut join = join_with(zone, &disks);
-            if zone == forger {
+            if index < forgers {
                 join = stripped(join);
                 (join.volumes[0].serial.sequence, join.volumes[0].cluster.requests.paused) = (5000, true);
             }
             story.send(Request::Join(join)).unwrap();
         }
-        assert_eq!(
-            (story.cluster().requests.paused, story.objects().volumes.len()),
-            (false, 8 + 2 * usize::from(forger == "e"))
-        );
+        let paused = story.objects().clusters.get("db").map(|it| it.requests.paused);
+        assert_eq!(paused, (forgers < ZONES.len()).then_some(false));
+        assert!(story.objects().tombstones.is_empty());
     }
-}
-
-#[test]
-#[ignore = "an open bug: README.md"]
-fn two_hosts_forge_nothing_before_an_upgrade_is_finalized() {
-    let (disks, mut story) = (Story::with_cluster().objects().clone(), doubting_store());
-    for zone in ZONES {
-        let mut join = join_with(zone, &disks);
-        (join.volumes[0].serial.sequence, join.volumes[0].cluster.requests.paused) = (5000, true);
-        story.send(Request::Join(if zone < "d" { join } else { stripped(join) })).unwrap();
-    }
-    assert!(!story.cluster().requests.paused);
-}
-
-#[test]
-fn two_hosts_show_that_an_earlier_release_wrote_last() {
-    let (disks, mut story) = (Story::with_cluster().objects().clone(), doubting_store());
-    let join = |story: &mut Story, zone| {
-        story.send(Request::Join(stripped(join_with(zone, &disks)))).unwrap();
-        story.objects().volumes.len()
-    };
-    assert_eq!(["a", "b"].map(|zone| join(&mut story, zone)), [0, 2]);
-    assert!(!story.core.has_joined("a-1"));
-    assert_eq!(["a", "c", "d", "e"].map(|zone| join(&mut story, zone)), [4, 6, 8, 10]);
-    story.send(Request::CheckRecords).unwrap();
 }
 
 #[test]

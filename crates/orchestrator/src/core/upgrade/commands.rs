@@ -86,7 +86,8 @@ impl Transaction<'_> {
     /// Stands in for the record of an installation that has had no upgrade.
     fn as_installed(&mut self) -> Upgrade {
         let own = self.core.settings.release.clone();
-        let committed = format::committed().clamp(*own.formats.start(), *own.formats.end());
+        let committed =
+            self.core.settings.features.committed().clamp(*own.formats.start(), *own.formats.end());
         let upgrade = Upgrade::new(self.new_uid(), own.clone(), own.clone(), committed);
         let (controllers, zones, clusters) = (Scope::All, Scope::All, Scope::All);
         let signatures = vec![self.core.settings.root_key.sign_program(&own.hash)];
@@ -141,13 +142,7 @@ impl Transaction<'_> {
                 let old =
                     earlier.iter().chain([&running]).map(sign).filter(|it| last.signatures.contains(it));
                 let signatures = old.chain([sign(&to)]).collect();
-                let tokens_lost_at = last.tokens_lost_at;
-                Upgrade {
-                    signatures,
-                    earlier,
-                    tokens_lost_at,
-                    ..Upgrade::new(self.new_uid(), running, to, last.format)
-                }
+                Upgrade { signatures, earlier, ..Upgrade::new(self.new_uid(), running, to, last.format) }
             }
             stage => {
                 let is_listed = |name: &String| {
@@ -220,9 +215,6 @@ impl Transaction<'_> {
         by: &str,
     ) -> Result<()> {
         if !upgrade.stage.is_undone() {
-            if let Some(why) = self.obstacle_to_rollback(&upgrade).filter(|_| failure.is_none()) {
-                return Err(Error::refused(why));
-            }
             upgrade.stage = UpgradeStage::RollingBack;
             let why = failure.as_ref().map_or(format!(", by {by}"), |why| format!(": {why}"));
             self.warn(

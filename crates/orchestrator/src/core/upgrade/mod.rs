@@ -10,8 +10,6 @@
 
 mod commands;
 mod laggards;
-mod lost_tokens;
-mod restores;
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
@@ -20,7 +18,7 @@ use ebb_api::{
     ControllerRow, Daemon, DaemonReport, DaemonState, Host, OPERATOR_POD, RecordKey, Result, RolloutSummary,
     Scope, Subject, Upgrade, UpgradeRow, UpgradeStage,
 };
-use ebb_protocol::{ClusterId, Time, guard::Guard};
+use ebb_protocol::{Time, guard::Guard};
 
 use super::Transaction;
 use crate::lookup;
@@ -101,10 +99,7 @@ impl Transaction<'_> {
             (UpgradeStage::RollingBack, _)
                 if laggard.is_none() || self.now.monotonic >= stepped_at + ROLLBACK_PATIENCE =>
             {
-                match self.narrow(&mut upgrade) {
-                    Ok(news) => news,
-                    Err(obstacle) => return Some(obstacle),
-                }
+                self.narrow(&mut upgrade)
             }
             (_, Some(rollout)) if rollout.paused => return Some(format!("{} is paused", rollout.name())),
             (UpgradeStage::Clusters, Some(rollout)) => {
@@ -147,36 +142,23 @@ impl Transaction<'_> {
         format!("the controllers, agents and gateways run {}", upgrade.to)
     }
 
-    fn narrow(&self, upgrade: &mut Upgrade) -> Result<String, String> {
+    fn narrow(&self, upgrade: &mut Upgrade) -> String {
         let (objects, from) = (self.objects(), upgrade.from.clone());
-        let all = || objects.clusters.values().map(|it| it.id);
-        let moved = upgrade.clusters.listed(all()).clone();
-        if let Some(id) = moved.into_iter().rfind(|id| self.reason_to_stay(upgrade, *id).is_none()) {
-            upgrade.clusters.listed(all()).remove(&id);
+        if let Some(id) = upgrade.clusters.listed(objects.clusters.values().map(|it| it.id)).pop_last() {
             let name = self.cluster_by_id(id).map_or("a destroyed cluster", |cluster| cluster.name());
-            return Ok(format!("moving {name} back to {from}"));
+            return format!("moving {name} back to {from}");
         }
-        self.obstacle_to_rollback(upgrade).map_or(Ok(()), Err)?;
         if let Some(zone) = upgrade.zones.listed(objects.hosts.values().map(|it| it.zone.clone())).pop_last()
         {
-            return Ok(format!("moving the agents and gateways of zone {zone} back to {from}"));
+            return format!("moving the agents and gateways of zone {zone} back to {from}");
         }
         if let Some(address) =
             upgrade.controllers.listed(self.core.upgrade.controllers.keys().copied()).pop_last()
         {
-            return Ok(format!("moving the controller at {address} back to {from}"));
+            return format!("moving the controller at {address} back to {from}");
         }
         upgrade.stage = UpgradeStage::RolledBack;
-        Ok(format!("the installation is back on {from}"))
-    }
-
-    /// `None` if the cluster may go back now.
-    fn reason_to_stay(&self, upgrade: &Upgrade, id: ClusterId) -> Option<String> {
-        self.stays_for_tokens(upgrade, id).or_else(|| self.stays_for_restore(upgrade, id))
-    }
-
-    fn obstacle_to_rollback(&self, upgrade: &Upgrade) -> Option<String> {
-        self.objects().clusters.values().find_map(|it| self.reason_to_stay(upgrade, it.id))
+        format!("the installation is back on {from}")
     }
 
     fn is_handing_over(&self, host: &Host) -> bool {
@@ -230,9 +212,6 @@ impl Transaction<'_> {
         let Some((upgrade, cluster)) = self.objects().upgrade().zip(self.objects().clusters.get(name)) else {
             return;
         };
-        if !is_forward && self.reason_to_stay(upgrade, cluster.id).is_some() {
-            return;
-        }
         let (mut upgrade, all) = (upgrade.clone(), self.objects().clusters.values().map(|it| it.id));
         match is_forward {
             true => upgrade.clusters.insert(cluster.id),
