@@ -116,6 +116,18 @@ tests:
           - exp_labels: {host: steady, severity: ticket}
             exp_annotations: {summary: The disk of steady is over 85% full.}
 
+  - name: a lasting lack of headroom is reported, and one that a compaction ends is not
+    interval: 1m
+    input_series:
+      - {series: 'ebb_headroom_outgrown{cluster="grown"}', values: 1+0x20}
+      - {series: 'ebb_headroom_outgrown{cluster="compacted"}', values: 1+0x10 0+0x9}
+    alert_rule_test:
+      - alertname: EbbHeadroomOutgrown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: grown, severity: ticket}
+            exp_annotations: {summary: "grown lacks the room to rebuild a lost zone. Run: ebb status grown"}
+
   - name: a dead agent and a dead endpoint are reported, and a reboot is not
     interval: 1m
     input_series:

@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.host }} is over 85% full."
 
+      - alert: EbbHeadroomOutgrown
+        expr: ebb_headroom_outgrown == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster }} lacks the room to rebuild a lost zone. Run: ebb status {{ $labels.cluster }}"
+
       - alert: EbbWritesAboutToStop
         expr: >
           ebb_host_disk_fullness > 0.95

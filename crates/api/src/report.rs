@@ -55,6 +55,9 @@ pub struct Status {
     pub drain: Drain,
     /// How many more whole zones could be lost now with a copy of every shard and a majority of the coordinators left.
     pub survives_zone_losses: u32,
+    /// At the size that was last asked for. `None` while a member is down, or with only 3 zones.
+    #[serde(default)]
+    pub rebuild: Option<Rebuild>,
     pub free_bytes: u64,
     pub load: Load,
     /// Of the spec's backup.
@@ -214,7 +217,35 @@ pub struct Preview {
     pub hosts: Vec<HostPreview>,
     pub coordinators_before: Vec<String>,
     pub coordinators_after: Vec<String>,
+    /// `None` for a new cluster.
+    #[serde(default)]
+    pub tolerance_before: Option<Tolerance>,
+    #[serde(default)]
+    pub tolerance_after: Option<Tolerance>,
     pub warnings: Vec<String>,
+}
+
+/// What the loss of whole zones would do to a healthy cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Tolerance {
+    /// With a copy of every shard and a majority of the coordinators left.
+    pub data_survives_zone_losses: u32,
+    /// With 3 zones left too.
+    pub writes_survive_zone_losses: u32,
+    /// `None` if the data is unmeasured, or there are only 3 zones.
+    pub rebuild: Option<Rebuild>,
+}
+
+/// The rebuilding of a lost zone's copies, for the zone that the others could least afford to lose.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rebuild {
+    pub zone: String,
+    /// Of the fullest volume or disk afterwards. It may be over 1.
+    pub fullness: f64,
+    pub fits: bool,
+    /// By the spec's `headroom`.
+    pub required: bool,
 }
 
 /// A rollout as it is admitted.

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{
-    Admission, Cluster, ClusterSpec, Error, Host, Layout, Preview, Result, Revision, Scale, Snapshot,
+    Admission, Cluster, ClusterSpec, Error, Headroom, Host, Layout, Preview, Result, Revision, Scale,
+    Snapshot,
 };
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Observation;
@@ -127,8 +128,9 @@ pub fn go_back(
     now: Timestamp,
 ) -> Result<Admission> {
     let world = World::new(snapshot, seen, now);
-    let mut admission = admit(
+    let mut admission = admit_with(
         &world,
+        Headroom::None,
         ClusterSpec { shards: crate::shards::after_cancel(&world, origin.spec.shards), ..origin.spec },
         (origin.layout.zones, origin.layout.scaled_from),
         replace,
@@ -269,16 +271,27 @@ fn undisplaced(world: &World) -> Option<ZoneCounts> {
     displaced.iter().any(has_no_successor).then(|| world.cluster.layout.zones.iter().map(left).collect())
 }
 
-/// `zones` comes with the sizes that it was rounded from, if it was.
 fn admit(
     world: &World,
+    spec: ClusterSpec,
+    zones: (ZoneCounts, Option<ZoneCounts>),
+    replace: BTreeSet<MemberId>,
+    wording: Wording,
+) -> Result<Admission> {
+    admit_with(world, spec.headroom, spec, zones, replace, wording)
+}
+
+/// `zones` comes with the sizes that it was rounded from, if it was.
+fn admit_with(
+    world: &World,
+    headroom: Headroom,
     spec: ClusterSpec,
     (zones, scaled_from): (ZoneCounts, Option<ZoneCounts>),
     replace: BTreeSet<MemberId>,
     wording: Wording,
 ) -> Result<Admission> {
     let shards = crate::shards::admit(world, &spec)?;
-    let target = Target::new(&spec, zones, replace.clone());
+    let target = Target { headroom, ..Target::new(&spec, zones, replace.clone()) };
     if usable_zones(world).is_empty() {
         return Err(Error::refused(
             "no host can take members; start some with `ebb up` or `ebb agent --join`",

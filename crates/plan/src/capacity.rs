@@ -148,6 +148,12 @@ fn outsized_shortfall(world: &World, shares: &[Share], mean: u64) -> u64 {
     (1..).zip(sizes.chunks_exact(COPIES)).map(lack).max().unwrap_or(0)
 }
 
+/// Sizes are rounded, and come from different moments, so a little counts as nothing.
+fn unplaced(total: u64, shares: &[u64]) -> u64 {
+    let noise = total / 1000 + shares.len() as u64;
+    Some(total.saturating_sub(shares.iter().sum())).filter(|bytes| *bytes > noise).unwrap_or(0)
+}
+
 /// What is asked of a forecast.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Goal {
@@ -175,6 +181,10 @@ pub struct Forecast<'a> {
     disks: Disks<'a>,
     /// The indexes of those that are at the limit.
     full_disks: Vec<usize>,
+    /// One for each share.
+    holders: Vec<Holder>,
+    disk_limits: Vec<u64>,
+    volume_size: u64,
 }
 
 impl<'a> Forecast<'a> {
@@ -202,10 +212,10 @@ impl<'a> Forecast<'a> {
             leavers.iter().filter_map(|it| it.view).map(|it| it.largest_shard).max().unwrap_or(0);
 
         let grain = grain(world, data);
-        // Copies stop at the limit for moves, and what is left below it may be too little for a shard.
+        // Copies stop at the limit for moves or for repairs, and what is left below it may be too little for a shard.
         let usable = |limit: Limit, capacity: u64, taken: u64| {
             let left = |limit: Limit| limit.of(capacity).saturating_sub(taken);
-            let room = left(limit.max(Limit::Move));
+            let room = left(if limit <= Limit::Move { Limit::Move } else { limit.max(Limit::Repair) });
             left(limit).min(if room >= data { room } else { grain.fills(room) })
         };
 
@@ -268,20 +278,49 @@ impl<'a> Forecast<'a> {
         let holders = Vec::from_iter(shares.iter().map(holder));
         let spread = spread(&holders, &disk_limits, &vec![data; zones.len()], total);
 
-        let mut left = disk_limits;
+        let mut left = disk_limits.clone();
         for ((share, holder), &bytes) in shares.iter_mut().zip(&holders).zip(&spread) {
             share.bytes = bytes;
             left[holder.disk] = left[holder.disk].saturating_sub(bytes);
         }
-        // Sizes are rounded, and come from different moments.
-        let noise = total / 1000 + shares.len() as u64;
-        let unplaced = Some(total.saturating_sub(spread.iter().sum())).filter(|bytes| *bytes > noise);
         let too_large = largest_to_move.saturating_sub(Limit::Move.of(volume_size));
         let too_large = too_large.max(outsized_shortfall(world, &shares, grain.mean));
         let full_disks: Vec<_> =
             (0..left.len()).filter(|&disk| members_on[disk] > 0 && left[disk] <= members_on[disk]).collect();
         let limit = full_disks.iter().map(|disk| limit_of(*disk)).min().unwrap_or(limit);
-        Forecast { shares, shortfall: unplaced.unwrap_or(0).max(too_large), data, limit, disks, full_disks }
+        let shortfall = unplaced(total, &spread).max(too_large);
+        Forecast { shares, shortfall, data, limit, disks, full_disks, holders, disk_limits, volume_size }
+    }
+
+    /// The bytes that would have no place if this zone's members were lost, and how full the fullest volume or disk of
+    /// the others would get, if nothing stopped it. Lost members' files stay on any disk that they share. `of_others` is
+    /// what other clusters would rebuild on each host.
+    pub fn without_zone<'h>(
+        &self,
+        zone: &str,
+        of_others: impl Iterator<Item = (&'h str, u64)>,
+    ) -> (u64, f64) {
+        let (mut holders, mut disk_limits) = (self.holders.clone(), self.disk_limits.clone());
+        let mut on_disk = vec![0; disk_limits.len()];
+        for (holder, share) in holders.iter_mut().zip(&self.shares).filter(|(_, share)| share.zone == zone) {
+            holder.weight = 0;
+            on_disk[holder.disk] += share.bytes;
+        }
+        of_others.for_each(|(host, bytes)| on_disk[self.disks.index(host)] += bytes);
+        disk_limits.iter_mut().zip(&on_disk).for_each(|(limit, taken)| *limit = limit.saturating_sub(*taken));
+        let total = self.data.saturating_mul(COPIES as u64);
+        let zone_limits = vec![self.data; holders.iter().map(|it| it.zone + 1).max().unwrap_or(0)];
+        let mut shares = spread(&holders, &disk_limits, &zone_limits, total);
+        let shortfall = unplaced(total, &shares);
+        if shortfall > 0 {
+            holders.iter_mut().for_each(|holder| holder.limit = u64::MAX);
+            shares = spread(&holders, &vec![u64::MAX; disk_limits.len()], &zone_limits, total);
+        }
+        holders.iter().zip(&shares).for_each(|(holder, bytes)| on_disk[holder.disk] += bytes);
+        let left = holders.iter().filter(|holder| holder.weight > 0);
+        let disks = left.map(|holder| self.disks.disks[holder.disk].fullness_with(on_disk[holder.disk]));
+        let volumes = shares.iter().map(|bytes| *bytes as f64 / self.volume_size as f64);
+        (shortfall, disks.chain(volumes).fold(0.0, f64::max))
     }
 
     pub fn claims(&self) -> Claims {

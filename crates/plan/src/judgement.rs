@@ -9,7 +9,7 @@
 //! What can't be seen is never called well, nor called down. The simulator checks both against the truth.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_api::words::{bytes, list};
@@ -154,11 +154,6 @@ fn survivable_zone_losses(world: &World, seen: &Observation) -> u32 {
 }
 
 fn keeps_a_majority(world: &World, voters: &BTreeSet<MemberId>, lost_zones: usize) -> bool {
-    let mut up_by_zone: BTreeMap<&str, usize> = BTreeMap::new();
-    for voter in voters.iter().filter_map(|id| world.members.get(id)).filter(|voter| voter.can_vote()) {
-        *up_by_zone.entry(voter.zone()).or_default() += 1;
-    }
-    let mut counts = Vec::from_iter(up_by_zone.into_values());
-    counts.sort_by_key(|&count| Reverse(count));
-    2 * counts.iter().skip(lost_zones).sum::<usize>() > voters.len()
+    let up = voters.iter().filter_map(|id| world.members.get(id)).filter(|voter| voter.can_vote());
+    crate::headroom::keeps_a_majority(&crate::zones::tally(up.map(|it| it.zone())), voters.len(), lost_zones)
 }

@@ -28,6 +28,7 @@ mod freeing;
 pub mod gate;
 mod gateways;
 mod guards;
+mod headroom;
 mod hindsight;
 mod hosts;
 mod judgement;

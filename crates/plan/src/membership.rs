@@ -113,6 +113,7 @@ impl<'a> Membership<'a> {
         if plan.obstacle.is_none() && plan.gives_up_room(world) {
             // The request may have been admitted while the size of the data was unknown.
             plan.obstacle = Forecast::new(world, &plan, Goal::NoWorse(Limit::Move)).problem(world);
+            plan.obstacle = plan.obstacle.take().or_else(|| crate::headroom::obstacle(world, &plan));
         }
         plan.obstacle = plan.obstacle.take().or_else(|| plan.loss_of_leases(world));
         plan.obstacle = plan.obstacle.take().or_else(|| plan.move_into_maintenance(world));
@@ -429,7 +430,7 @@ fn is_dead(world: &World, member: &Member) -> bool {
 }
 
 /// Down, and not just for a moment; or up only for moments.
-fn is_out(member: &Member) -> bool {
+pub fn is_out(member: &Member) -> bool {
     let suspect = member.down_for() > SHORT_OUTAGE || !member.host_is_ready();
     (!member.is_up() && suspect || member.crash_loop.is_some()) && !member.in_maintenance
 }

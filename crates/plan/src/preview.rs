@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::words::bytes;
-use ebb_api::{Cluster, HostPreview, Joiner, Leaver, Preview, Snapshot, ZonePreview, split_member_name};
+use ebb_api::{
+    Cluster, HostPreview, Joiner, Leaver, Preview, Snapshot, Tolerance, ZonePreview, split_member_name,
+};
 use ebb_protocol::admin::{self, AdminRequest, MemberSpec, Observation};
 use ebb_protocol::capacity::Claims;
 use ebb_protocol::{COPIES, MemberId};
@@ -12,7 +14,7 @@ use crate::capacity::Forecast;
 use crate::membership::Membership;
 use crate::target::ADMISSION;
 use crate::world::{Member, World};
-use crate::{drain, quorum, zones};
+use crate::{drain, headroom, quorum, zones};
 
 /// `after` is the snapshot with the request in it.
 pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
@@ -36,6 +38,7 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
         zone: joiner.host.zone.clone(),
     });
     let restarts = |member: &&Member| plan.keeps(member) && member.assigned != after.cluster.spec.config;
+    let voters = quorum::eventual_voters(&world, &plan);
     let mut preview = Preview {
         changes: changes(before.cluster, &after.cluster),
         members_before: before.cluster.layout.zones.values().sum(),
@@ -46,10 +49,13 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
         zones: zone_previews(&world, &forecast, &hosts),
         hosts,
         coordinators_before: world.names(world.voters()),
-        coordinators_after: world.names(quorum::eventual_voters(&world, &plan)),
+        tolerance_before: tolerance_now(before),
+        tolerance_after: Some(headroom::tolerance(&world, &plan, &voters)),
+        coordinators_after: world.names(voters),
         warnings: warnings(&world, &plan),
         ..Default::default()
     };
+    preview.warnings.extend(tolerance_warnings(&preview));
     let held: u64 = preview.leaving.iter().map(|leaver| leaver.bytes).sum();
     let share =
         world.data_bytes().unwrap_or(0) * COPIES as u64 / u64::from(after.cluster.spec.members.max(1));
@@ -112,6 +118,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("coordinatorZones", spec.required_coordinator_zones().to_string()),
             ("shards", spec.shards.map_or("auto".into(), |count| count.to_string())),
             ("minMembers", spec.min_members.map_or("none".into(), |least| least.to_string())),
+            ("headroom", spec.headroom.to_string()),
             ("volumeSize", spec.volume_size.to_string()),
             ("drainRate", spec.drain_rate.to_string()),
             ("replaceAfter", spec.replace_after.to_string()),
@@ -128,6 +135,24 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
         _ => (old != new).then(|| format!("{key}: {old} -> {new}")),
     };
     keys(before).into_iter().zip(keys(after)).filter_map(change).collect()
+}
+
+/// As the requests so far will leave it. A new cluster has none.
+fn tolerance_now(world: &World) -> Option<Tolerance> {
+    let plan = (world.cluster.metadata.generation > 0).then(|| Membership::plan(world))?;
+    Some(headroom::tolerance(world, &plan, &quorum::eventual_voters(world, &plan)))
+}
+
+fn tolerance_warnings(preview: &Preview) -> Vec<String> {
+    let (Some(before), Some(after)) = (&preview.tolerance_before, &preview.tolerance_after) else {
+        return Vec::new();
+    };
+    let stops_writes = (before.writes_survive_zone_losses > 0 && after.writes_survive_zone_losses == 0)
+        .then(|| format!("with {COPIES} zones, the loss of any one will stop writes"));
+    let unrebuilt = after.rebuild.iter().filter(|it| it.required && !it.fits);
+    let unrebuilt = unrebuilt
+        .map(|it| format!("the others will lack the room to rebuild zone {} if it is lost", it.zone));
+    stops_writes.into_iter().chain(unrebuilt).collect()
 }
 
 /// Of the zone's fullest volume or disk.

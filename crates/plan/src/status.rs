@@ -7,6 +7,7 @@ use ebb_api::{Blocker, CoordinatorHealth, Load, MemberStatus, ShardCounts, Snaps
 use ebb_protocol::admin::{Hindrance, Observation};
 use jiff::Timestamp;
 
+use crate::headroom::{self, WorstLoss};
 use crate::hindsight::Hindsight;
 use crate::judgement::{Judgement, judge};
 use crate::membership::Membership;
@@ -34,6 +35,9 @@ pub fn status_with(
     let Judgement { state, safety, waits, survives_zone_losses, rollback, is_creating } =
         judge(&world, &plan, hindsight);
     let mut warnings = warnings(&world, waits.is_empty());
+    // Members that are down report no sizes, so their files would pass for other programs'.
+    let worst_loss = world.staying().all(Member::is_up).then(|| WorstLoss::of(&world, &plan)).flatten();
+    warnings.extend(headroom::warning(&world, worst_loss.as_ref()));
     let mut drain = drain::drain(&world, &plan, hindsight);
     let absent = blockers::absent_operator(&world, hindsight.operator_away);
     // The coordinators go on with a drain that has begun, but only the operator begins one.
@@ -78,6 +82,7 @@ pub fn status_with(
         free_bytes: disks::room_on(world.staying()),
         members,
         survives_zone_losses,
+        rebuild: worst_loss.map(|loss| loss.rebuild(&world)),
         shards,
         drain,
         load: observation.map_or_else(Load::default, |seen| Load {

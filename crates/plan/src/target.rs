@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use ebb_api::words::list;
-use ebb_api::{ClusterSpec, MOST_MEMBERS, Size};
+use ebb_api::{ClusterSpec, Headroom, MOST_MEMBERS, Size};
 use ebb_protocol::capacity::Limit;
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::capacity::{Forecast, Goal};
 use crate::coordinators::Spread;
+use crate::headroom::{self, WorstLoss};
 use crate::membership::{Membership, hosts_in};
 use crate::world::World;
 use crate::zones::{self, ZoneCounts};
@@ -21,6 +22,8 @@ pub struct Target {
     pub spread: Spread,
     pub volume_size: u64,
     pub replace: BTreeSet<MemberId>,
+    /// What it must leave, if it is a shrink.
+    pub headroom: Headroom,
 }
 
 pub fn spread_of(spec: &ClusterSpec) -> Spread {
@@ -46,7 +49,13 @@ pub fn emptiest_first<'z>(world: &World, zones: BTreeSet<&'z str>) -> Vec<&'z st
 impl Target {
     pub fn new(spec: &ClusterSpec, mut zones: ZoneCounts, replace: BTreeSet<MemberId>) -> Self {
         zones.retain(|_, count| *count > 0);
-        Target { zones, spread: spread_of(spec), volume_size: spec.volume_size.0, replace }
+        Target {
+            zones,
+            spread: spread_of(spec),
+            volume_size: spec.volume_size.0,
+            replace,
+            headroom: spec.headroom,
+        }
     }
 
     pub fn of(world: &World) -> Self {
@@ -63,7 +72,8 @@ impl Target {
 
     pub fn problem(&self, world: &World) -> Option<String> {
         let problem = self.host_problem(world).or_else(|| self.disk_problem(world));
-        problem.or_else(|| self.spread_problem()).or_else(|| self.room_problem(world))
+        let problem = problem.or_else(|| self.spread_problem()).or_else(|| self.room_problem(world));
+        problem.or_else(|| self.headroom_problem(world))
     }
 
     /// A zone whose disks have all failed keeps its members, but can't get new ones.
@@ -141,6 +151,38 @@ impl Target {
         problem.filter(|_| present.members() == 0 || shortfall > present.shortfall(world, ADMISSION))
     }
 
+    /// As with room, a shrink passes if it lacks no more headroom than the cluster does anyway.
+    fn headroom_problem(&self, world: &World) -> Option<String> {
+        let present = Target::of(world);
+        if self.headroom == Headroom::None || !headroom::is_a_shrink(world, &present, self) {
+            return None;
+        }
+        let loss = self.worst_loss(world)?;
+        let problem = loss.problem()?;
+        (loss.shortfall > present.worst_loss(world).map_or(0, |it| it.shortfall)).then(|| {
+            let zones = zones::show(&self.zones);
+            format!("zones {zones} would leave no headroom: {problem} ({})", headroom::WAIVER)
+        })
+    }
+
+    fn worst_loss(&self, world: &World) -> Option<WorstLoss> {
+        self.as_if_accepted(world, |after| {
+            WorstLoss::new(after, &Membership::plan(after), headroom::ADMITTED)
+        })
+    }
+
+    /// Adds to the smallest zones, since the largest is the one that may be lost. At the present size it is no shrink.
+    fn grown_for_headroom(self, world: &World) -> Target {
+        let grown = |members: &u32| {
+            let mut grown = self.clone();
+            grown.grow_to(*members, &BTreeSet::new());
+            grown
+        };
+        let sizes = Vec::from_iter(self.members()..=self.members().max(world.cluster.spec.members));
+        let too_small = sizes.partition_point(|size| grown(size).headroom_problem(world).is_some());
+        grown(&(self.members() + too_small as u32))
+    }
+
     pub fn shortfall(&self, world: &World, goal: Goal) -> u64 {
         self.forecast(world, goal, |_, forecast| forecast.shortfall)
     }
@@ -200,7 +242,8 @@ impl Target {
             }
             near.grow_to(near.members() + 1, &BTreeSet::new());
         }
-        near.grown_to_fit(world, ADMISSION).filter(|near| near.problem(world).is_none())
+        let near = near.grown_to_fit(world, ADMISSION)?.grown_for_headroom(world);
+        near.problem(world).is_none().then_some(near)
     }
 
     /// Adds to the smallest zones. Those of `spare` are opened only as far as the coordinators need.

@@ -262,6 +262,7 @@ fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
         coordinator_zones: _,
         shards: _,
         min_members: _,
+        headroom: _,
         volume_size: _,
         drain_rate: _,
         replace_after: _,

@@ -91,6 +91,9 @@ pub struct ClusterSpec {
     /// Any request for fewer members is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_members: Option<u32>,
+    /// With `zone`, a shrink must leave the room to rebuild a lost zone's copies. With `none` it need not.
+    #[serde(default, skip_serializing_if = "Headroom::is_default")]
+    pub headroom: Headroom,
     /// Any request to delete the cluster is refused, whether or not it would destroy the data.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deletion_protection: bool,
@@ -130,6 +133,27 @@ pub enum ClientTls {
     #[default]
     Optional,
     Required,
+}
+
+/// The loss after which a cluster must still have room for all its copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Headroom {
+    #[default]
+    Zone,
+    None,
+}
+
+impl Headroom {
+    pub fn is_default(&self) -> bool {
+        *self == Headroom::default()
+    }
+}
+
+impl std::fmt::Display for Headroom {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
 }
 
 impl Tls {
@@ -237,6 +261,7 @@ impl ClusterSpec {
             coordinator_zones: None,
             shards: None,
             min_members: None,
+            headroom: Headroom::Zone,
             volume_size: default_volume_size(),
             drain_rate: DrainRate::Auto,
             replace_after: default_replace_after(),

@@ -189,6 +189,7 @@ fn the_schema_lists_every_key_and_forbids_others() {
         coordinator_zones: Some(3),
         shards: Some(1),
         min_members: Some(3),
+        headroom: ebb_api::Headroom::None,
         once_window: "1h".parse().ok(),
         backup: spec("  members: 9\n  backup: {to: s3://b/db}").backup,
         deletion_protection: true,

@@ -1,6 +1,6 @@
 //! What a request did, or would do.
 
-use ebb_api::{Effect, Outcome, Preview, Recovery};
+use ebb_api::{Effect, Outcome, Preview, Rebuild, Recovery, Tolerance};
 
 use super::units::{bytes, count, estimate, some_of};
 use super::{Facts, indent, table};
@@ -97,6 +97,9 @@ fn details(preview: &Preview) -> String {
         });
         text += &format!("\n{}\n", indent(&table(["ZONE", "MEMBERS", "FULL AFTERWARDS"], rows)));
     }
+    if let Some(after) = &preview.tolerance_after {
+        text += &format!("{}\n", indent(&tolerance(preview.tolerance_before.as_ref(), after)));
+    }
     if !preview.hosts.is_empty() {
         let rows = preview.hosts.iter().take(FULLEST_HOSTS).map(|host| {
             let [before, after] =
@@ -109,6 +112,28 @@ fn details(preview: &Preview) -> String {
         );
     }
     text
+}
+
+fn tolerance(before: Option<&Tolerance>, after: &Tolerance) -> String {
+    let row = |label: &str, cell: fn(&Tolerance) -> String| {
+        [label.into(), before.map_or("-".into(), cell), cell(after)]
+    };
+    let rows = [
+        row("Data survives the loss of", |it| count(it.data_survives_zone_losses, "zone")),
+        row("Writes survive the loss of", |it| count(it.writes_survive_zone_losses, "zone")),
+        row("Full with the worst zone lost", |it| match &it.rebuild {
+            Some(Rebuild { zone, fullness, fits, .. }) => {
+                format!(
+                    "{:.1}% (zone {zone}{})",
+                    fullness * 100.0,
+                    if *fits { "" } else { ", too full to rebuild" }
+                )
+            }
+            None if it.writes_survive_zone_losses == 0 => "too few zones to rebuild".into(),
+            None => "unknown".into(),
+        }),
+    ];
+    table(["IF ZONES ARE LOST", "BEFORE", "AFTERWARDS"], rows)
 }
 
 pub fn recovery(recovery: &Recovery) -> String {

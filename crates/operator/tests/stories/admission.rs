@@ -6,7 +6,7 @@ use ebb_api::{Command, Scale, Stage, member_name};
 
 use crate::model::*;
 
-fn scale_to(members: u32, zones: &str, coordinator_zones: Option<u32>) -> Command {
+pub fn scale_to(members: u32, zones: &str, coordinator_zones: Option<u32>) -> Command {
     let zone =
         |pair: &str| pair.split_once('=').map(|(zone, count)| (zone.into(), count.parse().unwrap())).unwrap();
     let zones = Some(zones.split(',').map(zone).collect());
@@ -17,7 +17,7 @@ fn scale_to(members: u32, zones: &str, coordinator_zones: Option<u32>) -> Comman
 }
 
 /// The `ebb scale` command that a refusal suggests.
-fn suggestion(reason: &str) -> Command {
+pub fn suggestion(reason: &str) -> Command {
     let words: Vec<&str> = reason.rsplit('`').nth(1).unwrap().split(' ').collect();
     let ["ebb", "scale", NAME, "--members", members, "--zones", zones, "--coordinator-zones", spread] =
         words[..]

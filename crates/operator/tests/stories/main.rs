@@ -7,6 +7,7 @@ mod coordinators;
 mod crashes;
 mod fleets;
 mod guards;
+mod headroom;
 mod hosts;
 mod once_window;
 mod requests;

@@ -9,6 +9,7 @@ const GIB: u64 = 1 << 30;
 
 struct Fleet {
     story: Story,
+    zones: &'static [&'static str],
     /// Each host's capacity in GiB.
     disks: BTreeMap<String, u64>,
 }
@@ -16,14 +17,18 @@ struct Fleet {
 impl Fleet {
     /// Zones a, b and c, each with hosts of these capacities.
     fn new(capacities: &[u64]) -> Fleet {
-        let mut fleet = Fleet { story: Story::empty(), disks: BTreeMap::new() };
+        Fleet::in_zones(&["a", "b", "c"], capacities)
+    }
+
+    fn in_zones(zones: &'static [&'static str], capacities: &[u64]) -> Fleet {
+        let mut fleet = Fleet { story: Story::empty(), zones, disks: BTreeMap::new() };
         (1..).zip(capacities).for_each(|(number, &capacity)| fleet.add_hosts(number, capacity));
         fleet.story.take_lease();
         fleet
     }
 
     fn add_hosts(&mut self, number: u32, capacity: u64) {
-        for zone in ["a", "b", "c"] {
+        for zone in self.zones {
             self.story.send(Request::Join(Join::new(&format!("{zone}-{number}"), zone))).unwrap();
             self.disks.insert(format!("{zone}-{number}"), capacity);
         }
@@ -32,9 +37,9 @@ impl Fleet {
 
     /// A settled cluster with a member on the first `hosts` hosts of each zone.
     fn add_cluster(&mut self, name: &str, hosts: u32, gibibytes_each: u64) {
-        self.story.apply(name, ClusterSpec { coordinators: 3, ..ClusterSpec::new(3 * hosts) }).unwrap();
-        let places =
-            ["a", "b", "c"].into_iter().flat_map(|zone| (1..=hosts).map(move |number| (zone, number)));
+        let count = self.zones.len() as u32 * hosts;
+        self.story.apply(name, ClusterSpec { coordinators: 3, ..ClusterSpec::new(count) }).unwrap();
+        let places = self.zones.iter().flat_map(|&zone| (1..=hosts).map(move |number| (zone, number)));
         let view = |(id, (zone, number)): (u32, (&str, u32))| MemberView {
             spec: MemberSpec {
                 id: MemberId(id),
@@ -73,7 +78,7 @@ impl Fleet {
             changing: 0,
             by_copies: [0, 0, 0, 64],
         };
-        let last_member = MemberId(3 * hosts);
+        let last_member = MemberId(count);
         self.story
             .observed
             .insert(name.into(), Observation { members, shards, last_member, ..Default::default() });
@@ -125,6 +130,19 @@ fn shrinks_that_fit_one_at_a_time_are_not_all_accepted() {
 
     fleet.story.command(Command::Cancel { cluster: "x".into() }).unwrap();
     fleet.scale("z", 3).unwrap();
+}
+
+#[test]
+fn headroom_counts_the_rebuilds_of_every_cluster_on_a_disk() {
+    // With a zone lost, a host that keeps a member of x holds 53 of x, and 27 of y where it had 20.
+    let shrink = |capacity| {
+        let mut fleet = Fleet::in_zones(&["a", "b", "c", "d"], &[capacity; 2]);
+        ["x", "y"].into_iter().for_each(|name| fleet.add_cluster(name, 2, 20));
+        fleet.scale("x", 4)
+    };
+    assert_fails(shrink(85), ErrorKind::Refused, "no headroom");
+    let rebuild = shrink(100).unwrap().tolerance_after.unwrap().rebuild.unwrap();
+    assert_eq!((rebuild.fullness * 100.0).round(), 80.0);
 }
 
 #[test]

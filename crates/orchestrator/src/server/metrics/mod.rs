@@ -197,6 +197,18 @@ fn database(sheet: &mut Sheet, status: &Status) {
         "Zones that could be lost with a copy of every shard and a majority of the coordinators left",
         status.survives_zone_losses,
     );
+    if let Some(rebuild) = &status.rebuild {
+        sheet.gauge(
+            "zone_loss_fullness",
+            "Of the fullest volume or disk, once the worst zone is lost and rebuilt",
+            rebuild.fullness,
+        );
+        sheet.gauge(
+            "headroom_outgrown",
+            "1 if the spec asks for room to rebuild a lost zone, and there is none",
+            u8::from(rebuild.required && !rebuild.fits),
+        );
+    }
     sheet.gauge("coordinators_up", "Voters that are up", coordinators.up);
     sheet.gauge("coordinators_desired", "Voters in the newest spec", coordinators.desired);
     sheet.gauge("coordinator_zones", "Zones that the voters span", coordinators.zones);
