@@ -4,6 +4,7 @@
 mod drain;
 mod measure;
 mod member;
+mod rows;
 
 use std::path::PathBuf;
 
@@ -22,6 +23,8 @@ struct Arguments {
 enum Work {
     /// Many stores on one disk take writes, while some send all their shards to the others.
     Drain(drain::Settings),
+    /// The processor time that one row costs in a write, a flush, a merge and each kind of read.
+    Rows(rows::Settings),
 }
 
 fn main() {
@@ -31,5 +34,6 @@ fn main() {
     let place = member::Place { volumes: folder.path(), marks: marks.path() };
     match arguments.work {
         Work::Drain(settings) => drain::run(place, &settings),
+        Work::Rows(settings) => rows::run(place, &settings),
     }
 }

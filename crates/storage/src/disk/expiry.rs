@@ -5,7 +5,6 @@
 
 use std::fmt;
 
-use ebb_protocol::format;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -86,8 +85,7 @@ impl Sampler {
             rows,
             share: (bytes * u64::from(u16::MAX) / self.all_bytes) as u16,
             quantiles: std::array::from_fn(|part| quantile(&by_bytes, part + 1, QUANTILES)),
-            row_quantiles: format::is_finalized()
-                .then(|| ROWS_LEFT.map(|left| quantile(&by_rows, 1000 - left, 1000))),
+            row_quantiles: Some(ROWS_LEFT.map(|left| quantile(&by_rows, 1000 - left, 1000))),
         })
     }
 }
