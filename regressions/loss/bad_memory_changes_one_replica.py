@@ -1,29 +1,16 @@
 #!/usr/bin/env python3
-"""A bit flips in one member's memory, so its replica differs under sound checksums. `ebb compare` must name it.
+"""A bit flips in a primary's memory, and it must start again from its log before any client reads that. Then a follower's
+value changes under sound checksums, as a bug might change it, and `ebb compare` must name that replica.
 
 Before that, it must find nothing under writes, expiry, a split and a deletion of every pod. Afterwards no volume may be
-destroyed until the member is replaced and the replicas agree again. With --control no bit flips.
+destroyed until the member is replaced and the replicas agree again. With --control nothing changes.
 """
 
-import re
-
 from harness import *
+from odd import flip_in_memory, make_odd
 
 control = "--control" in sys.argv
 VALUE = b"balance of account 7: 1000"
-
-
-def flip(pid):
-    os.kill(pid, signal.SIGSTOP)
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, rights, *_, inode = line.split()[:5]
-            start, end = (int(it, 16) for it in span.split("-"))
-            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
-                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(VALUE)), at)
-                for found in re.finditer(VALUE, chunk):
-                    os.pwrite(memory.fileno(), b"9", at + found.end() - 4)
-    os.kill(pid, signal.SIGCONT)
 
 
 def mismatches():
@@ -46,10 +33,23 @@ with Lab() as lab:
 
     client.insist([("SET", "balance", VALUE), ("SET", "{balance}next", "x" * 20000)], time.monotonic() + 30)
     lab.expect(not mismatches(), "and after them")
-    (shard,) = (it for it in lab.json("shards", "db") if it["slots"][0] <= slot("balance") <= it["slots"][1])
+    holds = lambda shard: shard["slots"][0] <= slot("balance") <= shard["slots"][1]
+    primary = next(filter(holds, lab.json("shards", "db")))["primary"]
+    pid = lab.get("pods")[primary]["pid"]
+    if not control:
+        flip_in_memory(lab, primary, VALUE)
+    lab.expect(client.insist([("GET", "balance")], time.monotonic() + 30) == [VALUE], "no client reads a flipped bit")
+    # The lead may have moved, and then the comparison is the first to use the row.
+    lab.expect(not mismatches(), "no replica keeps it")
+    lab.expect(control or lab.get("pods")[primary]["pid"] != pid, "the member has started again")
+    lab.ebb("wait", "db")
+
+    client.insist([("SET", "balance", VALUE)], time.monotonic() + 30)
+    lab.expect(not mismatches(), "replicas agree on a new write")
+    shard = next(filter(holds, lab.json("shards", "db")))
     odd = next(it["member"] for it in shard["replicas"] if it["member"] != shard["primary"])
     if not control:
-        flip(lab.get("pods")[odd]["pid"])
+        make_odd(lab, odd, VALUE)
     lab.expect(mismatches() == ([] if control else [[odd]]), "the comparison names the odd replica")
     lab.ebb("delete", "pods", "--all")
     lab.ebb("replace", "db", odd)

@@ -8,27 +8,13 @@ With --control the first shard is sound.
 """
 
 import concurrent.futures
-import re
 
 from harness import *
+from odd import make_odd
 
 DISPUTED, AGREED = b"balance of account 7: 1000", b"balance of account 8: 1000"
 KEYS = [next(key for n in range(9999) if slot(key := f"key:{n}") // 512 == shard) for shard in range(32)]
 VALUES = dict(zip(KEYS, [DISPUTED] + [AGREED] * 31))
-
-
-def flip(member, value, digit):
-    pid = lab.get("pods")[member]["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, rights, *_, inode = line.split()[:5]
-            start, end = (int(it, 16) for it in span.split("-"))
-            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
-                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(value)), at)
-                for found in re.finditer(value, chunk):
-                    os.pwrite(memory.fileno(), digit, at + found.end() - 4)
-    os.kill(pid, signal.SIGCONT)
 
 
 def mismatches():
@@ -44,10 +30,10 @@ with Lab() as lab:
     for key, value in VALUES.items():
         assert insist(("SET", key, value), ("SET", f"{{{key}}}next", "x" * 200000)) == ["OK"] * 2
     assert not mismatches()
-    flip("db-1", AGREED, b"5")
+    make_odd(lab, "db-1", AGREED, b"5")
     if "--control" not in sys.argv:
-        flip("db-2", DISPUTED, b"9")
-        flip("db-3", DISPUTED, b"3")
+        make_odd(lab, "db-2", DISPUTED, b"9")
+        make_odd(lab, "db-3", DISPUTED, b"3")
     assert mismatches() == [["db-1", "db-2", "db-3"]] * ("--control" not in sys.argv) + [["db-1"]] * 31
     assert set(insist(*(("GET", key) for key in KEYS[1:]))) == {AGREED}
     lab.show()

@@ -5,25 +5,11 @@
 With --control it doesn't grow.
 """
 
-import re
-
 from harness import *
+from odd import make_odd
 
 control = "--control" in sys.argv
 VALUE = b"balance of account 7: 1000"
-
-
-def flip(pid, digit):
-    os.kill(pid, signal.SIGSTOP)
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, rights, *_, inode = line.split()[:5]
-            start, end = (int(it, 16) for it in span.split("-"))
-            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
-                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(VALUE)), at)
-                for found in re.finditer(VALUE, chunk):
-                    os.pwrite(memory.fileno(), digit, at + found.end() - 4)
-    os.kill(pid, signal.SIGCONT)
 
 
 def mismatches():
@@ -51,8 +37,8 @@ with Lab() as lab:
     insist(*[("SET", key, VALUE + f" of {key};".encode()) for key in keys])
     insist(*[("SET", f"{{{key}}}next", "x" * 20000) for key in keys])
     assert not mismatches()
-    flip(lab.get("pods")["db-2"]["pid"], b"9")
-    flip(lab.get("pods")["db-3"]["pid"], b"3")
+    make_odd(lab, "db-2", VALUE, b"9")
+    make_odd(lab, "db-3", VALUE, b"3")
     assert {len(members) for members in mismatches()} == {3}
     pad()
     if not control:

@@ -5,25 +5,11 @@ The two right replicas then each get a bad block, in different places, so they c
 With --control no replica differs.
 """
 
-import re
-
 from harness import *
+from odd import make_odd
 
 control = "--control" in sys.argv
 VALUE = b"balance of account 7: 1000"
-
-
-def flip(pid):
-    os.kill(pid, signal.SIGSTOP)
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, rights, *_, inode = line.split()[:5]
-            start, end = (int(it, 16) for it in span.split("-"))
-            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
-                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(VALUE)), at)
-                for found in re.finditer(VALUE, chunk):
-                    os.pwrite(memory.fileno(), b"9", at + found.end() - 4)
-    os.kill(pid, signal.SIGCONT)
 
 
 def mismatches():
@@ -42,7 +28,7 @@ with Lab() as lab:
     insist(("SET", "balance", VALUE), ("SET", "{balance}next", "x" * 20000))
     assert not mismatches()
     if not control:
-        flip(lab.get("pods")["db-3"]["pid"])
+        make_odd(lab, "db-3", VALUE)
         assert mismatches() == [["db-3"]]
     # These writes have the rows flushed to tables.
     for _ in range(40):

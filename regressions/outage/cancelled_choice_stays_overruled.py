@@ -5,25 +5,10 @@ All three differ, and the host of the right one is being retired. A person repla
 wrong ones. The shard must go on from the right one. With --control no host is retired.
 """
 
-import re
-
 from harness import *
+from odd import make_odd
 
 VALUES = {"b": b"balance of account 7: 1000", "a": b"balance of account 8: 1000"}
-
-
-def flip(member, value, digit):
-    pid = lab.get("pods")[member]["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, rights, *_, inode = line.split()[:5]
-            start, end = (int(it, 16) for it in span.split("-"))
-            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
-                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(value)), at)
-                for found in re.finditer(value, chunk):
-                    os.pwrite(memory.fileno(), digit, at + found.end() - 4)
-    os.kill(pid, signal.SIGCONT)
 
 
 def mismatches():
@@ -39,8 +24,8 @@ with Lab() as lab:
     for key, value in VALUES.items():
         assert insist(("SET", key, value), ("SET", f"{{{key}}}next", "x" * 20000)) == ["OK"] * 2
     assert not mismatches()
-    flip("db-2", VALUES["b"], b"9")
-    flip("db-3", VALUES["b"], b"3")
+    make_odd(lab, "db-2", VALUES["b"], b"9")
+    make_odd(lab, "db-3", VALUES["b"], b"3")
     assert mismatches() == [["db-1", "db-2", "db-3"]]
     if "--control" not in sys.argv:
         lab.ebb("retire", lab.members()["db-1"]["host"])

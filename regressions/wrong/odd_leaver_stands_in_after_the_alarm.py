@@ -6,26 +6,10 @@ Its replacement then loses its disk, so the leaver stands in. No client may read
 With --control the disk is lost before the second comparison.
 """
 
-import re
-
 from harness import *
+from odd import make_odd
 
 VALUE, KEYS = b"balance of account 7: 1000", [f"balance{n}" for n in range(100)]
-
-
-def flip(member):
-    """Changes one bit of each such value in the memory of a member."""
-    pid = lab.get("pods")[member]["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, rights, *_, inode = line.split()[:5]
-            start, end = (int(it, 16) for it in span.split("-"))
-            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
-                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(VALUE)), at)
-                for found in re.finditer(VALUE, chunk):
-                    os.pwrite(memory.fileno(), b"9", at + found.end() - 4)
-    os.kill(pid, signal.SIGCONT)
 
 
 def compare():
@@ -47,7 +31,7 @@ def read():
 
 with Lab() as lab:
     start()
-    flip("db-1")
+    make_odd(lab, "db-1", VALUE)
     assert set(compare()) == {"db-1"}
     lab.ebb("replace", "db", "db-1")
     assert lab.until(lambda: "drained" in lab.stages()["db-1"], 40)

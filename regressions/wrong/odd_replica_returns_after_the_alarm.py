@@ -1,29 +1,15 @@
 #!/usr/bin/env python3
 """A replica that `ebb compare` has named "answers none from then on" (docs/runbook.md, Replicas differ).
 
-The member with bad memory goes down for 25 s, so its shards are rebuilt elsewhere, and a comparison passes. Then it returns.
+The member with wrong rows goes down for 25 s, so its shards are rebuilt elsewhere, and a comparison passes. Then it returns.
 No client may read its wrong rows. With --control it is back before the second comparison.
 """
 
-import re
-
 from harness import *
+from odd import make_odd
 
 control = "--control" in sys.argv
 VALUE = b"balance of account 7: 1000"
-
-
-def flip(pid):
-    os.kill(pid, signal.SIGSTOP)
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, rights, *_, inode = line.split()[:5]
-            start, end = (int(it, 16) for it in span.split("-"))
-            for at in range(start, end if (rights, inode) == ("rw-p", "0") else start, 1 << 24):
-                chunk = os.pread(memory.fileno(), min(end - at, (1 << 24) + len(VALUE)), at)
-                for found in re.finditer(VALUE, chunk):
-                    os.pwrite(memory.fileno(), b"9", at + found.end() - 4)
-    os.kill(pid, signal.SIGCONT)
 
 
 def mismatches():
@@ -44,7 +30,7 @@ with Lab() as lab:
     insist(*[("SET", f"{{{key}}}next", "x" * 20000) for key in keys])
     assert not mismatches()
     odd = next(member for member in lab.members() if member not in lab.status()["coordinators"])
-    flip(lab.get("pods")[odd]["pid"])
+    make_odd(lab, odd, VALUE)
     assert {member for members in mismatches() for member in members} == {odd}
     # These writes have the wrong rows flushed to tables.
     for _ in range(40):

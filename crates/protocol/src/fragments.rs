@@ -7,12 +7,19 @@
 use std::collections::BTreeMap;
 
 use crate::ShardId;
+use crate::hashed::HashedBytes;
 use crate::log::{Entry, LogShape, Position};
 
 #[derive(Clone, Debug)]
 struct Fragment {
     log: LogShape,
-    entries: Vec<Entry>,
+    entries: Vec<HashedBytes>,
+}
+
+impl Fragment {
+    fn entries_from(&self, place: usize) -> impl Iterator<Item = Entry> {
+        self.entries[place..].iter().map(|entry| Entry::of_checked(entry.checked().clone()))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,17 +39,18 @@ impl Fragments {
     }
 
     /// The entries that follow `after` in the fragment that ends at `last`.
-    pub fn entries(&self, shard: ShardId, after: Position, last: Position) -> &[Entry] {
+    pub fn entries(&self, shard: ShardId, after: Position, last: Position) -> impl Iterator<Item = Entry> {
         let found = self.of(shard).find(|it| it.log.last() == last && it.log.contains(after));
-        found.map_or(&[], |it| &it.entries[(after.index - it.log.base.index) as usize..])
+        found.into_iter().flat_map(move |it| it.entries_from((after.index - it.log.base.index) as usize))
     }
 
     /// Each entry, with the one that it follows.
-    pub fn all(&self) -> impl Iterator<Item = (ShardId, Position, &Entry)> {
+    pub fn all(&self) -> impl Iterator<Item = (ShardId, Position, Entry)> {
         self.shards().flat_map(|shard| {
-            self.of(shard).flat_map(move |Fragment { log, entries }| {
-                let previous = std::iter::once(log.base).chain(entries.iter().map(|entry| entry.position));
-                previous.zip(entries).map(move |(previous, entry)| (shard, previous, entry))
+            self.of(shard).flat_map(move |fragment| {
+                let mut previous = fragment.log.base;
+                (fragment.entries_from(0))
+                    .map(move |entry| (shard, std::mem::replace(&mut previous, entry.position), entry))
             })
         })
     }
@@ -61,7 +69,7 @@ impl Fragments {
             fragments.len() - 1
         });
         fragments[place].log.push(position);
-        fragments[place].entries.push(entry);
+        fragments[place].entries.push(HashedBytes::new(entry.encoded().clone()));
     }
 
     pub fn remove(&mut self, shard: ShardId) {

@@ -13,6 +13,7 @@ pub mod expiry;
 pub mod format;
 pub mod fragments;
 pub mod guard;
+pub mod hashed;
 mod ids;
 pub mod key_map;
 pub mod launch;

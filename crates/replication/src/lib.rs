@@ -53,6 +53,7 @@ mod split;
 mod stopwatch;
 mod timing;
 mod tokens;
+mod uncommitted;
 mod watches;
 mod witnesses;
 

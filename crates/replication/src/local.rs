@@ -254,13 +254,13 @@ impl<S: Store, Reply> Local<S, Reply> {
         let mut room = 8 * BATCH_BYTES;
         let entries = match fragment {
             Some(last) => {
-                let fits = |entry: &&Entry| {
+                let fits = |entry: &Entry| {
                     let has_room = room > 0;
                     room = room.saturating_sub(entry.size());
                     has_room
                 };
                 let entries = self.store.fragments().entries(shard, after, last);
-                Some(Vec::from_iter(entries.iter().take_while(fits).cloned())).filter(|it| !it.is_empty())?
+                Some(Vec::from_iter(entries.take_while(fits))).filter(|it| !it.is_empty())?
             }
             None if self.log(shard).contains(after) => {
                 self.store.entries(shard, after.index + 1, room).ok()?

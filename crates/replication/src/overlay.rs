@@ -2,8 +2,7 @@
 
 mod fences;
 
-use std::collections::hash_map::Entry::Occupied;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ebb_protocol::expiry::{Deadline, Now};
@@ -25,14 +24,13 @@ use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
 use crate::timing;
 use crate::tokens::Tokens;
+use crate::uncommitted::Uncommitted;
 
 const NO_CLOCKS: &str = "the shard's primary can't read the clocks of its other replicas";
 
 #[derive(Default)]
 pub(crate) struct Overlay {
-    /// Each key's latest value, and the index of the entry that wrote it.
-    latest: HashMap<Bytes, (u64, Option<Value>)>,
-    written: VecDeque<(u64, Bytes)>,
+    keys: Uncommitted,
     pub receipts: Receipts,
     pub tokens: Tokens,
     pub clock: ShardClock,
@@ -63,10 +61,7 @@ impl Overlay {
     }
 
     pub fn add(&mut self, index: u64, effects: Vec<Effect>) {
-        for Effect { key, value } in effects {
-            self.written.push_back((index, key.clone()));
-            self.latest.insert(key, (index, value));
-        }
+        self.keys.add(index, effects);
     }
 
     /// Whether an entry may have outlived its request, so that nothing counts its bytes any more.
@@ -78,13 +73,7 @@ impl Overlay {
     pub fn release(&mut self, committed: u64) {
         self.tokens.release(committed);
         while self.made.pop_front_if(|(index, _)| *index <= committed).is_some() {}
-        while let Some((index, key)) = self.written.pop_front_if(|(index, _)| *index <= committed) {
-            if let Occupied(latest) = self.latest.entry(key)
-                && latest.get().0 == index
-            {
-                latest.remove();
-            }
-        }
+        self.keys.release(committed);
     }
 }
 
@@ -179,10 +168,10 @@ impl<'a, S: Store, R> View<'a, S, R> {
             let _ = stored(&mut self.local.store, self.shard, key);
             return Ok(None);
         }
-        let value = match self.overlay.latest.get(key) {
+        let value = match self.overlay.keys.get(key) {
             Some((index, value)) => {
-                self.observed = self.observed.max(*index);
-                value.as_ref().map(part)
+                self.observed = self.observed.max(index);
+                value.map(part)
             }
             None => stored(&mut self.local.store, self.shard, key)?,
         };
@@ -320,7 +309,7 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         self.has_scanned = true;
         // Whoever asks may not know that the shard has split.
         let ranks = from_rank..next_rank.unwrap_or(self.local.store.sharding().ranks(self.shard).end);
-        let pending = self.overlay.written.iter().map(|(_, key)| key).chain(self.writes.keys());
+        let pending = self.overlay.keys.keys().chain(self.writes.keys());
         let mut pending: Vec<Bytes> = pending.filter(|key| ranks.contains(&rank_of(key))).cloned().collect();
         pending.sort();
         pending.dedup();

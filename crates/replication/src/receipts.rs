@@ -38,6 +38,7 @@ use ebb_protocol::{ShardId, Time};
 use rustc_hash::FxHashMap;
 
 use self::rows::{OK, PAGE_SEATS, Page, cell_key, decode_cell, encode_cell, page_key};
+use crate::uncommitted::Uncommitted;
 
 /// A slot with fewer seats gives none of them away.
 pub const SESSIONS: usize = PAGE_SEATS;
@@ -58,7 +59,8 @@ const SWEPT_SEAT_COST: usize = 8;
 #[derive(Default)]
 pub(crate) struct Receipts {
     slots: FxHashMap<u16, List>,
-    inherited: Inherited,
+    /// The rows of the uncommitted entries that an epoch which takes no writes began with.
+    inherited: Uncommitted,
     /// Each slot with bulky receipts, after a time at or before which all their sessions were last heard.
     bulky: BTreeSet<(Time, u16)>,
     /// How many of the shard's slots have been searched for the bulky receipts of earlier epochs.
@@ -91,14 +93,10 @@ impl<'a> Budget<'a> {
     }
 }
 
-/// The rows of the uncommitted entries that an epoch which takes no writes began with.
-#[derive(Default)]
-struct Inherited(FxHashMap<Bytes, Option<Bytes>>);
-
 /// One slot's rows, as this primary found them.
 struct Stored<'a, S> {
     store: &'a mut S,
-    inherited: &'a Inherited,
+    inherited: &'a Uncommitted,
     shard: ShardId,
     slot: u16,
     /// They are read for a request of which no other copy can have run.
@@ -138,7 +136,7 @@ pub(crate) fn restart(slot: u16) -> Effect {
 
 impl Receipts {
     pub fn inherit(&mut self, rows: impl Iterator<Item = Effect>) {
-        self.inherited.0.extend(rows.map(|row| (row.key, row.value.map(|value| value.bytes))));
+        self.inherited.add(0, rows);
     }
 
     pub fn recall<S: Store>(
@@ -447,7 +445,10 @@ impl<S: Store> Stored<'_, S> {
 
     fn row(&mut self, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         let Self { store, shard, .. } = self;
-        let row = self.inherited.0.get(key).map_or_else(|| store.receipt(*shard, key), |row| Ok(row.clone()));
+        let row = match self.inherited.get(key) {
+            Some((_, value)) => Ok(value.map(|value| value.bytes.clone())),
+            None => store.receipt(*shard, key),
+        };
         self.has_given_up |= self.may_give_up
             && matches!(row, Err(ReadError::Damaged { .. }))
             && !store.is_unreadable(*shard)

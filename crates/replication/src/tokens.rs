@@ -14,8 +14,6 @@
 mod clock;
 mod rows;
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry::Occupied;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -28,11 +26,11 @@ use ebb_protocol::slots::{first_rank, slot_of_rank};
 use ebb_protocol::store::{Ranks, ReadError, Store};
 use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, Time};
-use rustc_hash::FxHashMap;
 
 use self::clock::ServingClock;
 use self::rows::{Kept, Pass, Sweep};
 use crate::receipts::Budget;
+use crate::uncommitted::Uncommitted;
 
 /// Tokens that wait for the sweep then take an eighth more room, on average.
 const PASSES_PER_WINDOW: u32 = 4;
@@ -55,9 +53,7 @@ pub(crate) struct Tokens {
     shard: ShardId,
     slots: Range<u16>,
     was_split_off: bool,
-    /// Each token's latest uncommitted row, and the index of its entry.
-    pending: FxHashMap<Token, (u64, Option<Bytes>)>,
-    written: VecDeque<(u64, Token)>,
+    pending: Uncommitted,
     clock: ServingClock,
     /// `None` until it is needed. Its time is the one that this primary counts on from.
     sweep: Option<Sweep>,
@@ -80,10 +76,8 @@ impl Tokens {
 
     /// Takes in the hidden rows of an entry.
     pub fn add(&mut self, index: u64, rows: &[Effect]) {
-        for row in rows {
-            let Some(token) = Token::from_key(&row.key) else { continue };
-            self.pending.insert(token, (index, row.value.as_ref().map(|value| value.bytes.clone())));
-            self.written.push_back((index, token));
+        for row in rows.iter().filter(|row| Token::from_key(&row.key).is_some()) {
+            self.pending.add(index, [row.clone()]);
             if let Some(sweep) = self.sweep.as_mut().filter(|_| row.value.is_some()) {
                 sweep.pass = Pass::HasTokens;
             }
@@ -92,13 +86,7 @@ impl Tokens {
 
     /// Forgets what the tree now holds.
     pub fn release(&mut self, committed: u64) {
-        while let Some((index, token)) = self.written.pop_front_if(|(index, _)| *index <= committed) {
-            if let Occupied(latest) = self.pending.entry(token)
-                && latest.get().0 == index
-            {
-                latest.remove();
-            }
-        }
+        self.pending.release(committed);
     }
 
     /// See [`ebb_protocol::operation::Keys::token`].
@@ -131,9 +119,10 @@ impl Tokens {
 
     /// `None` once its window is over.
     fn kept_reply(&mut self, store: &mut impl Store, token: &Token) -> Result<Option<Bytes>, ReadError> {
-        let row = match self.pending.get(token).filter(|_| Guard::UncommittedTokensCount.holds()) {
-            Some((_, row)) => row.clone(),
-            None => store.receipt(self.shard, &token.key())?,
+        let key = token.key();
+        let row = match self.pending.get(&key).filter(|_| Guard::UncommittedTokensCount.holds()) {
+            Some((_, value)) => value.map(|value| value.bytes.clone()),
+            None => store.receipt(self.shard, &key)?,
         };
         let Some(row) = row else { return Ok(None) };
         let kept = Kept::decode(&row).ok_or_else(|| self.malformed())?;
@@ -268,7 +257,7 @@ impl Tokens {
                 (token.slot, token.rank()) == (slot, rank) && end.is_none_or(|end| rank < end)
             };
             let Some(token) = Token::from_key(&key).filter(is_next) else { continue };
-            match Kept::decode(&value.bytes).filter(|_| !self.pending.contains_key(&token)) {
+            match Kept::decode(&value.bytes).filter(|_| self.pending.get(&key).is_none()) {
                 Some(kept) if self.age(*sweep, &kept) >= window => rows.push(Effect { key, value: None }),
                 kept => {
                     let early = kept.filter(|kept| kept.written > latest + window / PASSES_PER_WINDOW);
@@ -283,7 +272,7 @@ impl Tokens {
     fn end_pass(&self, sweep: &mut Sweep) {
         sweep.cursor = first_rank(self.slots.start);
         // The next pass reads only the tree, and may have gone by before these reach it.
-        let has_pending = self.pending.values().any(|(_, row)| row.is_some());
+        let has_pending = self.pending.rows().any(|row| row.value.is_some());
         sweep.pass = match sweep.pass {
             _ if has_pending => Pass::HasTokens,
             Pass::HasTokens => Pass::EmptySoFar,

@@ -3,7 +3,7 @@
 use ebb_protocol::comparison::Marker;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::memtable::Row;
+use crate::row::Row;
 
 /// Adds a key's newest row. The order of rows doesn't matter.
 pub fn add(digest: u128, row: &Row, first_rank: u64, marker: Marker) -> u128 {

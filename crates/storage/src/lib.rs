@@ -16,6 +16,7 @@ mod memtable;
 mod passes;
 mod pools;
 mod removal;
+mod row;
 mod rules;
 
 pub use disk::recount::{Recount, Recounted};

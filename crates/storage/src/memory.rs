@@ -32,6 +32,7 @@ use self::misses::Misses;
 use self::read_back::ReadBack;
 use crate::mark::{Found, Mark, Reach};
 use crate::memtable::{self, Memtable};
+use crate::row;
 use crate::rules;
 
 #[derive(Clone, Debug)]
@@ -114,7 +115,7 @@ impl Replica {
             let committed = self.offset(index)..self.offset(self.state.committed);
             self.entries
                 .range(committed)
-                .for_each(|entry| self.tree.insert(memtable::rows_of(entry, &mut self.clock)));
+                .for_each(|entry| self.tree.insert(row::rows_of(entry, &mut self.clock)));
         }
     }
 
@@ -450,6 +451,7 @@ impl Store for MemoryStore {
             let is_whole =
                 !replica.state.log_only && replica.holes.is_empty() && ranks.end == marker.end_rank;
             if is_whole && replica.state.committed == marker.index {
+                replica.tree.check();
                 let add = |sum, row| crate::digest::add(sum, row, ranks.start, marker);
                 self.digests.insert(shard, (marker, Digest::Done(replica.tree.rows().iter().fold(0, add))));
             }

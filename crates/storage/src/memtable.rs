@@ -4,61 +4,14 @@ use std::cmp::Reverse;
 use std::collections::btree_map::Entry::Occupied;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use bytes::Bytes;
-use ebb_protocol::expiry::{ClockRecord, NO_RANK};
-use ebb_protocol::log::{Entry, receipt_rank};
+use ebb_protocol::hashed;
 use ebb_protocol::store::{KeyPage, Place as RowPlace, RowPage};
 use ebb_protocol::value::Value;
 use hashbrown::HashTable;
 
+use crate::row::Row;
+
 const ROWS_FETCHED_TOGETHER: usize = 16;
-const CACHE_LINE_BYTES: usize = 64;
-
-/// A key with its value, or with none if it was deleted.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Row {
-    pub rank: u64,
-    pub key: Bytes,
-    pub value: Option<Value>,
-}
-
-impl Row {
-    /// It is stored and copied like any row, but is no key of the users'.
-    pub fn is_receipt(&self) -> bool {
-        receipt_rank(&self.key) == Some(self.rank)
-    }
-
-    pub fn deadline(&self) -> Option<u64> {
-        Some(self.value.as_ref()?.header.deadline?.get())
-    }
-
-    /// One that has expired becomes a deletion, since it may hide an older value.
-    pub fn at(self, millis: u64) -> Self {
-        Self { value: self.value.filter(|value| !value.has_expired(millis)), ..self }
-    }
-
-    /// Brings its start into the processor's cache.
-    fn touch(&self) -> u8 {
-        let value = self.value.as_ref().map_or(&[][..], |value| &value.bytes);
-        let first = self.key.first().copied().unwrap_or(0);
-        value.iter().step_by(CACHE_LINE_BYTES).take(5).fold(first, |seen, byte| seen ^ byte)
-    }
-
-    pub fn bytes(&self) -> u64 {
-        (self.key.len() + self.value.as_ref().map_or(0, Value::size)) as u64
-    }
-}
-
-/// A record of the shard's clock goes to `clock` instead.
-pub fn rows_of(entry: &Entry, clock: &mut Option<ClockRecord>) -> impl Iterator<Item = Row> {
-    entry.rows().filter_map(move |(rank, row)| {
-        if rank == NO_RANK {
-            ClockRecord::advance(clock, &row);
-            return None;
-        }
-        Some(Row { rank, key: row.key, value: row.value })
-    })
-}
 
 /// How many rows expire in each second, by its last millisecond.
 #[derive(Clone, Debug, Default)]
@@ -104,7 +57,16 @@ impl Place {
     }
 
     fn is_for(self, rank: u64, key: &[u8], rows: &[Row]) -> bool {
-        self.tag == rank as u32 && rows[self.row as usize].key == key
+        if self.tag != rank as u32 {
+            return false;
+        }
+        let row = &rows[self.row as usize];
+        // Passing over a row whose key has changed would bring back the key's older value.
+        if row.key != key {
+            row.check();
+            hashed::check(self.tag == row.rank as u32);
+        }
+        row.key == key
     }
 }
 
@@ -112,6 +74,8 @@ impl Place {
 pub struct Memtable {
     rows: Vec<Row>,
     places: HashTable<Place>,
+    /// Of the rows' [terms](Row::term).
+    sum: u64,
     /// Of the keys and values held now.
     pub bytes: u64,
     /// Of the users' keys.
@@ -126,19 +90,21 @@ pub struct Memtable {
 impl Memtable {
     pub fn within(&self, ranks: &std::ops::Range<u64>) -> Self {
         let mut part = Self::default();
-        part.insert(self.rows.iter().filter(|row| ranks.contains(&row.rank)).cloned());
+        part.insert(self.gather(|_, row| ranks.contains(&row.rank).then_some(row)).into_iter().cloned());
         part.deleted_older = self.deleted_older * part.rows.len() as u64 / self.rows.len().max(1) as u64;
         part
     }
 
     pub fn insert(&mut self, rows: impl Iterator<Item = Row>) {
         for row in rows {
+            self.sum = self.sum.wrapping_add(row.term());
             self.bytes += row.bytes();
             self.deadlines.add(&row);
             self.has_deleted_receipts |= row.value.is_none() && row.is_receipt();
             self.deletions += u64::from(row.value.is_none() && !row.is_receipt());
             if let Some(place) = self.find(row.rank, &row.key) {
                 let old = std::mem::replace(&mut self.rows[place], row);
+                self.sum = self.sum.wrapping_sub(old.term());
                 self.bytes -= old.bytes();
                 self.deadlines.remove(&old);
                 self.deletions -= u64::from(old.value.is_none() && !old.is_receipt());
@@ -167,7 +133,22 @@ impl Memtable {
 
     /// `Some(None)` if the key was deleted.
     pub fn get(&self, rank: u64, key: &[u8]) -> Option<Option<Value>> {
-        self.find(rank, key).map(|place| self.rows[place].value.clone())
+        let row = &self.rows[self.find(rank, key)?];
+        row.check();
+        Some(row.value.clone())
+    }
+
+    /// Goes through all rows, and makes sure that none is missing or has another rank.
+    fn gather<'a, T>(&'a self, pick: impl Fn(usize, &'a Row) -> Option<T>) -> Vec<T> {
+        let mut sum = 0u64;
+        let rows = self.rows.iter().inspect(|row| sum = sum.wrapping_add(row.term()));
+        let picked = rows.enumerate().filter_map(|(place, row)| pick(place, row)).collect();
+        hashed::check(sum == self.sum);
+        picked
+    }
+
+    pub fn check(&self) {
+        self.gather(|_, row| Some(row)).into_iter().for_each(Row::check);
     }
 
     /// One of the rows with this rank. There is hardly ever a second.
@@ -176,10 +157,12 @@ impl Memtable {
         self.places.find(Place::hash(rank as u32), |place| row(place).rank == rank).map(row)
     }
 
-    /// In order.
+    /// In order. The caller checks each.
     pub fn all_rows(&self) -> impl Iterator<Item = Row> {
-        let mut order = Vec::from_iter(self.rows.iter().map(|row| (row.rank, row)));
+        let mut order = self.gather(|_, row| Some((row.rank, row)));
         order.sort_unstable_by_key(|&(rank, row)| (rank, &row.key));
+        // A key has a second row only if its place has changed, and then nothing says which row is newer.
+        hashed::check(order.is_sorted_by(|(a, first), (b, second)| (a, &first.key) < (b, &second.key)));
         (0..order.len()).map(move |place| {
             // They lie all over memory, and these reads overlap.
             if place % ROWS_FETCHED_TOGETHER == 0 {
@@ -190,16 +173,25 @@ impl Memtable {
         })
     }
 
-    /// In order. Only the rows that are taken get sorted.
+    /// In order. Only the rows that are taken get sorted. The caller checks each.
     pub fn rows_from(&self, rank: u64) -> impl Iterator<Item = Row> {
-        let rows = self.rows.iter().enumerate().filter(|(_, row)| row.rank >= rank);
-        let mut rows: BinaryHeap<_> = rows.map(|(place, row)| Reverse((row.rank, &row.key, place))).collect();
+        let is_wanted = |row: &Row| row.rank >= rank;
+        let mut rows = BinaryHeap::from(
+            self.gather(|place, row| is_wanted(row).then_some(Reverse((row.rank, &row.key, place)))),
+        );
         std::iter::from_fn(move || rows.pop().map(|Reverse((.., place))| self.rows[place].clone()))
     }
 
-    /// In the order of their first writes.
+    /// Unchecked, in the order of their first writes.
     pub fn rows(&self) -> &[Row] {
         &self.rows
+    }
+
+    /// As bad memory would.
+    pub fn flip_a_bit(&mut self, rank: u64, key: &[u8]) {
+        let place = self.find(rank, key).expect("it has the key");
+        let value = self.rows[place].value.as_mut().expect("the key has a value");
+        value.bytes = [&[value.bytes[0] ^ 1], &value.bytes[1..]].concat().into();
     }
 
     pub fn live_keys(&self) -> u64 {
@@ -266,4 +258,28 @@ pub fn row_page<E>(
         page.rows.extend(row.value.map(|value| ((row.rank, row.key), value)));
     }
     Ok(page)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "changed in memory")]
+    fn a_scan_does_not_pass_over_a_row_whose_rank_has_changed() {
+        let mut memtable = Memtable::default();
+        memtable.insert([Row::new(9, "key".into(), None)].into_iter());
+        memtable.rows[0].rank ^= 8;
+        memtable.rows_from(5).count();
+    }
+
+    #[test]
+    #[should_panic(expected = "changed in memory")]
+    fn a_flush_does_not_choose_between_two_rows_of_a_key_whose_place_has_changed() {
+        let mut memtable = Memtable::default();
+        memtable.insert([Row::new(9, "key".into(), Some("value".into()))].into_iter());
+        memtable.places.iter_mut().for_each(|place| place.tag ^= 1);
+        memtable.insert([Row::new(9, "key".into(), None)].into_iter());
+        memtable.all_rows().count();
+    }
 }

@@ -1,7 +1,9 @@
 //! One replica's rows differ under sound checksums.
 
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use ebb_model::World;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Hindrance};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
@@ -145,16 +147,26 @@ fn while_all_are_in_doubt_nothing_but_a_persons_choice_pushes_one_out() {
     }
 }
 
-/// An open bug. The same happens where the third is right, and then it must be copied.
+/// No other replica is left to compare it with, so the survivor must judge itself.
 #[test]
-#[should_panic(expected = "every replica is wrong")]
 fn a_wrong_replica_is_noticed_though_both_others_fail_before_any_comparison() {
-    let (mut cluster, members) = with_odd_replica(&[3; 3], 0);
+    let mut cluster = Cluster::new(&[3; 3], 1, MIB);
+    let members = replicas(&cluster);
+    members.iter().for_each(|member| cluster.store(*member).add_stray_row(SHARD, STRAY));
+    cluster.store(members[0]).flip_a_bit(SHARD, STRAY);
     members[1..].iter().for_each(|member| cluster.kill(*member));
+    let panic = catch_unwind(AssertUnwindSafe(|| cluster.settle())).expect_err("the wrong row was copied");
+    assert!(panic.downcast_ref::<&str>().is_some_and(|message| message.contains("changed in memory")));
+    // All members share the test's process, so it does what the panic and the agent would.
+    cluster.kill(members[0]);
+    World::start(&mut cluster, members[0]);
     cluster.settle();
     members[1..].iter().for_each(|member| cluster.start(*member));
     cluster.run_for(seconds(30));
-    assert!(wrong_replicas(&mut cluster) < 3 || !compare(&mut cluster).is_empty(), "every replica is wrong");
+    for member in replicas(&cluster) {
+        assert_eq!(cluster.store(member).get(SHARD, STRAY), Ok(Some(STRAY.into())));
+    }
+    assert!(compare(&mut cluster).is_empty());
 }
 
 fn is_proved(cluster: &mut Cluster, leaver: MemberId) -> bool {

@@ -37,7 +37,7 @@ impl LogLayers {
         while (local.log(term.shard).base.index..this.log_end).contains(&this.log.through) {
             match local.store.entries(term.shard, this.log.through + 1, 8 * BATCH_BYTES) {
                 Err(ReadError::Pending) => return Err(ReadError::Pending),
-                Ok(entries) if !entries.is_empty() => this.log.extend(&entries, this.log_end, &this.from),
+                Ok(entries) if !entries.is_empty() => this.log.extend(entries, this.log_end, &this.from),
                 _ => break,
             }
         }
@@ -84,8 +84,8 @@ impl Stretch {
         Self { after, through: after, rows: BTreeMap::new(), bytes: 0, end }
     }
 
-    fn extend(&mut self, entries: &[Entry], last: u64, from: &Place) {
-        for entry in entries.iter().take_while(|entry| entry.position.index <= last) {
+    fn extend(&mut self, entries: impl IntoIterator<Item = Entry>, last: u64, from: &Place) {
+        for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
             self.through = entry.position.index;
             for (rank, row) in entry.rows() {
                 if (from..&self.end).contains(&&(rank, row.key.clone())) {

@@ -26,9 +26,12 @@ pub fn run(place: Place, &Settings { keys, value_bytes }: &Settings) {
     let (mut member, wakes) = Member::open(place, 0);
     let names = Vec::from_iter((0..keys).map(key_named));
     let read = |member: &mut Member| {
-        names.iter().for_each(|key| _ = black_box(member.store.value(SHARD, key.as_bytes()).unwrap().unwrap()))
+        names
+            .iter()
+            .for_each(|key| _ = black_box(member.store.value(SHARD, key.as_bytes()).unwrap().unwrap()))
     };
-    let write = |member: &mut Member| member.write_all(&wakes, (0..keys).map(|key| (SHARD, key, value_bytes)));
+    let write =
+        |member: &mut Member| member.write_all(&wakes, (0..keys).map(|key| (SHARD, key, value_bytes)));
     time("write", keys, || write(&mut member));
     time("read from a memtable", keys, || read(&mut member));
     time("flush", keys, || flush(&mut member, &wakes));

@@ -75,7 +75,7 @@ impl DiskStore {
             replica
                 .backlog
                 .recent(0, u64::MAX)
-                .for_each(|it| Record::Repeat(shard, &it.0).encode(&mut records));
+                .for_each(|it| Record::Repeat(shard, it.encoded()).encode(&mut records));
             Record::Checkpoint(self.mark.disk, self.sharding, vec![(shard, replica.manifest())])
                 .encode(&mut records);
             let segment = file_of(salt(volume.first_disk_id, SEGMENT), 1, &[&records]);

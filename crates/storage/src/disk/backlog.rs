@@ -7,12 +7,17 @@ use bytes::Bytes;
 
 use super::entry::{Arena, StoredEntry};
 use super::table::{BadTable, Table};
-use crate::memtable::Row;
+use crate::row::Row;
 use crate::rules::take_bytes;
 
 /// A spill file is a table with a row for each entry, ranked by index.
 pub fn spill_row(entry: StoredEntry) -> Row {
-    Row { rank: entry.head().position.index, key: Bytes::new(), value: Some(entry.0.into()) }
+    Row::new(entry.head().position.index, Bytes::new(), Some(entry.encoded().clone().into()))
+}
+
+pub fn spilled_entry(row: Row) -> StoredEntry {
+    row.check();
+    StoredEntry::new(row.value.unwrap_or_default().bytes)
 }
 
 pub fn last_index(spill: &Table) -> u64 {
@@ -20,7 +25,7 @@ pub fn last_index(spill: &Table) -> u64 {
 }
 
 pub fn read_spill(spill: &Table, from: u64, max_bytes: usize) -> Result<Vec<StoredEntry>, BadTable> {
-    let entries = spill.rows_from(from, &[]).map(|row| Ok(StoredEntry(row?.value.unwrap_or_default().bytes)));
+    let entries = spill.rows_from(from, &[]).map(|row| row.map(spilled_entry));
     take_bytes(entries, max_bytes, |entry| entry.as_ref().map_or(max_bytes, StoredEntry::len))
         .into_iter()
         .collect()

@@ -10,7 +10,8 @@ use super::jobs::Report;
 use super::table::{BadTable, Table};
 use super::tree::{Rows, Run, memtable_rows, newest_rows};
 use super::{DiskStore, Export};
-use crate::memtable::{Memtable, rows_of};
+use crate::memtable::Memtable;
+use crate::row::rows_of;
 
 impl DiskStore {
     /// Takes a full replica as it will be if its log commits up to `end`. The caller must learn that it has before it
@@ -44,7 +45,8 @@ impl Export {
     /// The rows of each table, oldest first, and then those in memory.
     pub fn by_table(&self) -> impl Iterator<Item = impl Iterator<Item = io::Result<(u64, Effect)>>> {
         let in_memory: Rows = Box::new(newest_rows(memtable_rows(&self.memtables, 0)));
-        let tables = self.oldest_first().map(|table| Box::new(table.all_rows()) as Rows);
+        let tables =
+            self.oldest_first().map(|table| Box::new(newest_rows(vec![Box::new(table.all_rows())])) as Rows);
         tables.chain([in_memory]).map(|rows| self.ranked(rows))
     }
 

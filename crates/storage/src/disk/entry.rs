@@ -1,6 +1,7 @@
 //! Log entries as the log, spill files and memory all hold them: encoded, in one piece.
 
 use bytes::{Bytes, BytesMut};
+use ebb_protocol::hashed::HashedBytes;
 use ebb_protocol::log::{Entry, Position};
 
 const ARENA_BYTES: usize = 16 << 10;
@@ -23,19 +24,27 @@ impl Head {
 }
 
 #[derive(Clone)]
-pub struct StoredEntry(pub Bytes);
+pub struct StoredEntry(pub HashedBytes);
 
 impl StoredEntry {
+    pub fn new(encoded: Bytes) -> Self {
+        Self(HashedBytes::new(encoded))
+    }
+
     pub fn head(&self) -> Head {
-        Head::of(&self.0).expect(CHECKED)
+        Head::of(self.0.unchecked()).expect(CHECKED)
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.0.unchecked().len()
+    }
+
+    pub fn encoded(&self) -> &Bytes {
+        self.0.checked()
     }
 
     pub fn entry(&self) -> Entry {
-        Entry::of_checked(self.0.clone())
+        Entry::of_checked(self.encoded().clone())
     }
 }
 
@@ -49,7 +58,7 @@ pub struct Arena {
 impl Arena {
     pub fn keep(&mut self, entry: &Entry) -> StoredEntry {
         if entry.size() > LARGEST_PACKED {
-            StoredEntry(entry.encoded().clone())
+            StoredEntry::new(entry.encoded().clone())
         } else {
             self.copy(entry.encoded())
         }
@@ -57,7 +66,7 @@ impl Arena {
 
     pub fn copy(&mut self, encoded: &[u8]) -> StoredEntry {
         if encoded.len() > LARGEST_PACKED {
-            return StoredEntry(Bytes::copy_from_slice(encoded));
+            return StoredEntry::new(Bytes::copy_from_slice(encoded));
         }
         if self.room.capacity() < encoded.len() {
             // Spare room counts toward no limit, and a member may have thousands of shards.
@@ -65,6 +74,6 @@ impl Arena {
         }
         self.packed_bytes += encoded.len();
         self.room.extend_from_slice(encoded);
-        StoredEntry(self.room.split().freeze())
+        StoredEntry::new(self.room.split().freeze())
     }
 }

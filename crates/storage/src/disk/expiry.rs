@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::table::TableMeta;
 use super::tree::{Run, Tree};
-use crate::memtable::Row;
+use crate::row::Row;
 
 const QUANTILES: usize = 8;
 /// How many thousandths of a table's rows outlive each of its quantiles by rows. The steps shrink, so that the count of
@@ -226,7 +226,7 @@ mod tests {
         for number in 0..10_000u64 {
             let (bytes, deadline) = if number == 5000 { (1 << 20, 7u64) } else { (99, number % 2 * 9000) };
             let value = Value::new(vec![0; bytes].into(), deadline.try_into().ok());
-            sampler.add(&Row { rank: number, key: Default::default(), value: Some(value) });
+            sampler.add(&Row::new(number, Default::default(), Some(value)));
         }
         let deadlines = sampler.finish().unwrap();
         assert_eq!((deadlines.rows, u32::from(deadlines.share) * 100 / 65_535), (5001, 75));
@@ -240,7 +240,7 @@ mod tests {
             for rank in 0..51_000u64 {
                 let (bytes, deadline) = if rank % 51 == 0 { (100_000, large) } else { (1, small) };
                 let value = Value::new(vec![0; bytes].into(), deadline.try_into().ok());
-                sampler.add(&Row { rank, key: Default::default(), value: Some(value) });
+                sampler.add(&Row::new(rank, Default::default(), Some(value)));
             }
             let counted = 51_000.0 - sampler.finish().unwrap().rows_before(11);
             assert!(left.contains(&counted), "{counted}");

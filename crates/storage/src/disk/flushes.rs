@@ -161,7 +161,7 @@ impl DiskStore {
         let replica = self.replicas.change(shard);
         let committed = replica.state.committed;
         for entry in replica.backlog.recent(committed, u64::MAX) {
-            self.log.push_entry(Record::Repeat, shard, &entry.0);
+            self.log.push_entry(Record::Repeat, shard, entry);
         }
         let spilled_after = replica.keeps_entries_after(backed_up).min(committed);
         let spilled = replica.backlog.recent(spilled_after, committed).cloned().collect();

@@ -35,7 +35,7 @@ pub fn add_to_stored(volume: &Volume, new: &Fragments) -> Fragments {
     let mut all = Fragments::default();
     load(volume, &mut all).unwrap_or_else(warn);
     if !new.is_empty() {
-        new.all().for_each(|(shard, previous, entry)| all.add(shard, previous, entry.clone()));
+        new.all().for_each(|(shard, previous, entry)| all.add(shard, previous, entry));
         let blocks = all
             .all()
             .flat_map(|(shard, previous, entry)| block(volume).encode(&(shard, previous, entry.encoded())));

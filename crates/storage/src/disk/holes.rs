@@ -17,7 +17,8 @@ use super::governor::GOVERNOR;
 use super::table::unindexed::{Blocks, read_block};
 use super::table::{BadTable, Table, TableKey};
 use super::tree::{Run, Tree, memtable_rows, newest_rows, newest_value};
-use crate::memtable::{self, Row};
+use crate::memtable;
+use crate::row::Row;
 
 /// The blocks that it lists, each with the first place after it.
 fn read_index(file: &File, handle: BlockHandle) -> Option<Vec<(Place, BlockHandle)>> {
@@ -120,7 +121,8 @@ impl Tree {
         let look_up = |row: Row| {
             let in_memory = self.memtables.iter().find_map(|memtable| memtable.get(row.rank, &row.key));
             let in_runs = || newest_value(self.tables_for(row.rank), &TableKey::new(row.rank, &row.key));
-            Row { value: in_memory.unwrap_or_else(|| in_runs().unwrap_or(None)), ..row }
+            let value = in_memory.unwrap_or_else(|| in_runs().unwrap_or(None));
+            Row::new(row.rank, row.key, value)
         };
         let rows = newest_rows(sources).take_while(is_inside).map(|row| row.map(look_up));
         let page = memtable::row_page(rows, (self.applied, from), end, max_bytes).ok()?;

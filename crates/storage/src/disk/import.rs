@@ -25,7 +25,7 @@ use super::parts::{PartialCopy, Parts};
 use super::table::{BadTable, Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
 use super::volume::WRITE_BEHIND_BYTES;
-use crate::memtable::Row;
+use crate::row::Row;
 
 /// What has arrived is synced this often, or once it fills this many files.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
@@ -298,11 +298,7 @@ impl Attempt<'_> {
                 return Ok(writer);
             }
             let mut unpaid: usize = chunk.iter().map(|(_, key, value)| row_bytes(key, value)).sum();
-            while unpaid > 0 {
-                let paid = self.admit(unpaid)?;
-                self.count(paid);
-                unpaid -= paid;
-            }
+            let mut rows = Vec::with_capacity(chunk.len());
             for (is_receipt, key, value) in chunk {
                 let rank = if is_receipt { receipt_rank(&key) } else { Some(rank_of(&key)) };
                 let rank = rank.ok_or_else(|| CopyFailure::at_source("a receipt names no slot"))?;
@@ -313,7 +309,16 @@ impl Attempt<'_> {
                     ));
                 }
                 last = place;
-                writer.push(Row { rank, key, value }).map_err(here)?;
+                rows.push(Row::new(rank, key, value));
+            }
+            while unpaid > 0 {
+                let paid = self.admit(unpaid)?;
+                self.count(paid);
+                unpaid -= paid;
+            }
+            for row in rows {
+                row.check();
+                writer.push(row).map_err(here)?;
             }
         }
     }

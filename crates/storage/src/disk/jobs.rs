@@ -23,8 +23,9 @@ use super::table::{BadTable, Fault, Table, TableCache, TableWriter};
 use super::tree::{Rows, Run, newest_rows};
 use super::upgrade::Upgraded;
 use super::volume::spawn;
-use crate::memtable::{Memtable, Row};
+use crate::memtable::Memtable;
 use crate::passes::Pass;
+use crate::row::Row;
 
 /// Merges and scrubs give way to clients when cores are short. Flushes don't, because writes wait for
 /// them, and nor do merges that writes may soon wait for.
@@ -255,7 +256,10 @@ impl Jobs {
                 give_way();
             }
             let trimmed = run.tables_to_trim().into_iter().map(|(table, is_shared)| match is_shared {
-                true => writer.write(subject.own(counted(Box::new(table.all_rows()), &trimmed_bytes)), false),
+                true => {
+                    let rows = counted(Box::new(table.all_rows()), &trimmed_bytes);
+                    writer.write(subject.own(newest_rows(vec![rows])), false)
+                }
                 false => Ok(vec![table.clone()]),
             });
             let tables = trimmed.collect::<Result<Vec<_>, _>>();
@@ -294,7 +298,10 @@ impl Jobs {
                     return Ok(None);
                 }
                 writer.boundary = Some(table.meta.first_rank);
-                Ok(Some((table.meta.number, writer.write(table.all_rows(), false)?)))
+                Ok(Some((
+                    table.meta.number,
+                    writer.write(newest_rows(vec![Box::new(table.all_rows())]), false)?,
+                )))
             };
             let mut tables = tables.iter().filter_map(Weak::upgrade);
             Report::Upgraded(tables.find_map(|table| upgrade(table).transpose()).transpose())

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use ebb_protocol::store::{Layer, Place, RowPage};
 
 use super::tree::{Run, Tree, memtable_rows, newest_rows};
-use crate::memtable::{self, Row};
+use crate::memtable;
+use crate::row::Row;
 
 impl Tree {
     /// A page of each series of runs that can be read at `from`. The memtables belong to the first.
@@ -28,7 +29,7 @@ impl Tree {
             sources.extend(runs.iter().map(|run| run.rows_from(from.0, &from.1)));
             let mut deleted = Vec::new();
             let rows = newest_rows(sources).inspect(|row| {
-                if let Ok(Row { rank, key, value: None }) = row {
+                if let Ok(Row { rank, key, value: None, .. }) = row {
                     deleted.push((*rank, key.clone()));
                 }
             });
@@ -89,7 +90,7 @@ mod tests {
         let run = |entry: u64| {
             let mut writer = TableWriter::new(&tables);
             for rank in [0, entry] {
-                writer.push(Row { rank, key: "key".into(), value: Some(entry.to_string().into()) }).unwrap();
+                writer.push(Row::new(rank, "key".into(), Some(entry.to_string().into()))).unwrap();
             }
             let run = Run::new(writer.finish().unwrap(), Shadow::default(), (entry >= 3).then_some(entry));
             if entry == bad {

@@ -22,7 +22,7 @@ use super::shadow::Shadow;
 use super::table::{Fault, TableCache, TableWriter};
 use super::tree::{Run, Tree};
 use super::{DiskCopy, DiskStore};
-use crate::memtable::Row;
+use crate::row::Row;
 
 const PAGE_BYTES: usize = 1 << 20;
 
@@ -69,8 +69,10 @@ impl Mender {
                 self.pages.recv()
             });
             let Some(page) = page.ok().filter(|_| !is_closing()) else { return Ok(None) };
-            for ((rank, key), value) in page.rows {
-                writer.push(Row { rank, key, value: Some(value) }).map_err(Fault::Output)?;
+            let rows = page.rows.into_iter().map(|((rank, key), value)| Row::new(rank, key, Some(value)));
+            for row in Vec::from_iter(rows) {
+                row.check();
+                writer.push(row).map_err(Fault::Output)?;
             }
             next = page.next;
         }

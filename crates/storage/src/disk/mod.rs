@@ -416,7 +416,7 @@ fn start_log(
     options: &Options,
 ) -> io::Result<Log> {
     let (mut records, highest) = (Records::default(), found.highest_segment);
-    found.to_repeat.drain(..).for_each(|(shard, it)| _ = records.push(&Record::Repeat(shard, &it.0)));
+    found.to_repeat.drain(..).for_each(|(shard, it)| _ = records.push(&Record::Repeat(shard, it.encoded())));
     let is_whole = disk == found.disk;
     let may_wait = is_whole && found.end.is_some();
     let mut resume = |segment, end| {

@@ -23,7 +23,8 @@ use super::spill_damage::readable_entries;
 use super::table::{Table, TableCache, TableKey};
 use super::tree::{Rows, Tree, newest_rows};
 use super::volume::{Kind, Volume, in_context};
-use crate::memtable::{self, Memtable, Row};
+use crate::memtable::Memtable;
+use crate::row::{self, Row};
 
 const CACHE_BYTES: u64 = 8 << 20;
 const PAGE_BYTES: usize = 1 << 20;
@@ -61,7 +62,7 @@ pub fn read_folder(
         replica.tree.tables().chain(replica.unflushed_spills()).try_for_each(|table| repair(table))?;
         let last = replica.state.log.last();
         let later = fragments.all().filter(|(of, _, entry)| *of == shard && entry.position > last);
-        if !apply_whole_log(&mut replica, later.map(|(.., entry)| entry.clone()).collect()) {
+        if !apply_whole_log(&mut replica, later.map(|(.., entry)| entry).collect()) {
             note("entries are missing from its log".into());
         }
         let is_known = usize::from(shard.0) < found.sharding.count();
@@ -98,7 +99,8 @@ fn read_unnamed(
     mut take: impl FnMut(Effect, Option<&ClockRecord>) -> io::Result<()>,
 ) -> io::Result<()> {
     tables.sort_by_cached_key(|table| fs::metadata(table.path()).and_then(|it| it.modified()).ok());
-    for Row { rank, key, value } in newest_rows(tables.iter().rev().map(|it| rows_of(it)).collect()).flatten()
+    for Row { rank, key, value, .. } in
+        newest_rows(tables.iter().rev().map(|it| rows_of(it)).collect()).flatten()
     {
         let owners = Vec::from_iter(trees.iter().filter(|(own, _)| own.contains(&rank)));
         let has_a_row = |(_, tree): &&(_, Tree)| {
@@ -123,7 +125,7 @@ fn rows_of(table: &Table) -> Rows<'_> {
     }
     let mut applied = Memtable::default();
     for entry in rows.filter_map(|row| Entry::parse(row.value?.bytes)) {
-        applied.insert(memtable::rows_of(&entry, &mut None));
+        applied.insert(row::rows_of(&entry, &mut None));
     }
     Box::new(Vec::from_iter(applied.rows_from(0).map(Ok)).into_iter())
 }
@@ -167,7 +169,7 @@ fn apply_whole_log(replica: &mut Replica, mut past_a_gap: Vec<Entry>) -> bool {
     let logged = spilled.chain(backlog.recent(0, u64::MAX).cloned()).map(|stored| stored.entry());
     let mut rows = Memtable::default();
     for entry in logged.filter(|entry| entry.position.index > tree.applied).chain(past_a_gap) {
-        rows.insert(memtable::rows_of(&entry, &mut tree.clock));
+        rows.insert(row::rows_of(&entry, &mut tree.clock));
     }
     tree.memtables.insert(0, Arc::new(rows));
     is_whole

@@ -21,7 +21,8 @@ use super::table::{BadTable, TableKey};
 use super::tree::{Tree, memtable_rows, newest_rows, newest_value};
 use super::volume::{Kind, spawn};
 use super::{DiskStore, backlog, open_tables};
-use crate::memtable::{self, Row};
+use crate::memtable;
+use crate::row::Row;
 use crate::rules;
 
 const OPENERS: usize = 4;
@@ -228,11 +229,12 @@ impl DiskStore {
             let (key, files) =
                 ((shard, tree.files(), Question::Keys { from, end, limit }), tree.without_memtables());
             Ok(reads.answer(key, move || (files.scan(from..end, limit), 0))?.and_then(|older| {
-                let row = |key: Bytes| Row { rank: rank_of(&key), key, value: Some(Value::default()) };
-                let mut rows = Vec::from_iter(older.keys.into_iter().map(row));
-                for (place, deadline) in older.deadlines {
-                    rows[place].value.get_or_insert_default().header.deadline = Some(deadline);
-                }
+                let mut deadlines = older.deadlines.into_iter().peekable();
+                let row = |(place, key): (usize, Bytes)| {
+                    let deadline = deadlines.next_if(|(of, _)| *of == place).map(|(_, deadline)| deadline);
+                    Row::new(rank_of(&key), key, Some(Value::new(Bytes::new(), deadline)))
+                };
+                let rows = older.keys.into_iter().enumerate().map(row).collect();
                 let rows = tree.over(from, rows);
                 let page = memtable::page(rows, older.next_rank.unwrap_or(end), limit)?;
                 Ok(KeyPage { next_rank: page.next_rank.or(older.next_rank), ..page })
@@ -256,11 +258,8 @@ impl DiskStore {
             Ok(reads.answer(key.clone(), move || (files.rows(&start, end, max_bytes), 0))?.and_then(
                 |older| {
                     reads.forget(&key);
-                    let rows = older.rows.into_iter().map(|((rank, key), value)| Row {
-                        rank,
-                        key,
-                        value: Some(value),
-                    });
+                    let rows =
+                        older.rows.into_iter().map(|((rank, key), value)| Row::new(rank, key, Some(value)));
                     let is_covered =
                         |row: &Row| older.next.as_ref().is_none_or(|it| (row.rank, &row.key) < (it.0, &it.1));
                     let rows = tree

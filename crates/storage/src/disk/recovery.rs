@@ -203,7 +203,7 @@ impl Contents {
                 {
                     let Head { position, cost } = Head::of(entry).map_err(unreadable)?;
                     let is_replaced = |found: &StoredEntry, segment| {
-                        segment == number && found.0 != entry && has_other_checksum(found, entry)
+                        segment == number && found.encoded() != entry && has_other_checksum(found, entry)
                     };
                     if let Some(vacancy) = self.vacancy(shard, position, is_replaced) {
                         validate::check_entry(entry)?;
@@ -274,8 +274,9 @@ impl Contents {
             for &(half, _) in halves.get(&shard).into_iter().flatten().filter(|it| position.epoch <= it.1) {
                 let Some(vacancy) = self.vacancy(half, position, |_, _| false) else { continue };
                 validate::check_entry(entry)?;
-                let part =
-                    StoredEntry(Bytes::copy_from_slice(entry)).entry().within(&first_ranks(sharding, half));
+                let part = StoredEntry::new(Bytes::copy_from_slice(entry))
+                    .entry()
+                    .within(&first_ranks(sharding, half));
                 self.take(vacancy, part.encoded(), Stamp { segment: number, clock: 0 }, true);
             }
         }

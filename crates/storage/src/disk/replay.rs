@@ -187,7 +187,7 @@ impl Replay {
         });
         if !self.extend(shard, previous, position)? {
             validate::check_entry(entry)?;
-            self.fragments.add(shard, previous, StoredEntry(Bytes::copy_from_slice(entry)).entry());
+            self.fragments.add(shard, previous, StoredEntry::new(Bytes::copy_from_slice(entry)).entry());
         }
         Ok(())
     }

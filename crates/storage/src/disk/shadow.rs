@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{Table, TableKey};
 use super::tree::{Run, newest_value};
-use crate::memtable::{Memtable, Row};
+use crate::memtable::Memtable;
+use crate::row::Row;
 
 /// About how many keys are looked up while as much is written as a tree holds, which counts its keys to within 5%.
 const SAMPLES_PER_TREE: u64 = 1024;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ebb_protocol::ShardId;
 use ebb_protocol::fragments::Fragments;
 
-use super::backlog::{Backlog, last_index};
+use super::backlog::{Backlog, last_index, spilled_entry};
 use super::entry::StoredEntry;
 use super::recovery::Recovered;
 use super::replica::Replica;
@@ -69,7 +69,7 @@ pub fn readable_entries(spill: &Table) -> Vec<StoredEntry> {
     while next <= last_index(spill) {
         for row in spill.rows_from(next, &[]).map_while(Result::ok) {
             next = row.rank + 1;
-            entries.push(StoredEntry(row.value.unwrap_or_default().bytes));
+            entries.push(spilled_entry(row));
         }
         match &holes {
             _ if next > last_index(spill) => {}

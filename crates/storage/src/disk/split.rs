@@ -172,7 +172,7 @@ impl DiskStore {
         let mut backlog = Backlog::new(parent.backlog.spills.clone());
         for stored in parent.backlog.recent(0, u64::MAX) {
             let stored = backlog.arena.keep(&stored.entry().within(&first_ranks));
-            self.log.push(&Record::Repeat(child, &stored.0));
+            self.log.push(&Record::Repeat(child, stored.encoded()));
             self.clock += backlog.push(stored);
         }
         let (tree, unflushed_cost) = parent.tree_within(&self.sharding.ranks(child), old_end);

@@ -97,7 +97,7 @@ impl Store for DiskStore {
                 push_local(&mut self.log, self.sharding, &Record::Follows { shard, previous, position });
             }
             let stored = replica.backlog.arena.keep(entry);
-            self.log.push_entry(Record::Append, shard, &stored.0);
+            self.log.push_entry(Record::Append, shard, &stored);
             self.clock += replica.backlog.push(stored);
             replica.oldest.get_or_insert(now);
         }
@@ -394,6 +394,7 @@ impl Store for DiskStore {
         if is_due && !self.must_wait_for_flush() {
             self.submit();
         }
+        self.log.hash_waiting_records();
         std::mem::take(&mut self.damage_news)
     }
 }

@@ -5,7 +5,7 @@
 //! is stored after its header in postcard, unless that is the default. A *spill file* is a table of encoded entries,
 //! ranked by index.
 
-mod cached;
+mod blocks;
 mod footer;
 mod meta;
 mod parity;
@@ -30,6 +30,7 @@ use lsm_tree::{Checksum, CompressionType, DescriptorTable, InternalValue, SeqNo,
 use rustix::io::Errno;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use self::blocks::BlockReader;
 use self::footer::Tail;
 pub use self::meta::{BadTable, Fault, TableMeta};
 use self::unindexed::Blocks;
@@ -39,7 +40,7 @@ use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTable, OpenTables};
 use super::residency::Mapping;
 use super::volume::{Kind, Volume, is_io_error, stop};
-use crate::memtable::Row;
+use crate::row::Row;
 
 const RANK_BYTES: usize = 8;
 /// A table names each key once, so a row's sequence number is free to say whether a header precedes its value.
@@ -60,7 +61,7 @@ pub struct TableCache {
     pub volume: Arc<Volume>,
     blocks: Arc<lsm_tree::Cache>,
     open: OpenTables,
-    /// The files of open tables, which `lsm-tree` would otherwise open with the kernel's read-ahead on.
+    /// The files of open tables.
     files: Arc<DescriptorTable>,
     table_bytes: u64,
 }
@@ -174,10 +175,14 @@ impl Table {
     }
 
     fn get_by_index(&self, key: &TableKey) -> Lookup {
-        let table = self.open()?;
-        let found = table.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
-        let row = found.map(to_row).transpose().map_err(|error| self.bad(error))?;
-        Ok(row.map(|row| row.value.map(|value| Value { bytes: detach(value.bytes), ..value })))
+        let found = BlockReader { table: self, open: self.opened()?, may_wait: true }.get(key);
+        found.and_then(|item| item.map(to_value).transpose()).map_err(|error| self.bad(error))
+    }
+
+    /// `None` if that takes the disk, or meets any fault. Otherwise as [`Table::get`].
+    pub fn get_cached(&self, key: &TableKey) -> Option<Option<Option<Value>>> {
+        let open = self.table_cache.open.get(&self.meta.number)?;
+        BlockReader { table: self, open, may_wait: false }.get(key).ok()?.map(to_value).transpose().ok()
     }
 
     pub fn rows_from(&self, rank: u64, key: &[u8]) -> impl Iterator<Item = Result<Row, BadTable>> + use<'_> {
@@ -186,7 +191,8 @@ impl Table {
             from = from.max(ranked(*rank, key));
         }
         let first = walked.map(|blocks| self.walked_rows(blocks, (rank, Bytes::copy_from_slice(key))));
-        let rest = self.rows(self.open().map(|table| table.range(Slice::from(from)..).map_ok(detach_item)));
+        let reader = self.opened().map(|open| BlockReader { table: self, open, may_wait: true });
+        let rest = self.rows(reader.map(|reader| reader.items_from(from)));
         first.into_iter().flatten().chain(rest)
     }
 
@@ -197,28 +203,33 @@ impl Table {
             let mut reader = BufReader::with_capacity(self.meta.bytes.min(SCAN_BYTES) as usize, file);
             let compression = table.metadata.data_block_compression;
             let next_block = move |_| {
-                let block = DataBlock::new(Block::from_reader(&mut reader, compression)?);
+                let block = DataBlock::new(Block::from_reader(&mut reader, compression).map_err(to_io)?);
                 let items = block.iter().map(|item| item.materialize(block.as_slice()));
                 let is_large = block.as_slice().len() > LARGE_VALUE_BYTES;
                 Ok(Vec::from_iter(items.map(|item| if is_large { detach_item(item) } else { item })))
             };
-            Ok((0..table.metadata.data_block_count).map(next_block).flatten_ok())
+            Ok((0..table.metadata.data_block_count).map(next_block))
         }))
     }
 
+    /// A block's rows are all hashed at once, since the last may not be taken for a long time.
     fn rows(
         &self,
-        items: Result<impl Iterator<Item = lsm_tree::Result<InternalValue>>, BadTable>,
+        blocks: Result<impl Iterator<Item = io::Result<Vec<InternalValue>>>, BadTable>,
     ) -> impl Iterator<Item = Result<Row, BadTable>> {
-        let (items, failure) = match items {
-            Ok(items) => (Some(items), None),
+        let (blocks, failure) = match blocks {
+            Ok(blocks) => (Some(blocks), None),
             Err(failure) => (None, Some(Err(failure))),
         };
-        let rows = items
+        let to_rows = |items: Vec<InternalValue>| {
+            let mut rows = Vec::with_capacity(items.len());
+            items.into_iter().try_for_each(|item| to_row(item).map(|row| rows.push(row))).map(|()| rows)
+        };
+        let rows = blocks
             .into_iter()
             .flatten()
-            .map(|item| item.map_err(to_io).and_then(to_row).map_err(|error| self.bad(error)));
-        failure.into_iter().chain(rows)
+            .map(move |items| items.and_then(to_rows).map_err(|error| self.bad(error)));
+        failure.into_iter().chain(rows.flatten_ok())
     }
 
     /// The ranks of rows that each stand for an equal part of the table's bytes, so a large row comes several times.
@@ -258,10 +269,11 @@ impl Table {
     }
 
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
-        self.table_cache
-            .open
-            .get_or_insert_with(&self.meta.number, || self.open_file())
-            .map(|open| open.table)
+        self.opened().map(|open| open.table)
+    }
+
+    fn opened(&self) -> Result<OpenTable, BadTable> {
+        self.table_cache.open.get_or_insert_with(&self.meta.number, || self.open_file())
     }
 
     fn close(&self) {
@@ -441,7 +453,7 @@ fn ranked(rank: u64, key: &[u8]) -> Vec<u8> {
     [&rank.to_be_bytes(), key].concat()
 }
 
-fn to_item(Row { rank, key, value }: Row) -> InternalValue {
+fn to_item(Row { rank, key, value, .. }: Row) -> InternalValue {
     let (stored, form, kind) = match value {
         None => (Bytes::new(), BARE, ValueType::Tombstone),
         Some(value) if value.has_default_header() => (value.bytes, BARE, ValueType::Value),
@@ -454,6 +466,16 @@ fn to_item(Row { rank, key, value }: Row) -> InternalValue {
 }
 
 fn to_row(item: InternalValue) -> io::Result<Row> {
+    let (mut key, value) = split_item(item)?;
+    Ok(Row::new(bytes::Buf::get_u64(&mut key), key, value))
+}
+
+fn to_value(item: InternalValue) -> io::Result<Option<Value>> {
+    Ok(split_item(item)?.1.map(|value| Value { bytes: detach(value.bytes), ..value }))
+}
+
+/// The key still begins with its rank.
+fn split_item(item: InternalValue) -> io::Result<(Bytes, Option<Value>)> {
     let value = match (item.is_tombstone(), Bytes::from(item.value)) {
         (true, _) => None,
         (false, stored) if item.key.seqno == BARE => Some(stored.into()),
@@ -462,8 +484,7 @@ fn to_row(item: InternalValue) -> io::Result<Row> {
             Some(Value { header, bytes: stored.slice_ref(rest) })
         }
     };
-    let mut key = Bytes::from(item.key.user_key);
-    Ok(Row { rank: bytes::Buf::get_u64(&mut key), key, value })
+    Ok((item.key.user_key.into(), value))
 }
 
 /// A slice keeps its whole block in memory. Only a value that fills a block is sure to be most of it.
@@ -489,7 +510,7 @@ fn to_io(error: lsm_tree::Error) -> io::Error {
 ebb_pins::pin! {
     "rows": {
         let header = ebb_protocol::value::Header { deadline: 1.try_into().ok(), ..Default::default() };
-        let item = |value| to_item(Row { rank: 2, key: "key".into(), value });
+        let item = |value| to_item(Row::new(2, "key".into(), value));
         let items = [None, Some("value".into()), Some(Value { header, bytes: "value".into() })].map(item);
         items.map(|it| [&it.key.user_key[..], &[it.key.seqno as u8], &it.value].concat()).concat()
     };

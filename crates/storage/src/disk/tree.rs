@@ -1,9 +1,12 @@
 //! A shard's keys: memtables in front of sorted runs of tables. The newest that names a key wins.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use ebb_protocol::expiry::ClockRecord;
+use ebb_protocol::hashed;
 use ebb_protocol::log::Checksum;
 use ebb_protocol::store::{KeyPage, Place, RowPage};
 use ebb_protocol::value::Value;
@@ -14,7 +17,8 @@ use super::garbage::Space;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::split::Clip;
 use super::table::{BadTable, Table, TableKey, TableMeta};
-use crate::memtable::{self, Memtable, Row};
+use crate::memtable::{self, Memtable};
+use crate::row::{self, Row};
 
 /// Runs this small all count as one size.
 const SMALL_RUN_BYTES: u64 = 256 << 10;
@@ -171,7 +175,7 @@ impl Tree {
             self.applied += 1;
             cost += stored.head().cost;
             let is_own = |row: &Row| self.own.as_ref().is_none_or(|own| own.contains(&row.rank));
-            rows.extend(memtable::rows_of(&entry, &mut self.clock).filter(is_own));
+            rows.extend(row::rows_of(&entry, &mut self.clock).filter(is_own));
             if entries.peek().is_none() {
                 self.applied_checksum = entry.checksum();
             } else if rows.len() < ROWS_TOGETHER {
@@ -268,15 +272,68 @@ pub fn memtable_rows(memtables: &[Arc<Memtable>], rank: u64) -> Vec<Rows<'_>> {
 }
 
 /// Merges sorted sources, which are given newest first, into one row for each key.
-pub fn newest_rows(sources: Vec<Rows<'_>>) -> impl Iterator<Item = Result<Row, BadTable>> {
+///
+/// Every row is checked as it is given or dropped, and at the end those must sum to what the sources gave.
+pub fn newest_rows<'a>(sources: Vec<Rows<'a>>) -> impl Iterator<Item = Result<Row, BadTable>> {
     use itertools::Itertools;
     type Aged = Result<(Row, usize), BadTable>;
     fn order((row, age): &(Row, usize)) -> (u64, &[u8], usize) {
         (row.rank, &row.key, *age)
     }
-    let aged = sources.into_iter().enumerate().map(|(age, rows)| rows.map(move |row| Ok((row?, age))));
+    let inside = Rc::new(Cell::new(0u64));
+    let aged = |(age, rows): (usize, Rows<'a>)| {
+        let inside = inside.clone();
+        rows.map_ok(move |row| {
+            inside.set(inside.get().wrapping_add(row.term()));
+            (row, age)
+        })
+    };
     // An error sorts first, so nothing is taken from an older source in place of what couldn't be read.
-    aged.kmerge_by(|a: &Aged, b: &Aged| a.as_ref().ok().map(order) < b.as_ref().ok().map(order))
-        .map_ok(|(row, _)| row)
-        .dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a.rank == b.rank && a.key == b.key))
+    let is_first = |a: &Aged, b: &Aged| a.as_ref().ok().map(order) < b.as_ref().ok().map(order);
+    let mut rows = sources.into_iter().enumerate().map(aged).kmerge_by(is_first).peekable();
+    std::iter::from_fn(move || {
+        let leave = |row: &Row| {
+            row.check();
+            inside.set(inside.get().wrapping_sub(row.term()));
+        };
+        let newest = match rows.next() {
+            Some(Ok((row, _))) => row,
+            Some(Err(bad)) => return Some(Err(bad)),
+            None => {
+                hashed::check(inside.get() == 0);
+                return None;
+            }
+        };
+        let is_older =
+            |next: &Aged| matches!(next, Ok((row, _)) if row.rank == newest.rank && row.key == newest.key);
+        while let Some(Ok((older, _))) = rows.next_if(is_older) {
+            leave(&older);
+        }
+        leave(&newest);
+        Some(Ok(newest))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A deletion hides an older value, and one of the two changes while it waits in a merge.
+    fn merge_with_a_change(changed: usize) {
+        let mut rows = [None, Some("value".into())].map(|value| Row::new(1, "key".into(), value));
+        rows[changed].value = Some("other".into());
+        newest_rows(rows.map(|row| Box::new([Ok(row)].into_iter()) as Rows).into()).count();
+    }
+
+    #[test]
+    #[should_panic(expected = "changed in memory")]
+    fn a_merge_checks_what_it_gives() {
+        merge_with_a_change(0);
+    }
+
+    #[test]
+    #[should_panic(expected = "changed in memory")]
+    fn a_merge_checks_what_it_drops() {
+        merge_with_a_change(1);
+    }
 }

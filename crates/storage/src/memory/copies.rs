@@ -34,6 +34,7 @@ impl MemoryCopy {
 
 impl Replica {
     pub(super) fn copy(&self, position: Position, disk: DiskId) -> MemoryCopy {
+        self.tree.check();
         let (tree, holes) = (self.tree.clone(), self.holes.clone());
         let checksum = self.checksum(self.state.committed);
         MemoryCopy {

@@ -8,7 +8,8 @@ use ebb_protocol::store::{Place, ReadError, RowPage, Store, end_rank};
 use ebb_protocol::value::Value;
 
 use super::{Change, MemoryDisk, MemoryStore, Replica};
-use crate::memtable::{self, Memtable, Row};
+use crate::memtable::{self, Memtable};
+use crate::row::Row;
 use crate::rules;
 
 #[derive(Clone, Debug, Default)]
@@ -62,7 +63,7 @@ impl Replica {
         let hole = self.holes.first_from(from);
         let end = hole.clone().unwrap_or(first_place(u64::MAX));
         let rows = self.tree.rows_from(from.0).take_while(move |row| (row.rank, &row.key) < (end.0, &end.1));
-        rows.map(Ok).chain(hole.map(Err))
+        rows.inspect(Row::check).map(Ok).chain(hole.map(Err))
     }
 
     pub(super) fn page(&self, from: &Place, end: u64, max_bytes: usize) -> Option<RowPage> {
@@ -85,11 +86,7 @@ impl Replica {
         tree.insert(
             self.tree.rows().iter().filter(|row| !filled.contains(&(row.rank, row.key.clone()))).cloned(),
         );
-        tree.insert(page.rows.iter().cloned().map(|((rank, key), value)| Row {
-            rank,
-            key,
-            value: Some(value),
-        }));
+        tree.insert(page.rows.iter().cloned().map(|((rank, key), value)| Row::new(rank, key, Some(value))));
         self.tree = tree;
         self.holes.remove(&filled);
         self.apply_after(page.index);
@@ -131,15 +128,21 @@ impl MemoryStore {
         }
     }
 
-    /// As bad memory might, so that no checksum shows it.
+    /// As a bug might, so that no checksum or hash shows it.
     pub fn add_stray_row(&mut self, shard: ShardId, key: &'static [u8]) {
         let (rank, key) = (ebb_protocol::slots::rank_of(key), bytes::Bytes::from_static(key));
-        let row = crate::memtable::Row { rank, key: key.clone(), value: Some(key.into()) };
+        let row = Row::new(rank, key.clone(), Some(key.into()));
         for replica in
             [&mut self.visible, &mut self.durable].into_iter().flat_map(|it| it.replicas.get_mut(&shard))
         {
             replica.tree.insert([row.clone()].into_iter());
         }
+    }
+
+    /// Changes a key's value in this process alone, as bad memory would.
+    pub fn flip_a_bit(&mut self, shard: ShardId, key: &[u8]) {
+        let replica = self.visible.replicas.get_mut(&shard).expect("it has the shard");
+        replica.tree.flip_a_bit(ebb_protocol::slots::rank_of(key), key);
     }
 
     /// As if the flipped bits in these places had flipped back.

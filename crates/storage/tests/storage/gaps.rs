@@ -95,7 +95,7 @@ fn halves_are_recovered_to(homes: &[Home]) -> [u64; 2] {
             let first = store.state(half).log.base.index + 1;
             let logged = (first..=store.state(half).log.last().index).map(|it| store.entries(half, it, 1));
             let mut offered = Vec::from_iter(logged.flat_map(Result::unwrap));
-            offered.extend(store.fragments().all().filter(|it| it.0 == half).map(|it| it.2.clone()));
+            offered.extend(store.fragments().all().filter(|it| it.0 == half).map(|it| it.2));
             offered.iter().for_each(|entry| assert_eq!(*entry, entry_of(half, entry.position.index)));
         }
         let copies = Vec::from_iter(stores.iter().map(|store| Survey::of(store).copies[&half].clone()));

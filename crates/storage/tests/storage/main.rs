@@ -2,6 +2,7 @@
 
 mod against_memory;
 mod aside;
+mod bad_memory;
 mod copies;
 mod damage;
 mod device;

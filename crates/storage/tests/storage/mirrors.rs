@@ -182,7 +182,7 @@ fn what_follows_a_frame_that_is_bad_in_both_files_is_kept_until_it_is_forgotten(
         let store = home.open(Limits::default()).store;
         assert_eq!(store.state(SHARD).log.last(), at(1, 2));
         assert_eq!(store.fragments().logs(SHARD), [log(3, 6), log(7, 10)]);
-        assert_eq!(store.fragments().entries(SHARD, at(1, 8), at(1, 10)), [9, 10].map(numbered));
+        assert!(store.fragments().entries(SHARD, at(1, 8), at(1, 10)).eq([9, 10].map(numbered)));
     }
     home.open(Limits::default()).store.forget_fragments(SHARD);
     assert!(home.open(Limits::default()).store.fragments().is_empty());
@@ -196,7 +196,7 @@ fn damage_to_an_older_segment_leaves_a_fragment_that_spans_the_later_ones() {
     let store = home.open(limits).store;
     assert_eq!(store.state(SHARD).log.last(), at(1, 10));
     assert_eq!(
-        store.fragments().entries(SHARD, at(1, 20), at(1, 300)),
+        Vec::from_iter(store.fragments().entries(SHARD, at(1, 20), at(1, 300))),
         Vec::from_iter((21..=300).map(numbered))
     );
 }

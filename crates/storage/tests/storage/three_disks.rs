@@ -414,5 +414,5 @@ fn offers(store: &mut DiskStore, id: ShardId) -> Vec<Entry> {
     let logged = (log.base.index + 1..=log.last().index)
         .flat_map(|index| store.entries(id, index, 1).unwrap_or_default());
     let logged = Vec::from_iter(logged);
-    store.fragments().all().filter(|it| it.0 == id).map(|it| it.2.clone()).chain(logged).collect()
+    store.fragments().all().filter(|it| it.0 == id).map(|it| it.2).chain(logged).collect()
 }

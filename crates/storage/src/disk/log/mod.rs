@@ -17,14 +17,15 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use ebb_protocol::ShardId;
+use ebb_protocol::hashed::HashedBytes;
 use ebb_protocol::store::SyncId;
 
 use self::file_id::FileId;
 use self::manifest_file::{Abridged, ManifestFiles};
 use self::record::Record;
 use self::segments::Segments;
+use super::entry::StoredEntry;
 use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
 
@@ -46,8 +47,8 @@ struct Batch {
 /// What goes into one frame.
 #[derive(Default)]
 pub struct Records {
-    /// These come first, and then `rest`.
-    pieces: Vec<Bytes>,
+    /// These come first, and then `rest`, which becomes a piece within one turn of the event loop.
+    pieces: Vec<HashedBytes>,
     rest: Vec<u8>,
     /// The local ones again.
     local: Vec<u8>,
@@ -67,7 +68,9 @@ impl Records {
     }
 
     fn end_piece(&mut self) {
-        self.pieces.push(std::mem::take(&mut self.rest).into());
+        if !self.rest.is_empty() {
+            self.pieces.push(HashedBytes::new(std::mem::take(&mut self.rest).into()));
+        }
     }
 
     fn extend(&mut self, later: Self) {
@@ -82,8 +85,13 @@ impl Records {
         (frame::OVERHEAD_BYTES + self.slices().map(<[u8]>::len).sum::<usize>()) as u64
     }
 
+    /// Due just before a frame's checksum takes over.
+    fn check(&self) {
+        self.pieces.iter().for_each(|piece| _ = piece.checked());
+    }
+
     fn slices(&self) -> impl Iterator<Item = &[u8]> {
-        self.pieces.iter().map(|piece| &piece[..]).chain([&self.rest[..]])
+        self.pieces.iter().map(|piece| &piece.unchecked()[..]).chain([&self.rest[..]])
     }
 }
 
@@ -210,14 +218,19 @@ impl Log {
         &mut self,
         record: fn(ShardId, &'a [u8]) -> Record<'a>,
         shard: ShardId,
-        entry: &'a Bytes,
+        entry: &'a StoredEntry,
     ) {
         if entry.len() < SHARED_ENTRY_BYTES {
-            return record(shard, entry).encode(&mut self.unsubmitted.rest);
+            return record(shard, entry.encoded()).encode(&mut self.unsubmitted.rest);
         }
         Record::encode_head(record, shard, entry.len(), &mut self.unsubmitted.rest);
         self.unsubmitted.end_piece();
-        self.unsubmitted.pieces.push(entry.clone());
+        self.unsubmitted.pieces.push(entry.0.clone());
+    }
+
+    /// For those that can't be submitted yet.
+    pub fn hash_waiting_records(&mut self) {
+        self.unsubmitted.end_piece();
     }
 
     pub fn has_records(&self) -> bool {
@@ -260,6 +273,7 @@ impl Log {
     pub fn submit(&mut self, orders: Orders) -> (u64, u64) {
         self.submitted += 1;
         let rest = Vec::with_capacity(self.unsubmitted.rest.len().min(64 << 10));
+        self.unsubmitted.end_piece();
         let records = std::mem::replace(&mut self.unsubmitted, Records { rest, ..Records::default() });
         let bytes = records.bytes();
         let padding = self.shared.padding.swap(0, Ordering::Relaxed);
@@ -402,9 +416,15 @@ impl Syncer {
     /// Waits for space if there is none. Returns false if the log was closed meanwhile.
     fn write(&mut self, batch: &Batch, records: &[&[u8]]) -> bool {
         let mut warned = false;
-        while let Err(error) = (self.segments.write(batch.segment, records))
-            .map(|padding| self.shared.padding.fetch_add(padding, Ordering::Relaxed))
-        {
+        loop {
+            batch.records.check();
+            let error = match self.segments.write(batch.segment, records) {
+                Ok(padding) => {
+                    self.shared.padding.fetch_add(padding, Ordering::Relaxed);
+                    return true;
+                }
+                Err(error) => error,
+            };
             if !is_full(&error) {
                 stop("the log can't be written", error);
             }
@@ -419,7 +439,6 @@ impl Syncer {
             std::thread::sleep(FULL_DISK_RETRY);
             self.ring_alarm_if_due();
         }
-        true
     }
 
     fn ring_alarm_if_due(&self) {

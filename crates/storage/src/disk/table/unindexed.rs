@@ -19,7 +19,7 @@ use lsm_tree::table::{Block, BlockHandle, BlockOffset, DataBlock};
 use super::meta::BadTable;
 use super::{Table, detach_item, to_row};
 use crate::disk::direct::open_for_small_reads;
-use crate::memtable::Row;
+use crate::row::Row;
 
 /// Stretches of a table from its start, each with the first place after it. One that can't be read has no handle.
 pub type Blocks = Vec<(Place, Option<BlockHandle>)>;

@@ -13,7 +13,7 @@ use super::meta::TableMeta;
 use super::{BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, parity, to_io, to_item};
 use crate::disk::expiry::Sampler;
 use crate::disk::volume::{WRITE_BEHIND_BYTES, write_behind};
-use crate::memtable::Row;
+use crate::row::Row;
 
 /// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
 const MAX_INDEX_BYTES: usize = 6 << 20;

@@ -1,0 +1,67 @@
+//! Hashes for what rests in memory between two checksums.
+//!
+//! A bit that flips there would be served, and then written and copied under a sound checksum. So a row or an entry is
+//! hashed while the checksum that it came with still vouches for it, and is checked whenever it is used. A mismatch ends
+//! the process, and the next one reads the log again.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::value::Value;
+
+#[track_caller]
+pub fn check(is_unchanged: bool) {
+    assert!(is_unchanged, "data has changed in memory since its last checksum; test this machine's memory");
+}
+
+/// `value` is `None` for a deletion.
+pub fn hash_row(seed: u64, key: &[u8], value: Option<&Value>) -> u64 {
+    let of_value = |value: &Value| xxh3_64(&value.bytes) ^ value.header.deadline.map_or(0, |it| it.get());
+    xxh3_64_with_seed(key, seed.wrapping_add(value.map_or(0, of_value)))
+}
+
+/// Bytes that are checked each time that they are taken.
+#[derive(Clone, Debug)]
+pub struct HashedBytes {
+    bytes: Bytes,
+    hash: u64,
+}
+
+impl HashedBytes {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { hash: xxh3_64(&bytes), bytes }
+    }
+
+    #[track_caller]
+    pub fn checked(&self) -> &Bytes {
+        check(xxh3_64(&self.bytes) == self.hash);
+        &self.bytes
+    }
+
+    /// For their size, and for bytes that have just been hashed or checked.
+    pub fn unchecked(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_part_of_a_row_changes_its_hash() {
+        let value = |bytes: &'static str, deadline: u64| Value::new(bytes.into(), deadline.try_into().ok());
+        let hashes = [
+            hash_row(1, b"key", Some(&value("a", 0))),
+            hash_row(2, b"key", Some(&value("a", 0))),
+            hash_row(1, b"kex", Some(&value("a", 0))),
+            hash_row(1, b"key", Some(&value("b", 0))),
+            hash_row(1, b"key", Some(&value("a", 1))),
+            hash_row(1, b"key", Some(&value("", 0))),
+            hash_row(1, b"key", None),
+        ];
+        assert_eq!(BTreeSet::from(hashes).len(), hashes.len());
+    }
+}
