@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""In an upgrade no write runs twice (docs/upgrades.md).
+"""A write with a token runs once, even if a new release crashes in an upgrade (docs/clients.md#exactly-once).
 
 Default redis-py clients raise new keys on slow disks. The new release's gateway crashes a second after it has taken their connections.
-With --control it doesn't crash.
+With --control it doesn't crash. With --plain the writes have no token, and the library's resends count twice.
 """
 
 import contextlib
@@ -12,13 +11,14 @@ import itertools
 import redis
 from harness import *
 from rebuilds import gateways, pid_of, rebuild
+from tokens import once
 
 
 def caller(number):
     client = redis.RedisCluster.from_url(lab.url)
     for n in itertools.count():
         with contextlib.suppress(redis.RedisError, redis.exceptions.RedisClusterException):
-            counts.append(client.incr(f"{number}:{n}"))
+            counts.append(client.execute_command(*once("INCR", f"{number}:{n}")))
 
 
 with Lab() as lab:

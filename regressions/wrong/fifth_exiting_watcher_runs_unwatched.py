@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The case of fifth_equal_watcher_runs_unwatched holds if each watcher exits at its error."""
 
 import runpy

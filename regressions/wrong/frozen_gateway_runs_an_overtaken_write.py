@@ -2,7 +2,7 @@
 """A write that lies in a frozen gateway doesn't run after a later one that its client sent elsewhere.
 
 The client awaits neither. It keeps its old connections open, as one whose packets are held up would seem to.
-With --control nothing freezes, and the client stays.
+With --brief the gateway wakes as soon as the later writes are answered. With --control nothing freezes, and the client stays.
 """
 
 from streams import *
@@ -31,7 +31,7 @@ with Lab() as lab:
         os.kill(pid, signal.SIGSTOP)
         links["unread"].send([("SET", "unread", 1)])
         assert lab.until(lambda: serving() != port, 30)
-        time.sleep(6)
+        time.sleep(0 if "--brief" in sys.argv else 6)
         assert all(lab.until(lambda key=key: connect(serving()).call("SET", key, 2) == "OK", 20) for key in links)
         os.kill(pid, signal.SIGCONT)
         for key, delay in delays.items():

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As frozen_gateway_runs_an_overtaken_write, but some earlier writes arrive only after the gateway has woken."""
 
 import runpy

@@ -2,7 +2,8 @@
 """`EXEC` never runs without its `WATCH`.
 
 ioredis watches a balance through a TCP proxy, and another client raises it. The proxy then drops the client, and closes its connection to
-the gateway in good order. ioredis reconnects unnoticed. With --control the proxy resets that connection. With --keep it also keeps one.
+the gateway in good order. ioredis reconnects unnoticed. With --control the proxy resets that connection.
+With --keep it also keeps one, whose client writes with `IFEQ`.
 """
 
 from harness import *
@@ -22,7 +23,7 @@ const proxy = net.createServer((near) => {
   pair[1][end]();
   pair[0].end();
   await sleep(500);
-  await client.multi().set(end, 90).exec().catch(() => {});
+  await client.multi().set(end, 90, ...(end == "pause" ? ["IFEQ", 100] : [])).exec().catch(() => {});
   console.log(await other.get(end));
   process.exit(0);
 });

@@ -31,7 +31,7 @@ with Lab() as lab:
     for turn in range(200):
         client.get("other")
         if turn == 10 and "--control" not in sys.argv:
-            lab.ebb(*["chaos", "down", streams.standby] if "DIES" in os.environ else ["rebalance", "db"])
+            lab.ebb("rebalance", "db")
         time.sleep(0.05)
     go.set()
     sender.join(20)

@@ -32,6 +32,9 @@ pub enum Feature {
 
     /// A gateway has its successor fence an address and slot before it redirects a write.
     RedirectFences,
+
+    /// A gateway tells another which keys its closed connections were watching.
+    LeftKeys,
 }
 
 impl Feature {

@@ -17,7 +17,7 @@ use crate::request::{Call, Request, Work};
 use crate::scan::Page;
 use crate::table::{self, Control, Data, Kind, Query, Spec, is, unknown_subcommand};
 use crate::transaction::Transaction;
-use crate::watch::Watches;
+use crate::watch::{KeyState, Watches};
 
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
 const EXEC_ABORT: &str = "EXECABORT Transaction discarded because of previous errors.";
@@ -155,6 +155,11 @@ impl Session {
 
     pub fn watched_slots(&self) -> impl Iterator<Item = u16> {
         self.watches.slots()
+    }
+
+    /// `None` if a `WATCH` has failed.
+    pub fn watched_states(&self, slot: u16) -> Option<Vec<KeyState>> {
+        self.watches.states(slot)
     }
 
     pub fn is_in_a_transaction(&self) -> bool {

@@ -1,5 +1,6 @@
 //! `WATCH`. A shard's primary gives each key a version, which the connection keeps and its `EXEC` brings back.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{BufMut, Bytes};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Draft, Stop};
 use crate::parser::Size;
 use crate::reply::Reply;
+use crate::request::{Request, Work};
 
 /// A version, and whether the key had a deadline.
 const STATE_BYTES: usize = 9;
@@ -43,6 +45,42 @@ pub(crate) struct Watches {
 pub(crate) struct Watched {
     pub keys: Vec<Bytes>,
     states: Bytes,
+}
+
+/// How a `WATCH` found one key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyState {
+    key: Vec<u8>,
+    state: [u8; STATE_BYTES],
+}
+
+impl KeyState {
+    pub fn new(key: &[u8], state: [u8; STATE_BYTES]) -> Self {
+        Self { key: key.into(), state }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.key.len() + size_of::<Self>()
+    }
+}
+
+impl Request {
+    /// Has a transaction depend on these keys of its slot too, but for those that it has watched itself.
+    /// Returns whether there were any.
+    pub fn take_watches_over(&mut self, mut others: BTreeSet<KeyState>) -> bool {
+        let Work::Transaction(.., watched) = &mut self.work else { return false };
+        if others.is_empty() {
+            return false;
+        }
+        let own = BTreeSet::from_iter(watched.iter().flat_map(|it| &it.keys).map(|key| &key[..]));
+        others.retain(|it| !own.contains(&it.key[..]));
+        self.bytes += others.iter().map(KeyState::bytes).sum::<usize>();
+        let states = others.iter().flat_map(|it| it.state).collect();
+        let keys = Vec::from_iter(others.into_iter().map(|it| Bytes::from(it.key)));
+        let has_any = !keys.is_empty();
+        watched.extend(has_any.then_some(Watched { keys, states }));
+        has_any
+    }
 }
 
 impl Watches {
@@ -92,6 +130,15 @@ impl Watches {
 
     pub fn slots(&self) -> impl Iterator<Item = u16> {
         self.each.iter().map(|(slot, ..)| *slot).filter(|slot| *slot != NO_SLOT)
+    }
+
+    pub fn states(&self, slot: u16) -> Option<Vec<KeyState>> {
+        let mut all = Vec::new();
+        for (_, keys, states) in self.each.iter().filter(|(own, ..)| [slot, NO_SLOT].contains(own)) {
+            let (states, _) = states.0.get()?.as_chunks::<STATE_BYTES>();
+            all.extend(keys.iter().zip(states).map(|(key, state)| KeyState::new(key, *state)));
+        }
+        Some(all)
     }
 
     pub fn finish(self) -> Vec<Watched> {

@@ -47,19 +47,38 @@ fn a_gateway_that_wakes_runs_nothing_from_the_connections_that_were_closed_meanw
 }
 
 #[test]
-fn a_gateway_that_wakes_after_long_refuses_what_lay_in_an_open_connection() {
+fn a_connection_that_is_older_than_a_long_freeze_has_its_next_pipeline_refused_and_then_ends() {
     let (ebb, url) = crate::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
-    let mut waiters = Vec::from_iter(all.iter().map(|&address| log_in(address, &url)));
+    let [mut early, late] =
+        [(); 2].map(|()| Vec::from_iter(all.iter().map(|&address| log_in(address, &url))));
     ebb.ok("chaos freeze a-1/gateway b-1/gateway c-1/gateway");
     // Until every thread has stopped.
     thread::sleep(Duration::from_secs(1));
-    waiters.iter_mut().for_each(|waiter| waiter.send_bytes(b"SET k old\r\n").unwrap());
+    let pipeline = b"SET k old\r\nSET k old\r\n";
+    early.iter_mut().for_each(|it| it.send_bytes(pipeline).unwrap());
     thread::sleep(Duration::from_secs(6));
+    // Several, so that some go to threads that had nothing to do.
+    let unaccepted =
+        all.iter().cycle().take(12).map(|&address| Connection::open(address, 4 * TIMEOUT).unwrap());
+    let mut unaccepted = Vec::from_iter(unaccepted);
     ebb.ok("chaos heal");
-    for waiter in &mut waiters {
-        let reply = waiter.receive().unwrap();
-        assert!(is_error(&reply, "UNCERTAIN not run"), "{reply:?}");
+    for connection in &mut unaccepted {
+        connection.call(&["AUTH", &Endpoint::parse(&url).unwrap().password]).unwrap();
+    }
+    let mut late = Vec::from_iter(late.into_iter().chain(unaccepted));
+    for connection in &mut late {
+        assert_eq!(connection.call(&["ECHO", "awake"]).unwrap().text(), Some("awake"));
+        connection.send_bytes(pipeline).unwrap();
+    }
+    for connection in early.iter_mut().chain(&mut late) {
+        for reply in [(); 2].map(|()| connection.receive().unwrap()) {
+            assert!(is_error(&reply, "UNCERTAIN not run"), "{reply:?}");
+        }
+        assert!(connection.receive().is_err());
+    }
+    for &address in &all {
+        assert_eq!(as_redis_py(address, &url, "default").call(&["EXISTS", "k"]).unwrap(), Value::Integer(0));
     }
 }
 

@@ -31,17 +31,24 @@ impl<S: Socket> Connection<S> {
         if self.dismissal.is_some() {
             return;
         }
-        self.dismissal = Some((dismissal, now));
         self.replies.drop_long();
         let has_more = self.is_in_a_pipeline || self.may_be_cut && now < self.last_read + LONGEST_QUIET;
         if has_more && !self.library.resends_only_unanswered {
-            // Its many callers fall silent only while none gets a reply, and it never times out.
-            self.replies.withholds_all = self.library.may_block_on_its_send;
-            self.session.refuse_all(dismissal.refusal);
-            self.refuse(dismissal.refusal);
+            self.refuse_and_dismiss(dismissal, now);
         } else {
+            self.dismissal = Some((dismissal, now));
             self.end_dismissed();
         }
+    }
+
+    /// Refuses every request until its client falls silent, and ends it then.
+    pub(super) fn refuse_and_dismiss(&mut self, dismissal: Dismissal, now: Time) {
+        self.dismissal = Some((dismissal, now));
+        // Their many callers fall silent only while none gets a reply, and they don't time out meanwhile.
+        self.replies.withholds_all =
+            self.library.may_block_on_its_send || self.library.resends_only_unanswered;
+        self.session.refuse_all(dismissal.refusal);
+        self.refuse(dismissal.refusal);
     }
 
     pub fn dismissal(&self) -> Option<Dismissal> {
@@ -69,7 +76,9 @@ impl<S: Socket> Connection<S> {
         let (_, since) = self.dismissal?;
         if !self.is_ending {
             let has_caught_up = self.has_no_backlog() && !self.is_readable;
-            let quiet_at = if has_caught_up { self.last_arrival + LONGEST_QUIET } else { Time::MAX };
+            // A socket that was full has kept its client silent.
+            let quiet_at =
+                if has_caught_up { self.last_arrival.max(since) + LONGEST_QUIET } else { Time::MAX };
             let longest = if self.pauses.show_a_stream() { LONGEST_STREAM } else { LONGEST_PIPELINE };
             let end = quiet_at.min(since + longest);
             if end > now {

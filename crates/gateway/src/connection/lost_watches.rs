@@ -1,21 +1,28 @@
 //! One connection's part in seeing that no watch is lost unnoticed: it makes its own known, and asks about others'.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
-use ebb_resp::{Request, Step};
+use ebb_resp::{KeyState, Request, Step};
 
 use super::arrival::digest;
-use super::{Backend, Connection};
+use super::watching::RedirectedWatches;
+use super::{Backend, Connection, Socket};
 use crate::forward::Tag;
 use crate::moves::{
-    ANSWER_WITHIN, Attempt, Caller, Cleared, Ending, Inquired, Moves, NotedSlot, OpenWatch, Refusal,
+    Attempt, Caller, Cleared, Ending, Inquired, Moves, NotedSlot, OpenWatch, QUORUM_WITHIN, Refusal,
 };
 use crate::ranking::Source;
 
+pub const LEFT_BEHIND: &[u8] =
+    b"-UNCERTAIN not run: this client may have left a watch on another connection; start the transaction again, from its WATCH if it had one\r\n";
+const MAY_BE_RESENT: &[u8] =
+    b"-UNCERTAIN this client may have left a watch on another connection, where this transaction may have run; it was not run here\r\n";
+const UNNOTED: &[u8] =
+    b"-UNCERTAIN not run: too few other gateways answer to keep a note of this watch; start again from WATCH\r\n";
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// For a reply that the socket has taken.
 const TO_ARRIVE: Duration = Duration::from_secs(2);
@@ -26,8 +33,13 @@ pub(super) struct Watching {
     /// By their slots. A pool's connection takes its watch nowhere, so no move reports that.
     open: BTreeMap<u16, (NotedSlot, Option<OpenWatch>)>,
     ended: Option<Ended>,
-    /// Empty replies, each of which holds back that of a `WATCH` until its note is spread, or at most until then.
+    /// The replies before this one are to watches that have ended.
+    open_from: Tag,
+    /// Empty replies, each of which holds back that of a `WATCH` until its note is spread. It fails if that takes until then.
     unspread: VecDeque<(Tag, NotedSlot, Time)>,
+    /// An empty reply that holds back that of a transaction whose only watches are taken over.
+    taken_over: Option<Tag>,
+    pub redirected: RedirectedWatches,
     cleared: Cleared,
     /// About each of its callers.
     inquired: [Inquired; 2],
@@ -50,6 +62,14 @@ struct Ended {
     transactions: VecDeque<(u16, u64)>,
     reply: Tag,
     sent_at: Option<Time>,
+}
+
+impl<S: Socket> Connection<S> {
+    /// Due after each command is parsed.
+    pub(super) fn end_watches(&mut self, step: Option<&Step>, backend: &mut impl Backend) {
+        self.end_redirected_watches(step);
+        self.end_open_watches(step, backend);
+    }
 }
 
 impl<S> Connection<S> {
@@ -85,7 +105,7 @@ impl<S> Connection<S> {
             self.watching.unspread.push_back((
                 self.replies.reserve(0, false, now),
                 noted,
-                now + 2 * ANSWER_WITHIN,
+                now + QUORUM_WITHIN,
             ));
         }
     }
@@ -98,8 +118,7 @@ impl<S> Connection<S> {
         }
     }
 
-    /// Due after each command is parsed.
-    pub(super) fn end_watches(&mut self, step: Option<&Step>, backend: &mut impl Backend) {
+    fn end_open_watches(&mut self, step: Option<&Step>, backend: &mut impl Backend) {
         if self.watching.open.is_empty() || self.session.is_watching() {
             return;
         }
@@ -113,20 +132,59 @@ impl<S> Connection<S> {
             reported.into_iter().for_each(|watch| backend.moves(|moves, now| moves.watches.end(watch, now)));
             slots.insert(slot, noted);
         }
-        self.watching.ended =
-            Some(Ended { slots, transactions, reply: self.replies.next_tag(), sent_at: None });
+        let reply = self.replies.next_tag();
+        self.watching.open_from = reply;
+        self.watching.ended = Some(Ended { slots, transactions, reply, sent_at: None });
     }
 
     fn has_sent(&self, reply: Tag) -> bool {
         !self.replies.awaits(reply) && self.replies.output.is_empty()
     }
 
-    /// Returns when to look again.
-    pub(super) fn review_watches(&mut self, now: Time) -> Option<Time> {
-        let is_due = |(_, noted, limit): &mut (Tag, NotedSlot, Time)| noted.is_spread() || *limit <= now;
-        while let Some((tag, ..)) = self.watching.unspread.pop_front_if(is_due) {
+    /// Answers each `WATCH` whose note is spread, and fails those that have waited too long. Only an error keeps a client from
+    /// relying on a watch that could be lost unnoticed. It comes too late for one whose transaction has been sent here.
+    fn review_unspread(&mut self, now: Time) {
+        while let Some(&(tag, ref noted, limit)) = self.watching.unspread.front() {
+            if !noted.is_spread() {
+                let Some(reply) = self.replies.ready(tag + 1).filter(|_| limit <= now) else { return };
+                if tag >= self.watching.open_from && !reply.starts_with(b"-") {
+                    self.replies.replace(tag + 1, UNNOTED);
+                    self.session.fail_watch();
+                }
+            }
+            self.watching.unspread.pop_front();
             self.replies.fill(tag, Bytes::new());
         }
+    }
+
+    /// Due just before the transaction starts.
+    pub(super) fn take_watches_over(
+        &mut self,
+        transaction: &mut Request,
+        left: BTreeSet<KeyState>,
+        now: Time,
+    ) {
+        let was_watched = transaction.is_watched();
+        if transaction.take_watches_over(left) && !was_watched {
+            self.watching.taken_over = Some(self.replies.reserve(0, false, now));
+        }
+    }
+
+    /// A client that has watched nothing doesn't look for an abort, so it gets an error.
+    fn review_taken_over(&mut self) {
+        let Some(tag) = self.watching.taken_over else { return };
+        let Some(reply) = self.replies.ready(tag + 1) else { return };
+        if [&b"*-1\r\n"[..], b"_\r\n"].contains(&&reply[..]) {
+            self.replies.replace(tag + 1, LEFT_BEHIND);
+        }
+        self.watching.taken_over = None;
+        self.replies.fill(tag, Bytes::new());
+    }
+
+    /// Returns when to look again.
+    pub(super) fn review_watches(&mut self, now: Time) -> Option<Time> {
+        self.review_unspread(now);
+        self.review_taken_over();
         let is_sent = self.watching.ended.as_ref().is_some_and(|ended| self.has_sent(ended.reply));
         let sent = self.watching.ended.as_mut().filter(|_| is_sent);
         let arrival = sent.map(|ended| *ended.sent_at.get_or_insert(now) + TO_ARRIVE);
@@ -168,16 +226,17 @@ impl<S> Connection<S> {
                 moves.notes.add_lost(callers, *slot, Ending::Answered(*digest), now);
             }
         }
-        let ending =
-            if is_orderly { Ending::Closed } else { Ending::Cut { is_behind_exec: ended.is_some() } };
+        let cut = Ending::Cut { is_behind_exec: ended.is_some() };
         let unanswered = ended.into_iter().flat_map(|it| it.slots).map(|(slot, noted)| (slot, (noted, None)));
         for (slot, (_noted, reported)) in open.into_iter().chain(unanswered) {
-            if !is_orderly {
+            if is_orderly {
+                moves.notes.add_closed(callers, slot, self.session.watched_states(slot), now);
+            } else {
                 let watch =
                     reported.unwrap_or_else(|| moves.watches.begin(callers[0], slot, is_proxied, now));
                 moves.watches.cut(watch, now);
+                moves.notes.add_lost(callers, slot, cut, now);
             }
-            moves.notes.add_lost(callers, slot, ending, now);
         }
     }
 
@@ -188,13 +247,13 @@ impl<S> Connection<S> {
             || backend.moves(|moves, now| moves.has_inquired(subject, &mut self.watching.inquired, now))
     }
 
-    /// Due once, just before the transaction would start.
+    /// Due once, just before the transaction would start. Returns the watches that it must take over, or its error.
     pub(super) fn check_for_lost_watches(
         &mut self,
         transaction: &Request,
         backend: &mut impl Backend,
         now: Time,
-    ) -> Result<(), Refusal> {
+    ) -> Result<BTreeSet<KeyState>, Bytes> {
         let (callers, slot, age) =
             (self.callers(backend.source()), slot_of(transaction), now.saturating_sub(self.opened));
         let (is_watched, may_write) = (transaction.is_watched(), transaction.may_write());
@@ -204,10 +263,18 @@ impl<S> Connection<S> {
         if std::mem::take(is_inherited) {
             inquired[1] = Inquired::inherited(true);
         }
-        backend.moves(|moves, now| {
+        let verdict = backend.moves(|moves, now| {
             let connected_at = now.saturating_sub(age);
             let attempt = Attempt { callers, slot, connected_at, is_watched, may_write, digest };
             moves.check_for_lost_watches(&attempt, (cleared, inquired), now)
+        });
+        verdict.map_err(|refusal| match refusal {
+            // One that has watched here is no resend.
+            Refusal::MayHaveRun(life) if !is_watched => {
+                self.await_first_tries([(None, life)], now);
+                Bytes::from_static(MAY_BE_RESENT)
+            }
+            Refusal::MayHaveRun(_) | Refusal::NotRun => Bytes::from_static(LEFT_BEHIND),
         })
     }
 }
@@ -222,6 +289,6 @@ impl Watching {
     }
 }
 
-fn slot_of(transaction: &Request) -> Option<u16> {
+pub(super) fn slot_of(transaction: &Request) -> Option<u16> {
     (!transaction.has_no_key()).then(|| transaction.slot())
 }

@@ -9,6 +9,7 @@
 mod arrival;
 mod departure;
 mod dismissal;
+mod freezes;
 mod gate;
 mod gathering;
 mod greeting;
@@ -46,6 +47,7 @@ use self::arrival::Arrival;
 use self::departure::Departure;
 pub use self::departure::TO_READ_REPLIES;
 pub use self::dismissal::Dismissal;
+pub use self::freezes::{FREEZE, Pulse};
 use self::gate::Deferred;
 use self::gathering::Gathering;
 use self::greeting::Greeting;
@@ -60,7 +62,7 @@ pub use self::orders::{Order, Outstanding, Stage};
 use self::pauses::Pauses;
 use self::redirecting::Redirects;
 use self::replies::{BACKLOG_BYTES, GIVEN_UP, Replies};
-use self::resending::LastPipeline;
+use self::resending::{FirstTries, LastPipeline};
 use self::sends::Sends;
 use self::stopover::{DROPPED, Stopover};
 use self::straying::Welcome;
@@ -120,6 +122,8 @@ pub struct Connection<S> {
     may_be_cut: bool,
     /// It has just come from the gateway's predecessor, and nobody read it on its way.
     was_in_transit: bool,
+    /// It is older than a freeze of its gateway.
+    has_stood_still: bool,
     has_sent_a_write: bool,
     input: Input,
     /// `input` holds no whole request.
@@ -140,6 +144,7 @@ pub struct Connection<S> {
     pauses: Pauses,
     sends: Sends,
     last_pipeline: LastPipeline,
+    first_tries: Option<Box<FirstTries>>,
     bytes_read: u64,
     last_read_bytes: usize,
     /// When a read last found nothing.
@@ -185,6 +190,7 @@ impl<S> Connection<S> {
             is_in_a_pipeline: false,
             may_be_cut: false,
             was_in_transit: false,
+            has_stood_still: false,
             has_sent_a_write: false,
             library: Library::NAMELESS,
             session: Session::new(number),
@@ -199,6 +205,7 @@ impl<S> Connection<S> {
             pauses: Pauses::default(),
             sends: Sends::default(),
             last_pipeline: LastPipeline::default(),
+            first_tries: None,
             bytes_read: 0,
             last_read_bytes: 0,
             found_empty_at: now,

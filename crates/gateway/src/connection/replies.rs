@@ -235,6 +235,22 @@ impl Replies {
         tag >= self.first_tag
     }
 
+    /// A reply that has come, and waits for an earlier one.
+    pub fn ready(&self, tag: Tag) -> Option<&Bytes> {
+        match self.places.get(tag.checked_sub(self.first_tag)? as usize)? {
+            Place::Ready { reply, .. } => Some(reply),
+            Place::Awaited { .. } | Place::Refused(..) => None,
+        }
+    }
+
+    /// Puts an error in the place of one that is [ready](Self::ready).
+    pub fn replace(&mut self, tag: Tag, error: &'static [u8]) {
+        if let Place::Ready { reply, .. } = &mut self.places[(tag - self.first_tag) as usize] {
+            self.ready_bytes = self.ready_bytes + error.len() - reply.len();
+            *reply = Bytes::from_static(error);
+        }
+    }
+
     pub fn release_refusal(&mut self) {
         self.withholds = false;
         self.refill_output();

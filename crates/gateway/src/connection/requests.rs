@@ -45,10 +45,7 @@ impl<S: Socket> Connection<S> {
                 before == self.last_read_bytes && self.session.is_at_rest() && self.deferred.is_none();
             let (step, came) = match self.deferred.take() {
                 Some(deferred) => (Some(Step::Run(deferred.request)), deferred.since),
-                None => {
-                    self.last_pipeline.is_resent = false;
-                    (self.session.next(self.input.front(), &backend.front(viewer)), since)
-                }
+                None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
             };
             if step.is_some() {
                 self.last_pipeline.note(self.parsed_bytes(), came);
@@ -63,6 +60,9 @@ impl<S: Socket> Connection<S> {
                 let replies = (&mut self.replies, backend.kept_replies());
                 self.greeting.pass(step, &self.session, self.has_been_answered, replies, now)
             });
+            if matches!(step, Some(Step::Run(_))) {
+                self.dismiss_if_frozen(now);
+            }
             let is_small = |reply: &[u8]| {
                 reply.len() <= SHORT_REPLY_BYTES && self.replies.held_bytes() < 2 * BACKLOG_BYTES
             };
@@ -89,26 +89,28 @@ impl<S: Socket> Connection<S> {
                 Some(Step::CountKeys) if self.is_stopping_over() => self.replies.push(OLD_MAP.into()),
                 Some(Step::CountKeys) if self.may_count_twice(backend) => self.replies.push(OVERTAKEN.into()),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
-                Some(Step::Run(request)) => match self.decide(&request, begins_a_send, backend, came, now) {
-                    Gate::Open if request.needs_a_join() => {
-                        let (parts, join) = request.split();
-                        self.replies.join(parts.len(), join);
-                        burst.extend(parts.into_iter().enumerate().map(|(place, part)| Submission {
-                            is_a_later_part: place > 0,
-                            ..self.submission(part, since, now)
-                        }));
+                Some(Step::Run(mut request)) => {
+                    match self.decide(&mut request, begins_a_send, backend, came, now) {
+                        Gate::Open if request.needs_a_join() => {
+                            let (parts, join) = request.split();
+                            self.replies.join(parts.len(), join);
+                            burst.extend(parts.into_iter().enumerate().map(|(place, part)| Submission {
+                                is_a_later_part: place > 0,
+                                ..self.submission(part, since, now)
+                            }));
+                        }
+                        Gate::Open => burst.push(self.submission(request, since, now)),
+                        Gate::Wait => self.defer(request, came, now),
+                        Gate::Close => self.end(),
+                        Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
+                        // A client that followed a redirect would run its transaction with no watch.
+                        Gate::Redirect(target) => match request.aborted_reply() {
+                            Some(reply) => self.replies.push(reply),
+                            None => self.redirect(&request, target, backend, (came, now)),
+                        },
+                        Gate::SendAway(reply) => self.replies.push(request.aborted_reply().unwrap_or(reply)),
                     }
-                    Gate::Open => burst.push(self.submission(request, since, now)),
-                    Gate::Wait => self.defer(request, came, now),
-                    Gate::Close => self.end(),
-                    Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
-                    // A client that followed a redirect would run its transaction with no watch.
-                    Gate::Redirect(target) => match request.aborted_reply() {
-                        Some(reply) => self.replies.push(reply),
-                        None => self.redirect(&request, target, backend, (came, now)),
-                    },
-                    Gate::SendAway(reply) => self.replies.push(request.aborted_reply().unwrap_or(reply)),
-                },
+                }
             }
             if has_a_command {
                 self.note_asking();
@@ -192,7 +194,8 @@ impl<S: Socket> Connection<S> {
 
     fn push_refusal(&mut self, backend: &mut impl Backend) {
         backend.metrics().cluster_down += 1;
-        self.replies.push_refusal(self.hold.refusal.unwrap_or(NO_ROOM), self.withholds_a_refusal());
+        let error = self.dismissal().map(|it| it.refusal).or(self.hold.refusal);
+        self.replies.push_refusal(error.unwrap_or(NO_ROOM), self.withholds_a_refusal());
     }
 
     /// So that the client falls silent where its pipeline ends.

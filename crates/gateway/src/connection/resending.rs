@@ -12,7 +12,8 @@ use super::departure::WHOLE_SEND_BYTES;
 use super::gate::CUT_OFF;
 use super::verdict::Gate;
 use super::{Backend, Connection, Dismissal, Socket};
-use crate::moves::{Caller, MOST_MISSED};
+use crate::forward::{Tag, Unsettled};
+use crate::moves::{Caller, MOST_MISSED, Moves};
 use crate::ranking::Source;
 
 const MAY_HAVE_RUN: &[u8] =
@@ -23,6 +24,7 @@ const PROMPT: Duration = Duration::from_millis(500);
 const GIVEN_UP_WITHIN: Duration = Duration::from_secs(30);
 /// Long pipelines in a row look like the parts of one, so a part is kept for only this long, or twice that.
 const PARTS_KEPT_FOR: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Its latest pipeline, which a pool sends again whole. A part of it ends wherever the gateway has caught up.
 #[derive(Default)]
@@ -37,8 +39,15 @@ pub(super) struct LastPipeline {
     first_end: u64,
     /// The next request that starts begins another part.
     pub has_caught_up: bool,
-    /// The request that was last parsed is a resend.
-    pub is_resent: bool,
+}
+
+/// Writes on other connections that may yet take effect, though their resend is about to get `UNCERTAIN`. Such a write must
+/// not land after its client's next one. So that error waits until they no longer can, and no later request starts meanwhile.
+pub(super) struct FirstTries {
+    /// An empty reply ahead of the error.
+    place: Tag,
+    /// When they expire. Those of this gateway show if they are settled sooner.
+    ends: Vec<(Option<Unsettled>, Time)>,
 }
 
 impl LastPipeline {
@@ -66,7 +75,7 @@ impl LastPipeline {
 
 impl<S> Connection<S> {
     /// Due for each request that is about to start.
-    pub(super) fn gate_resend(&mut self, request: &Request, backend: &mut impl Backend) -> Gate {
+    pub(super) fn gate_resend(&mut self, request: &Request, backend: &mut impl Backend, now: Time) -> Gate {
         if !request.may_write_twice() || !self.current_library().is_pooled {
             return Gate::Open;
         }
@@ -76,19 +85,39 @@ impl<S> Connection<S> {
         let [writes, _] = &mut self.last_pipeline.writes;
         // Even if it is refused, since its client may miss that too.
         writes.extend((writes.len() < MOST_MISSED).then_some(digest));
-        self.last_pipeline.is_resent =
-            backend.moves(|moves, now| moves.missed_replies.take(caller, digest, now));
-        self.gate_known_resend(backend).unwrap_or(Gate::Open)
+        let unsettled = backend.moves(|Moves { missed_replies, .. }, now| {
+            missed_replies.take(caller, digest, now).then(|| missed_replies.unsettled(caller, now))
+        });
+        let Some(unsettled) = unsettled else { return Gate::Open };
+        self.await_first_tries(unsettled.into_iter().map(|(strays, life)| (Some(strays), life)), now);
+        backend.metrics().uncertain += 1;
+        Gate::SendAway(Bytes::from_static(MAY_HAVE_RUN))
     }
 
-    /// A write that gets `UNCERTAIN` must not land after the next, so the answer waits until its first try no longer can.
-    pub(super) fn gate_known_resend(&self, backend: &mut impl Backend) -> Option<Gate> {
-        let caller = self.last_pipeline.is_resent.then(|| self.caller(backend.source()))?;
-        if !backend.moves(|moves, now| moves.missed_replies.are_settled(caller, now)) {
-            return Some(Gate::Wait);
+    /// Due just before a resend is refused, with how long each of the [`FirstTries`] may live.
+    pub(super) fn await_first_tries(
+        &mut self,
+        lives: impl IntoIterator<Item = (Option<Unsettled>, Duration)>,
+        now: Time,
+    ) {
+        let ends = Vec::from_iter(lives.into_iter().map(|(strays, life)| (strays, now + life)));
+        if ends.iter().any(|(_, end)| now < *end) {
+            self.first_tries =
+                Some(Box::new(FirstTries { place: self.replies.reserve(0, false, now), ends }));
         }
-        backend.metrics().uncertain += 1;
-        Some(Gate::SendAway(Bytes::from_static(MAY_HAVE_RUN)))
+    }
+
+    /// Returns when to look again.
+    pub(super) fn review_first_tries(&mut self, now: Time) -> Option<Time> {
+        let FirstTries { place, ends } = &mut **self.first_tries.as_mut()?;
+        ends.retain(|(strays, end)| now < *end && strays.as_ref().is_none_or(|it| it.strong_count() > 0));
+        let next =
+            ends.iter().map(|(strays, end)| if strays.is_some() { now + LOOK_EVERY } else { *end }).min();
+        if next.is_none() {
+            self.replies.fill(*place, Bytes::new());
+            self.first_tries = None;
+        }
+        next
     }
 
     /// Whether bytes that came along with the end of its stream would show that it was cut, and not done.

@@ -17,6 +17,7 @@ use super::greeting::Greeting;
 use super::library::Library;
 use super::lost_watches::Watching;
 use super::replies::NO_ROOM;
+use super::watching::RedirectedWatches;
 use super::{Connection, PAUSE};
 use crate::moves::Introduction;
 
@@ -49,6 +50,11 @@ pub struct Snapshot {
     pub(crate) tls: Option<String>,
     /// Its first byte, which says whether it speaks TLS, has yet to come.
     pub(crate) is_silent: bool,
+    /// It is older than a freeze.
+    has_stood_still: bool,
+    /// The machine's uptime when its gateway last served it.
+    pub(crate) served_at: Option<Duration>,
+    redirected_watches: RedirectedWatches,
     #[serde(skip)]
     unparsed: Bytes,
     #[serde(skip)]
@@ -83,7 +89,6 @@ impl<S> Connection<S> {
         let must_stay = self.deferred.as_ref().is_some_and(|it| !it.request.is_self_contained())
             || self.is_refusing() && !(is_overdue && self.replies.awaits_none())
             || self.is_ending && !is_overdue
-            || self.deferred.is_some() && self.last_pipeline.is_resent
             || self.dismissal.is_some()
             || self.has_left
             || self.lent_bytes.is_some();
@@ -130,6 +135,9 @@ impl<S> Connection<S> {
             introductions: Vec::new(),
             tls: None,
             is_silent: false,
+            has_stood_still: self.has_stood_still,
+            served_at: None,
+            redirected_watches: std::mem::take(&mut self.watching.redirected),
             session: self.session,
             awaited_greeting: is_greeted.then(|| self.greeting.is_awaited()),
             has_sent_a_write: self.has_sent_a_write,
@@ -152,6 +160,8 @@ impl<S> Connection<S> {
     pub fn restore(&mut self, snapshot: Snapshot, now: Time) {
         (self.session, self.watching) =
             (snapshot.session, Watching::inherited(snapshot.has_had_a_transaction));
+        self.has_stood_still |= snapshot.has_stood_still;
+        self.watching.redirected = snapshot.redirected_watches;
         self.greeting = match snapshot.awaited_greeting {
             Some(true) => Greeting::Awaited,
             Some(false) => Greeting::Pipelined,

@@ -12,9 +12,6 @@ use super::{Connection, PAUSE, Socket};
 
 /// A larger buffer is freed once it is empty, so that idle connections stay small.
 const KEPT_BYTES: usize = 2 << 10;
-/// No gateway is left out of the maps sooner.
-const MAY_BE_OVERTAKEN_AFTER: Duration = Duration::from_secs(2);
-const FROZEN: &str = "UNCERTAIN not run, though later requests may have: the gateway stood still";
 
 impl<S: Socket> Connection<S> {
     /// `may_be_old` says that the gateway may have stood still while the bytes arrived.
@@ -61,16 +58,6 @@ impl<S: Socket> Connection<S> {
             self.ticket_check.note_dry(self.bytes_read);
         }
         Ok(())
-    }
-
-    /// Due after a read that follows a long pause. Its client may have sent later writes to another gateway meanwhile.
-    pub fn note_thaw(&mut self, now: Time) {
-        if self.last_read == now
-            && now > self.last_arrival + MAY_BE_OVERTAKEN_AFTER
-            && !self.session.is_proxied()
-        {
-            self.refuse(FROZEN);
-        }
     }
 
     /// Due when bytes come. It learns nothing while earlier ones are still to be parsed.

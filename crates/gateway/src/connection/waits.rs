@@ -28,6 +28,7 @@ impl<S: Socket> Connection<S> {
             self.review_dismissal(now),
             self.review_refusal(now),
             self.review_notice(now),
+            self.review_first_tries(now),
             self.review_deferred(now),
             self.review_watches(now),
             self.review_departure(now),

@@ -67,7 +67,7 @@ pub const PATIENCE: Duration = Duration::from_millis(4500);
 /// A write is not put in doubt this close to its deadline, where a refusal might come back too late.
 const LAST_CALL: Duration = HOLD.saturating_mul(2);
 /// No copy of a write lives longer, so that a gateway can be rid of its writes within the time that a seal may take.
-const LONGEST_LIFETIME: Duration = Duration::from_millis(3500);
+pub const LONGEST_LIFETIME: Duration = Duration::from_millis(3500);
 /// How often deadlines are looked at.
 const SWEEP: Duration = Duration::from_millis(100);
 /// How long bulky receipts may stay, in case later writes replace them anyway.
@@ -75,6 +75,7 @@ const RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// A client at rest keeps room for this many.
 const KEPT_REQUESTS: usize = 1024;
 const NO_ROOM: &str = "the gateway has no room for its reply";
+const FROZEN: &str = "the gateway stood still";
 const NO_ANSWER: &str = "the shard's primary can't be reached; `ebb status` says what the cluster waits for";
 
 /// How long a client's requests may wait.
@@ -314,6 +315,8 @@ pub struct Forwarder<O> {
     session: Session,
     now: Time,
     last_request: RequestId,
+    /// Requests up to this one are older than a freeze, and are sent no more.
+    last_frozen: RequestId,
     requests: FxHashMap<RequestId, Box<Request<O>>>,
     clients: FxHashMap<ClientId, Client>,
     strays: Strays,
@@ -348,6 +351,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             session,
             now: Time::ZERO,
             last_request: 0,
+            last_frozen: 0,
             requests: FxHashMap::default(),
             clients: FxHashMap::default(),
             lanes: FxHashMap::default(),
@@ -492,6 +496,15 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 self.finish(id, dropped(reason));
             }
         }
+    }
+
+    /// Due when the gateway has stood still for longer than [`LONGEST_LIFETIME`]. Its clients may have gone on elsewhere,
+    /// so no open request runs any more. A write that is in doubt still takes the answer that is on its way.
+    pub fn note_freeze(&mut self) {
+        self.last_frozen = self.last_request;
+        let unrun = self.requests.iter().filter(|(_, it)| it.work.is_some() && !it.is_in_doubt());
+        let unrun = BTreeSet::from_iter(unrun.map(|(id, _)| *id));
+        unrun.into_iter().for_each(|id| self.finish(id, dropped(FROZEN)));
     }
 
     /// While the gateway is being sealed, its requests end within `time` of the first such call.
@@ -808,6 +821,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
 
     fn send(&mut self, id: RequestId, member: MemberId, shell: &mut impl Shell<O>) {
         let request = self.requests.get_mut(&id).expect("only open requests are sent");
+        if id <= self.last_frozen && request.work.is_some() {
+            let reply = if request.is_in_doubt() { Reply::Uncertain } else { dropped(FROZEN) };
+            return self.finish(id, reply);
+        }
         let (slot, is_repeat) = (request.slot, request.copies_in_doubt > 0);
         let stream = stream_of(&mut self.streams, slot, self.session);
         if self.session.generation.saturating_sub(stream.generation) >= RENEWAL_SECONDS {

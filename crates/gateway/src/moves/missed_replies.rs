@@ -55,10 +55,11 @@ impl MissedReplies {
         count.is_some()
     }
 
-    /// Whether none of its missed writes can still take effect.
-    pub fn are_settled(&self, caller: Caller, now: Time) -> bool {
-        let mut strays = self.0.get(&caller).into_iter().flat_map(|missed| &missed.strays);
-        strays.all(|(strays, expiry)| *expiry <= now || strays.strong_count() == 0)
+    /// Its missed writes that can still take effect, with for how long.
+    pub fn unsettled(&self, caller: Caller, now: Time) -> Vec<(Unsettled, Duration)> {
+        let all = self.0.get(&caller).into_iter().flat_map(|missed| &missed.strays);
+        let alive = all.filter(|(strays, expiry)| now < *expiry && strays.strong_count() > 0);
+        alive.map(|(strays, expiry)| (strays.clone(), *expiry - now)).collect()
     }
 }
 
@@ -72,9 +73,9 @@ mod tests {
         let mut missed = MissedReplies::default();
         let (strays, life) = (std::sync::Arc::new(()), Duration::from_secs(3));
         missed.add(caller, vec![7, 7, 8], (std::sync::Arc::downgrade(&strays), life), Time::ZERO);
-        assert!(!missed.are_settled(caller, Time::ZERO) && missed.are_settled(caller, life));
+        assert_eq!([Time::ZERO, life].map(|now| missed.unsettled(caller, now).len()), [1, 0]);
         drop(strays);
-        assert!(missed.are_settled(caller, Time::ZERO));
+        assert!(missed.unsettled(caller, Time::ZERO).is_empty());
         assert!(!missed.take(other, 7, Time::ZERO));
         assert_eq!([9, 7, 7, 7].map(|it| missed.take(caller, it, Time::ZERO)), [false, true, true, false]);
         assert!(!missed.take(caller, 8, RESENT_WITHIN));

@@ -10,6 +10,7 @@ mod applications;
 mod barriers;
 mod in_use;
 mod letter;
+mod lost_watches;
 mod missed_replies;
 mod notes;
 mod pilots;
@@ -26,7 +27,6 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 use ebb_protocol::format::Features;
-use ebb_protocol::guard::Guard;
 
 use self::applications::Applications;
 pub(crate) use self::applications::{Answer, Application, EqualWrites, Redirected};
@@ -34,17 +34,18 @@ pub use self::barriers::Barrier;
 use self::barriers::Barriers;
 pub(crate) use self::in_use::InUse;
 pub use self::letter::{Caller, DELIVER_WITHIN, Letter, Message, Tie};
+pub(crate) use self::lost_watches::Refusal;
 pub(crate) use self::missed_replies::MOST_MISSED;
 use self::missed_replies::MissedReplies;
 use self::notes::Notes;
-pub(crate) use self::notes::{ANSWER_WITHIN, Author, Ending, Inquired, Note, NoteMessage, NotedSlot};
+pub(crate) use self::notes::{Author, Ending, Inquired, Note, NoteMessage, NotedSlot, QUORUM_WITHIN};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
 use self::predecessors::Predecessors;
 pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
 pub(crate) use self::recent_keys::{Footprint, RecentKeys};
+pub(crate) use self::retries::Attempt;
 use self::retries::Retries;
-pub(crate) use self::retries::{Attempt, Refusal};
 use self::stopovers::Stopovers;
 use self::tickets::Tickets;
 pub(crate) use self::tickets::{Admission, Entrant, Loan, Way};
@@ -107,7 +108,7 @@ impl Moves {
     pub fn new(myself: SocketAddr, is_a_hosts: bool, first_number: u32, features: Features) -> Self {
         Self {
             myself,
-            features,
+            features: features.clone(),
             is_a_hosts,
             ranking: Ranking::default(),
             once_ranked: Vec::new(),
@@ -120,7 +121,7 @@ impl Moves {
             acknowledged: BTreeSet::new(),
             stopovers: Stopovers::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
-            notes: Notes::new(myself, first_number),
+            notes: Notes::new(myself, first_number, features),
             retries: Retries::default(),
             missed_replies: MissedReplies::default(),
             in_use: BTreeMap::new(),
@@ -224,46 +225,12 @@ impl Moves {
             return BTreeMap::new();
         }
         let mut sources = self.predecessors(client, now);
-        if is_new && let Some(gateway) = self.ranking.choose(client).gateway {
+        let home = if is_new { self.ranking.choose(client).gateway } else { None };
+        for gateway in self.predecessors.perhaps_frozen(client, now).chain(home) {
             sources.entry(gateway).or_insert(Tie::Serving);
         }
         sources.retain(|gateway, tie| *gateway != self.myself && *tie != Tie::Done);
         sources
-    }
-
-    /// Due before each transaction, until it returns true. One with no key has no slot.
-    pub(crate) fn has_inquired(
-        &mut self,
-        (callers, slot): ([Caller; 2], Option<u16>),
-        inquired: &mut [Inquired; 2],
-        now: Time,
-    ) -> bool {
-        [0, 1].map(|it| self.notes.has_inquired((callers[it], slot), &mut inquired[it], &self.ranking, now))
-            == [true; 2]
-    }
-
-    /// Due as that transaction starts.
-    pub(crate) fn check_for_lost_watches(
-        &mut self,
-        attempt: &Attempt,
-        (cleared, inquired): (&mut Cleared, &mut [Inquired; 2]),
-        now: Time,
-    ) -> Result<(), Refusal> {
-        let ([caller, _], is_first) = (attempt.callers, !inquired[1].has_asked());
-        let belongs_here = || self.ranking.choose(caller.source).gateway == Some(self.myself);
-        let mut suspects = self.watches.suspects((caller, attempt.slot), cleared, belongs_here, now);
-        for (caller, inquired) in attempt.callers.into_iter().zip(inquired) {
-            suspects.extend(self.notes.suspects(caller, attempt, inquired, now));
-        }
-        // Only the inquiry for a connection's first transaction tells how the others ended.
-        let may_be_resent = !is_first || suspects.iter().any(|it| it.may_have_run);
-        match self.retries.refuses(attempt, suspects, &mut cleared.refused, now)
-            && Guard::LeftWatchesAreReported.holds()
-        {
-            true if may_be_resent && attempt.may_write => Err(Refusal::MayHaveRun),
-            true => Err(Refusal::NotRun),
-            false => Ok(()),
-        }
     }
 
     /// Due before letters are sent. Puts a client's watches ahead of each letter that may let its requests start elsewhere.
@@ -376,8 +343,8 @@ impl Moves {
     }
 
     /// Nothing listens at its address.
-    pub fn note_death(&mut self, gateway: SocketAddr) {
-        self.predecessors.note_death(gateway);
+    pub fn note_death(&mut self, gateway: SocketAddr, now: Time) {
+        self.predecessors.note_death(gateway, now);
         self.notes.note_death(gateway);
         self.ranking = std::mem::take(&mut self.ranking).without(gateway);
     }

@@ -1,28 +1,37 @@
 //! How a watch is known of after its gateway has died.
 //!
-//! Before `WATCH` is answered, its gateway puts a [`Note`] of the caller's watched slots on its own disk, and on those of the three
-//! gateways that rank first for the caller's address. Before a connection's first transaction, any gateway asks those three,
+//! Before `WATCH` is answered, its gateway puts a [`Note`] of the caller's watched slots on its own disk, and on those of three
+//! [holders] that are chosen by the caller's address. Before a connection's first transaction, any gateway asks those three,
 //! and then the author of each note. A living author reports the watches that it has lost. If it doesn't answer, all are lost.
 //!
 //! A client may return from another address, so each watch is noted for [its user](Caller::anywhere) too.
 
+mod closed;
+mod holders;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use ebb_protocol::format::{Feature, Features};
+use ebb_resp::KeyState;
 use serde::{Deserialize, Serialize};
 
+use self::closed::{ClosedWatches, LeftKeys};
+use self::holders::{Quorum, Rankings, holders};
 use super::letter::Caller;
 use super::retries::{Attempt, Suspect};
 use super::watches::{REMEMBERED_FOR, WatchReport, Watches};
-use crate::ranking::{Ranking, Source};
+use crate::ranking::Ranking;
 
-/// For one gateway, or the disk. Twice this is within every client's patience.
-pub const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+/// For one gateway, or the disk.
+const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+/// For the holders without which a request is refused. It is within every client's patience.
+pub const QUORUM_WITHIN: Duration = Duration::from_millis(1400);
 /// Nothing waits for a silent gateway, unless it was last tried this long ago.
 const SILENCE_LASTS: Duration = Duration::from_secs(5);
 /// A holder whose disk takes longer answers all the same, or it would pass for dead.
@@ -32,7 +41,7 @@ const PRUNE_EVERY: Duration = Duration::from_millis(200);
 /// For gateways that have restarted, or missed a letter.
 const REPEAT_EVERY: Duration = Duration::from_secs(10);
 /// For a client to return, if its connection ended as a finished program's may.
-pub(super) const RETURNED_WITHIN: Duration = Duration::from_secs(30);
+const RETURNED_WITHIN: Duration = Duration::from_secs(30);
 /// Of one caller.
 const MOST_LOSSES: usize = 1 << 15;
 
@@ -75,6 +84,11 @@ pub enum NoteMessage {
         reports: Vec<WatchReport>,
         losses: Vec<Loss>,
     },
+    /// Comes ahead of the answer with those losses.
+    LeftKeys {
+        number: u64,
+        keys: LeftKeys,
+    },
 }
 
 /// How a watcher's connection ended.
@@ -96,9 +110,19 @@ pub struct Loss {
     ending: Ending,
 }
 
-/// Keeps one connection's watch of a slot in its caller's note.
+/// Keeps one connection's watch of a slot in its two callers' notes. It has a bit for each that has been spread.
 #[derive(Clone, Default)]
-pub struct NotedSlot(Arc<AtomicBool>);
+pub struct NotedSlot(Arc<AtomicU8>);
+
+/// What the inquiries for one transaction have shown.
+#[derive(Default)]
+pub(super) struct Findings {
+    pub suspects: Vec<Suspect>,
+    /// Of the lost watches that it can take over, and that are therefore no suspects.
+    pub states: BTreeSet<KeyState>,
+    /// Too few holders have answered since then, so any watch may have been lost.
+    pub unanswered_since: Option<Time>,
+}
 
 /// What a connection has found out.
 #[derive(Default)]
@@ -113,7 +137,7 @@ pub struct Inquired {
 
 #[derive(Default)]
 struct Own {
-    slots: Vec<(u16, Weak<AtomicBool>)>,
+    slots: Vec<(u16, Weak<AtomicU8>)>,
     /// With when each is forgotten.
     lost: Vec<(Loss, Time)>,
     version: u64,
@@ -137,6 +161,14 @@ struct Round {
     asked: BTreeMap<SocketAddr, Time>,
     answered: BTreeSet<Author>,
     losses: Vec<Loss>,
+    left_keys: LeftKeys,
+}
+
+/// A caller's watches that wait for its note to be spread.
+struct Unspread {
+    caller: Caller,
+    quorum: Quorum,
+    slots: Vec<NotedSlot>,
 }
 
 /// A [`NoteMessage::Keep`] that waits for the disk.
@@ -150,13 +182,16 @@ struct Unacknowledged {
 
 pub struct Notes {
     pub me: Author,
+    features: Features,
     last_number: u64,
     ranking_number: u64,
+    rankings: Rankings,
     own: BTreeMap<Caller, Own>,
+    closed: ClosedWatches,
     kept: BTreeMap<Caller, BTreeMap<Author, Kept>>,
     rounds: BTreeMap<u64, Round>,
-    /// The round that is spreading its own notes, and the slots in them.
-    spreading: Option<(u64, Vec<NotedSlot>)>,
+    /// The round that is spreading its own notes.
+    spreading: Option<(u64, Vec<Unspread>)>,
     /// The number under which others' notes are being saved, and when that is given up.
     saving: Option<(u64, Time)>,
     unacknowledged: Vec<Unacknowledged>,
@@ -179,9 +214,26 @@ impl Inquired {
 }
 
 impl NotedSlot {
-    /// Whether all who answer have the note.
+    /// Whether most holders have each note, and all who answer.
     pub fn is_spread(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.load(Relaxed) == 0b11
+    }
+
+    fn bit(caller: Caller) -> u8 {
+        1 << u8::from(caller.is_anywhere())
+    }
+}
+
+impl Round {
+    fn meets(&self, quorum: &Quorum, me: Author) -> bool {
+        quorum.is_met(|it| *it == me.gateway || self.answered.iter().any(|author| author.gateway == *it))
+    }
+
+    /// Until when it waits for a quorum that it lacks.
+    fn awaits(&self, quorum: &Quorum, me: Author, now: Time) -> Option<Time> {
+        let may_answer = |it| self.asked.get(it).is_some_and(|until| !until.is_zero());
+        let is_open = !self.meets(quorum, me) && quorum.among.iter().any(may_answer);
+        Some(self.began + QUORUM_WITHIN).filter(|until| is_open && now < *until)
     }
 }
 
@@ -220,9 +272,7 @@ impl Ending {
 
     fn concerns(self, attempt: &Attempt) -> bool {
         match self {
-            Self::Cut { .. } => true,
-            // These happen with no fault too, so they stop as little as they can.
-            Self::Closed => !attempt.is_watched && attempt.may_write,
+            Self::Cut { .. } | Self::Closed => true,
             Self::Answered(digest) => !attempt.is_watched && attempt.digest == digest,
         }
     }
@@ -254,21 +304,17 @@ impl Own {
     }
 }
 
-fn holders(ranking: &Ranking, client: Source) -> BTreeSet<SocketAddr> {
-    let choice = ranking.choose(client);
-    let first = [choice.gateway, choice.standby].into_iter().flatten();
-    let rest = first.clone().fold(ranking.clone(), Ranking::without);
-    first.chain(rest.choose(client).gateway).collect()
-}
-
 impl Notes {
-    pub(super) fn new(gateway: SocketAddr, process: u32) -> Self {
+    pub(super) fn new(gateway: SocketAddr, process: u32, features: Features) -> Self {
         let (own, kept, rounds, unanswered, outbox) = Default::default();
         Self {
             me: Author { gateway, process },
             last_number: u64::from(process) << 24,
+            features,
             ranking_number: 0,
+            rankings: Rankings::default(),
             own,
+            closed: ClosedWatches::default(),
             kept,
             rounds,
             spreading: None,
@@ -301,6 +347,12 @@ impl Notes {
         for caller in callers.into_iter().filter(|it| is_cut || it.is_anywhere()) {
             self.change(caller, now).lost.push((loss, until));
         }
+    }
+
+    /// For a connection that was closed in good order, with the states of its keys unless a `WATCH` had failed.
+    pub fn add_closed(&mut self, callers: [Caller; 2], slot: u16, states: Option<Vec<KeyState>>, now: Time) {
+        self.add_lost(callers, slot, Ending::Closed, now);
+        states.into_iter().for_each(|states| self.closed.add(self.last_number, states, now));
     }
 
     /// Those of one address are in [`Watches`], which knows what each connection has ruled out.
@@ -346,6 +398,11 @@ impl Notes {
         is_settled
     }
 
+    /// The gateway has a whole map, so its ranking has all the holders that there are.
+    pub fn note_map(&mut self) {
+        self.rankings.has_had_a_map = true;
+    }
+
     pub(super) fn note_change(&mut self, now: Time) {
         (self.ranking_number, self.repeat_at, self.due) = (self.ranking_number + 1, now, Some(now));
     }
@@ -380,6 +437,21 @@ impl Notes {
         self.rounds.get(&round)?.asked.values().copied().max().filter(|until| now < *until)
     }
 
+    fn spreading_waits_until(&self, now: Time) -> Option<Time> {
+        let (number, unspread) = self.spreading.as_ref()?;
+        let round = self.rounds.get(number)?;
+        let for_quorums = || unspread.iter().find_map(|it| round.awaits(&it.quorum, self.me, now));
+        self.waits_until(*number, now).or_else(for_quorums)
+    }
+
+    /// Those that a connection's first inquiry under a ranking lacks. Its later ones only follow up notes.
+    fn unmet_quorums(&self, caller: Caller, inquired: &Inquired, round: &Round) -> Vec<Quorum> {
+        if inquired.ranking == Some(self.ranking_number) {
+            return Vec::new();
+        }
+        self.rankings.to_ask(caller.source).filter(|quorum| !round.meets(quorum, self.me)).collect()
+    }
+
     /// Due before each transaction, until it returns true.
     pub(super) fn has_inquired(
         &mut self,
@@ -392,6 +464,7 @@ impl Notes {
         if caller.is_anywhere() && inquired.ranking.is_some() {
             return true;
         }
+        self.rankings.follow(ranking, now);
         let notes = self.kept_for(caller).map(|kept| &kept.note);
         let notes = Vec::from_iter(notes.filter(|it| !inquired.void.contains(&(it.author, it.version))));
         let round = inquired.round.filter(|(round, about)| self.rounds.contains_key(round) && *about == slot);
@@ -408,20 +481,35 @@ impl Notes {
         gateways
             .into_iter()
             .for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller, slot }, now));
-        self.waits_until(number, now).is_none()
+        if self.waits_until(number, now).is_some() {
+            return false;
+        }
+        // Former holders are asked only now, since the present ones mostly include one.
+        let unmet = self.unmet_quorums(caller, inquired, &self.rounds[&number]);
+        for &to in unmet.iter().flat_map(|quorum| &quorum.among) {
+            if to != self.me.gateway {
+                self.send(number, to, NoteMessage::Ask { number, caller, slot }, now);
+            }
+        }
+        unmet.iter().all(|quorum| self.rounds[&number].awaits(quorum, self.me, now).is_none())
     }
 
-    /// Due as that transaction starts. Returns the watches that were lost, or are at a gateway that no longer answers.
-    pub(super) fn suspects(
+    /// Due as that transaction starts. Finds the watches that were lost, or are at a gateway that no longer answers.
+    pub(super) fn end_inquiry(
         &mut self,
         caller: Caller,
         attempt: &Attempt,
         inquired: &mut Inquired,
+        Findings { suspects, states, unanswered_since }: &mut Findings,
         now: Time,
-    ) -> Vec<Suspect> {
-        let Some((round, _)) = inquired.round.take() else { return Vec::new() };
+    ) {
+        let Some((round, _)) = inquired.round.take() else { return };
+        let round = self.rounds.remove(&round).unwrap_or_default();
+        if !self.unmet_quorums(caller, inquired, &round).is_empty() {
+            *unanswered_since = Some(round.began).max(*unanswered_since);
+        }
         inquired.ranking = Some(self.ranking_number);
-        let Round { asked, answered, mut losses, .. } = self.rounds.remove(&round).unwrap_or_default();
+        let Round { asked, answered, mut losses, mut left_keys, .. } = round;
         let suspect = |id, watches, may_have_run| Suspect {
             id,
             watches,
@@ -429,8 +517,9 @@ impl Notes {
             is_of_its_address: !caller.is_anywhere(),
             may_be_finished: false,
         };
-        losses.extend(self.losses(caller, attempt.slot));
-        let mut suspects = Vec::new();
+        let own = self.losses(caller, attempt.slot);
+        left_keys.add(self.closed.of(&own));
+        losses.extend(own);
         for kept in self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut) {
             kept.prune(now);
             let Kept { note, alive_at, .. } = kept;
@@ -452,11 +541,15 @@ impl Notes {
                 losses.extend(note.finished_on(attempt.slot));
             }
         }
+        // Only a shard can check a watch, and a transaction with no key goes to none.
+        if attempt.slot.is_some() {
+            losses.retain(|loss| !left_keys.losses.contains(&loss.number));
+            states.extend(left_keys.states);
+        }
         suspects.extend(losses.iter().filter(|loss| loss.ending.concerns(attempt)).map(|loss| Suspect {
             may_be_finished: !loss.ending.is_cut(),
             ..suspect((loss.number, Time::ZERO), 1, loss.ending.is_behind_exec())
         }));
-        suspects
     }
 
     pub(super) fn receive(
@@ -486,7 +579,16 @@ impl Notes {
             NoteMessage::Ask { number, caller, slot } => {
                 let mut notes = Vec::from_iter(self.kept_for(caller).map(|kept| kept.at(now)));
                 notes.retain(|note| note.age < REMEMBERED_FOR);
-                (number, notes, watches.lost_by(caller, now), self.losses(caller, slot))
+                let losses = self.losses(caller, slot);
+                let keys = self.closed.of(&losses);
+                if !keys.losses.is_empty() && self.features.has(Feature::LeftKeys) {
+                    self.outbox.push((from, NoteMessage::LeftKeys { number, keys }));
+                }
+                (number, notes, watches.lost_by(caller, now), losses)
+            }
+            NoteMessage::LeftKeys { number, keys } => {
+                self.rounds.entry(number).and_modify(|round| round.left_keys.add(keys));
+                return;
             }
             NoteMessage::Answer { number, process, notes, reports, losses } => {
                 self.keep(notes, now);
@@ -512,18 +614,17 @@ impl Notes {
         }
         self.rounds.retain(|_, round| now < round.began + ANSWERS_LAST);
         self.unanswered.retain(|_, (_, last)| now < *last + SILENCE_LASTS);
+        self.rankings.follow(ranking, now);
+        self.closed.prune(now);
         // One round at a time, so that busy callers share them.
-        if self.spreading.as_ref().is_none_or(|(round, _)| self.waits_until(*round, now).is_none()) {
-            if let Some((round, slots)) = self.spreading.take() {
-                self.rounds.remove(&round);
-                slots.into_iter().for_each(|slot| slot.0.store(true, Relaxed));
-            }
+        if self.spreading_waits_until(now).is_none() {
+            self.end_spreading(now);
             self.spread(ranking, now);
         }
         let is_watched = self.own.values().any(|own| !own.slots.is_empty());
         let is_idle = self.own.is_empty() && self.kept.is_empty() && self.rounds.is_empty();
         self.due = match &self.spreading {
-            Some((round, _)) => self.waits_until(*round, now).or(Some(now)),
+            Some(_) => self.spreading_waits_until(now).or(Some(now)),
             None if is_watched => Some(now + PRUNE_EVERY),
             None => (!is_idle).then_some(self.repeat_at),
         };
@@ -555,11 +656,24 @@ impl Notes {
         self.due = [self.due, Some(until), self.saving.map(|(_, until)| until)].into_iter().flatten().min();
     }
 
+    /// A note that too few holders have is sent again, perhaps to others.
+    fn end_spreading(&mut self, now: Time) {
+        let Some((round, unspread)) = self.spreading.take() else { return };
+        let round = self.rounds.remove(&round).unwrap_or_default();
+        for Unspread { caller, quorum, slots } in unspread {
+            if round.meets(&quorum, self.me) {
+                slots.iter().for_each(|slot| _ = slot.0.fetch_or(NotedSlot::bit(caller), Relaxed));
+            } else {
+                self.change(caller, now);
+            }
+        }
+    }
+
     /// Sends the notes that have changed, and now and then all.
     fn spread(&mut self, ranking: &Ranking, now: Time) {
         let (repeats, author) = (now >= self.repeat_at, self.me);
         let mut letters = BTreeMap::<SocketAddr, Vec<Note>>::new();
-        let (mut slots, mut saves) = (Vec::new(), false);
+        let (mut unspread, mut saves) = (Vec::new(), false);
         self.last_number += 1;
         self.own.retain(|&caller, own| {
             own.prune(now);
@@ -567,9 +681,14 @@ impl Notes {
             own.version = if has_changed { self.last_number } else { own.version };
             if has_changed || repeats {
                 let note = own.note(caller, author);
-                own.holders.extend(holders(ranking, caller.source));
+                let quorum = Quorum::to_keep(holders(ranking, caller.source));
+                own.holders.extend(&quorum.among);
                 own.holders.iter().for_each(|to| letters.entry(*to).or_default().push(note.clone()));
-                slots.extend(own.slots.iter().filter_map(|(_, users)| users.upgrade()).map(NotedSlot));
+                let open = own.slots.iter().filter_map(|(_, users)| users.upgrade());
+                let slots = Vec::from_iter(
+                    open.filter(|it| it.load(Relaxed) & NotedSlot::bit(caller) == 0).map(NotedSlot),
+                );
+                unspread.extend((!slots.is_empty()).then_some(Unspread { caller, quorum, slots }));
                 saves = true;
             }
             has_changed || !repeats || own.count() > 0
@@ -593,7 +712,7 @@ impl Notes {
             letters
                 .into_iter()
                 .for_each(|(to, notes)| self.send(number, to, NoteMessage::Keep { number, notes }, now));
-            self.spreading = Some((number, slots));
+            self.spreading = Some((number, unspread));
         }
     }
 }

@@ -9,12 +9,16 @@ use ebb_protocol::Time;
 use serde::{Deserialize, Serialize};
 
 use super::letter::Tie;
+use crate::connection::FREEZE;
 use crate::ranking::{Ranking, Source};
 
 pub const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
 /// An introduction is repeated while it holds, so one that is older is from a gateway that is done or dead.
 pub const LASTS: Duration = Duration::from_secs(5);
-/// For all gateways to hear of a change in the ranking, and to introduce the clients that it moves.
+/// A gateway that stood still just before its next introduction was due has had a [`FREEZE`] by then.
+const HEEDED_FOR: Duration = FREEZE.saturating_add(INTRODUCE_EVERY);
+/// For all gateways to hear of a change in the ranking, and to introduce the clients that it moves. One that stands
+/// still is left out of the ranking after 2 s at the soonest, so it has had a [`FREEZE`] by then too.
 const TO_SETTLE: Duration = Duration::from_secs(3);
 
 /// One that a gateway has had, for the process that takes its place. The next is up to [`INTRODUCE_EVERY`] away.
@@ -35,13 +39,15 @@ pub struct Predecessors {
     /// Each with when it was replaced.
     earlier: VecDeque<(Ranking, Time)>,
     alive: BTreeSet<SocketAddr>,
+    /// Those that have refused a connection, with when.
+    dead: BTreeMap<SocketAddr, Time>,
 }
 
 impl Predecessors {
     pub fn note_introduction(&mut self, client: Source, from: SocketAddr, tie: Tie, now: Time) {
         if now >= self.swept_at + LASTS {
             self.introduced.retain(|_, known| {
-                known.retain(|_, (_, at)| now < *at + LASTS);
+                known.retain(|_, (_, at)| now < *at + HEEDED_FOR);
                 !known.is_empty()
             });
             self.without_stopovers.retain(|(client, _)| self.introduced.contains_key(client));
@@ -84,6 +90,7 @@ impl Predecessors {
     pub fn note_change(&mut self, replaced: Option<Ranking>, alive: BTreeSet<SocketAddr>, now: Time) {
         self.earlier.retain(|(_, at)| now < *at + TO_SETTLE);
         self.earlier.extend(replaced.map(|ranking| (ranking, now)));
+        self.dead.retain(|it, at| now < *at + TO_SETTLE && !alive.contains(it));
         self.alive = alive;
     }
 
@@ -92,18 +99,32 @@ impl Predecessors {
     }
 
     /// Its requests have died with it.
-    pub fn note_death(&mut self, gateway: SocketAddr) {
+    pub fn note_death(&mut self, gateway: SocketAddr, now: Time) {
         self.alive.remove(&gateway);
+        self.dead.insert(gateway, now);
         self.introduced.values_mut().for_each(|known| known.retain(|from, _| *from != gateway));
     }
 
     /// Those that have introduced it, and those that had it a moment ago and may not have heard of the change.
     pub fn of(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {
-        let recent = self.earlier.iter().filter(|(_, at)| now < *at + TO_SETTLE);
-        let ranked = recent.filter_map(|(ranking, _)| ranking.choose(client).gateway);
-        let ranked = ranked.filter(|it| self.alive.contains(it)).map(|it| (it, Tie::Serving));
+        let ranked =
+            self.lately_ranked(client, now).filter(|it| self.alive.contains(it)).map(|it| (it, Tie::Serving));
         let introduced = self.introduced.get(&client).into_iter().flatten();
         let current = introduced.filter(|(_, (_, at))| now < *at + LASTS);
         ranked.chain(current.map(|(from, (tie, _))| (*from, *tie))).collect()
+    }
+
+    /// Those that would still start its requests if they have only stood still, and woke now. No map should name them.
+    pub fn perhaps_frozen(&self, client: Source, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let introduced = self.introduced.get(&client).into_iter().flatten();
+        let lapsed = introduced.filter(move |(_, (tie, at))| *tie != Tie::Done && now < *at + HEEDED_FOR);
+        self.lately_ranked(client, now)
+            .filter(|it| !self.dead.contains_key(it))
+            .chain(lapsed.map(|(from, _)| *from))
+    }
+
+    fn lately_ranked(&self, client: Source, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let recent = self.earlier.iter().filter(move |(_, at)| now < *at + TO_SETTLE);
+        recent.filter_map(move |(ranking, _)| ranking.choose(client).gateway)
     }
 }

@@ -1,23 +1,20 @@
 //! Which transactions a lost watch stops.
 //!
-//! Any new connection may be that of the client that lost it. So a program that connects for each try would never get
-//! through, unless a retry were known by what it repeats.
+//! Any new connection may be that of the client that lost it. A watch that was cut is remembered for a day, in which a program
+//! that connects for each try would never get through. So its retry is known by what it repeats, once there have been more
+//! such tries than lost watches. One that ended as a finished program's may is soon forgotten, and spares nobody until then.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ebb_protocol::Time;
 
 use super::letter::Caller;
-use super::notes::RETURNED_WITHIN;
 
 /// A library that reconnects at once has done so by this long after a neighbour got through.
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(5);
 /// After so long, one client's fault no longer costs the clients at other addresses anything.
 const OTHERS_REFUSED_FOR: Duration = Duration::from_secs(60);
-/// Watchers may finish without end, so they stop only so many tries in a row.
-const MOST_TRIES: u32 = 4;
 /// Forgetting costs only more refusals.
 const MOST_REMEMBERED: usize = 1 << 18;
 
@@ -47,68 +44,35 @@ pub(super) struct Suspect {
     pub may_be_finished: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    NotRun,
-    /// Its library may be sending it again.
-    MayHaveRun,
-}
-
 #[derive(Default)]
 pub(super) struct Retries {
     first_refusals: BTreeMap<((u64, Time), Option<u16>), Time>,
     /// How often each transaction has been refused, since when, and for how many watches at most.
     refusals: BTreeMap<(Caller, u64), (u32, Time, u32)>,
-    tries: BTreeMap<(Caller, u64), Tries>,
-}
-
-/// Refusals of one transaction, each on a connection that was opened after the one before was refused, and took its place.
-#[derive(Default)]
-struct Tries {
-    count: u32,
-    first: Time,
-    last: Time,
-    last_connection: Weak<u64>,
 }
 
 impl Retries {
-    /// `refused` is the digest of the connection's last transaction, if that was refused.
-    pub fn refuses(
-        &mut self,
-        attempt: &Attempt,
-        mut suspects: Vec<Suspect>,
-        refused: &mut Option<Arc<u64>>,
-        now: Time,
-    ) -> bool {
+    pub fn refuses(&mut self, attempt: &Attempt, suspects: &[Suspect], now: Time) -> bool {
         if self.first_refusals.len().max(self.refusals.len()) > MOST_REMEMBERED {
             *self = Self::default();
         }
-        let Attempt { callers: [caller, _], digest, connected_at, .. } = *attempt;
-        // It has gone on over the same connection, so whoever sends those commands next is another watcher.
-        if let Some(digest) = refused.take() {
-            self.tries.remove(&(caller, *digest));
-        }
-        if suspects.is_empty() {
-            return false;
-        }
-        let tries = self.tries.remove(&(caller, digest)).filter(|it| now < it.last + RETURNED_WITHIN);
-        let mut tries = tries.unwrap_or(Tries { first: now, ..Tries::default() });
-        if connected_at >= tries.last && tries.last_connection.strong_count() == 0 {
-            (tries.count, tries.last) = (tries.count.saturating_add(1), now);
-            if tries.count > MOST_TRIES && connected_at >= tries.first + RECONNECTED_WITHIN {
-                suspects.retain(|it| !it.may_be_finished);
-            }
-        }
-        if self.may_be_a_watchers(attempt, suspects, now) {
-            tries.last_connection = Arc::downgrade(refused.insert(Arc::new(digest)));
-            self.tries.insert((caller, digest), tries);
-        }
-        refused.is_some()
+        let cut = suspects.iter().filter(|it| !it.may_be_finished);
+        self.may_be_a_watchers(attempt, cut, now) || suspects.iter().any(|it| it.may_be_finished)
     }
 
-    fn may_be_a_watchers(&mut self, attempt: &Attempt, suspects: Vec<Suspect>, now: Time) -> bool {
+    /// When a watch that was cut first stopped a transaction here.
+    pub fn noticed_at(&self, suspect: &Suspect, slot: Option<u16>) -> Option<Time> {
+        self.first_refusals.get(&(suspect.id, slot)).copied()
+    }
+
+    fn may_be_a_watchers<'a>(
+        &mut self,
+        attempt: &Attempt,
+        cut: impl Iterator<Item = &'a Suspect>,
+        now: Time,
+    ) -> bool {
         let (mut watches, mut latest) = (0, None);
-        for suspect in suspects {
+        for suspect in cut {
             let first = *self.first_refusals.entry((suspect.id, attempt.slot)).or_insert(now);
             if suspect.is_of_its_address || attempt.connected_at < first + OTHERS_REFUSED_FOR {
                 (watches, latest) = (watches + suspect.watches, latest.max(Some(first)));

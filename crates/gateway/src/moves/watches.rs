@@ -53,8 +53,6 @@ pub struct OpenWatch {
 /// What a connection's last transaction has ruled out.
 #[derive(Default)]
 pub struct Cleared {
-    /// The digest of its last transaction, if that was refused.
-    pub(super) refused: Option<Arc<u64>>,
     /// The reports up to this number.
     up_to: u64,
     /// All, while the ranking has this number, since its client belongs here and so goes nowhere.

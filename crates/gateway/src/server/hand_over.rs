@@ -140,7 +140,7 @@ fn post(contacts: &Arc<Contacts>, letters: impl IntoIterator<Item = Letter>) -> 
 pub async fn log_in(contacts: &Contacts, to: SocketAddr) -> Result<Stream, NetError> {
     let socket = contacts.endpoint.dial_gateway(to).await;
     if matches!(&socket, Err(NetError::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
-        contacts.post.moves(|moves, _| moves.note_death(to));
+        contacts.post.moves(|moves, now| moves.note_death(to, now));
     }
     let login = ebb_resp::command(&["AUTH", ebb_protocol::users::GATEWAY_USER, &contacts.post.password]);
     let mut socket = socket?;

@@ -127,8 +127,15 @@ type ServiceId = u64;
 enum Event {
     Open(Arc<Contacts>, Entrance),
     Close,
-    /// An adopted one comes with its permit.
-    Client(TcpStream, SocketAddr, Placement, Option<OwnedSemaphorePermit>),
+    Client {
+        socket: TcpStream,
+        peer: SocketAddr,
+        placement: Placement,
+        /// It waited to be accepted during a freeze.
+        has_stood_still: bool,
+        /// An adopted one comes with its permit.
+        _turn: Option<OwnedSemaphorePermit>,
+    },
     /// A client's handshake has ended.
     Secured {
         key: usize,
@@ -276,7 +283,9 @@ impl Service {
     pub async fn adopt(&self, client: tokio::net::TcpStream, peer: SocketAddr) -> io::Result<()> {
         let turn = self.adoptions.clone().acquire_owned().await.expect("it is never closed");
         let (socket, placement) = (TcpStream::from_std(client.into_std()?), self.contacts.place());
-        self.contacts.loops.tell(placement.in_loop, Event::Client(socket, peer, placement, Some(turn)));
+        let in_loop = placement.in_loop;
+        let client = Event::Client { socket, peer, placement, has_stood_still: false, _turn: Some(turn) };
+        self.contacts.loops.tell(in_loop, client);
         Ok(())
     }
 }

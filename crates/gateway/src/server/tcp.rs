@@ -134,6 +134,11 @@ impl Socket for ClientSocket {
     }
 }
 
+/// How long ago a connection was made, if nothing has been sent on it yet.
+pub fn age_of_new(socket: &impl AsRawFd) -> io::Result<Duration> {
+    Ok(Duration::from_millis(info(socket)?.tcpi_last_data_sent.into()))
+}
+
 #[allow(unsafe_code)]
 fn info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;

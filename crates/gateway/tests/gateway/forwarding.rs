@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use ebb_gateway::connection::FREEZE;
 use ebb_gateway::forward::{
     ClientId, Forwarder, PATIENCE, Patience, REPLY_DROPPED, Reply, ReplyRoom, Shell, Submission, Tag, Unread,
 };
@@ -448,6 +449,28 @@ fn a_write_is_given_up_only_once_its_copies_have_expired() {
     assert_eq!(gateway.replies(), []);
     gateway.wait(PATIENCE, |_| {});
     assert_eq!(gateway.replies(), [Reply::Uncertain]);
+}
+
+#[test]
+fn nothing_that_was_open_before_a_freeze_is_sent_after_it() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(1, Patience::of(10 * PATIENCE));
+    gateway.submit(1, [Op::Set(7, 1), Op::Set(8, 1), Op::Set(9, 1), Op::Get(10)], &[]);
+    let sent = std::mem::take(&mut gateway.outside.sent);
+    gateway.now += FREEZE;
+    gateway.core.set_time(gateway.now);
+    gateway.core.note_freeze();
+    for (slot, verdict) in [(7, Verdict::Done(OK)), (8, Verdict::Late)] {
+        let (_, forward) = sent.iter().find(|(_, it)| it.stamp.slot == slot).unwrap();
+        gateway.core.receive(HERE, answer_to(forward, verdict, gateway.now));
+    }
+    gateway.flush();
+    gateway.outside.primary = THERE;
+    gateway.core.routes_changed();
+    gateway.wait(PATIENCE / 10, |_| {});
+    let unrun = || Reply::Dropped("the gateway stood still".into());
+    assert_eq!(gateway.replies(), [unrun(), Reply::Done(OK), unrun(), Reply::Uncertain]);
+    assert!(gateway.outside.sent.is_empty());
 }
 
 #[test]

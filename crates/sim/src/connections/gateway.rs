@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use ebb_gateway::block::SidePort;
-use ebb_gateway::connection::{Backend, Connection, KeptReplies};
+use ebb_gateway::connection::{Backend, Connection, KeptReplies, Pulse};
 use ebb_gateway::forward::{PATIENCE, Patience, Submission, Tag};
 use ebb_gateway::hand_over::{Census, Plan};
 use ebb_gateway::moves::{Errands, Letter, Moves};
@@ -28,6 +28,7 @@ pub struct Gateway {
     number: usize,
     pub moves: Rc<RefCell<Moves>>,
     clients: Vec<(Source, Connection<End>, Forwarded)>,
+    pulse: Pulse,
     scratch: Vec<u8>,
 }
 
@@ -50,7 +51,8 @@ fn ranking(mapped: usize) -> Ranking {
 impl Gateway {
     pub fn new(number: usize, features: Features) -> Self {
         let moves = Rc::new(RefCell::new(Moves::new(address(number), true, 0, features)));
-        let gateway = Self { number, moves, clients: Vec::new(), scratch: vec![0; 16 << 10] };
+        let gateway =
+            Self { number, moves, clients: Vec::new(), pulse: Pulse::default(), scratch: vec![0; 16 << 10] };
         gateway.hear_of(OLD, Time::ZERO);
         gateway
     }
@@ -91,6 +93,9 @@ impl Gateway {
     /// Returns whether a write ran.
     pub fn step(&mut self, store: &mut Store, is_stalled: bool, now: Time) -> bool {
         let mut has_written = false;
+        if self.pulse.beat(now) {
+            self.clients.iter_mut().for_each(|(_, connection, _)| connection.note_freeze());
+        }
         self.clients.retain_mut(|(_, connection, forwarded)| {
             connection.is_readable |= connection.socket.has_bytes();
             if connection.socket.has_ended() {

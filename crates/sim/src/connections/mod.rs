@@ -5,6 +5,8 @@
 //! Or it only drops out of the maps, and those clients move that load one.
 
 mod client;
+#[cfg(test)]
+mod doubts;
 mod gateway;
 mod latecomer;
 mod line;

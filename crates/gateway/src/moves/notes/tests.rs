@@ -3,6 +3,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use ebb_protocol::MemberId;
 
 use super::*;
+use crate::forward::LONGEST_LIFETIME;
 use crate::moves::{Cleared, Message, Moves, Refusal};
 use crate::ranking::Candidate;
 
@@ -25,12 +26,34 @@ fn callers(offset: u8) -> [Caller; 2] {
 struct Cluster {
     running: BTreeMap<usize, Moves>,
     disks: BTreeMap<Author, Vec<Note>>,
+    /// They run, but no letter reaches them or leaves them.
+    cut_off: BTreeSet<usize>,
+    features: Features,
     processes: u32,
     now: Time,
 }
 
 fn address(gateway: usize) -> SocketAddr {
     ([10, 0, 0, 1], gateway as u16).into()
+}
+
+/// The first two share a zone, and so do the next two.
+fn ranking(gateways: impl Iterator<Item = usize>) -> Ranking {
+    let candidate = |it| Candidate {
+        member: MemberId(it as u32),
+        gateway: address(it),
+        zone: Some(it as u32 / 2),
+        is_leaving: false,
+    };
+    Ranking { candidates: gateways.filter(|it| *it < GATEWAYS - 1).map(candidate).collect(), endpoint: None }
+}
+
+fn holders_of(caller: Caller) -> BTreeSet<usize> {
+    holders(&ranking(0..GATEWAYS), caller.source).iter().map(|it| it.port().into()).collect()
+}
+
+fn state(key: &str) -> KeyState {
+    KeyState::new(key.as_bytes(), [1; 9])
 }
 
 impl Cluster {
@@ -43,25 +66,26 @@ impl Cluster {
     fn restart(&mut self, gateway: usize) {
         self.processes += 1;
         let mut moves =
-            Moves::new(address(gateway), gateway < GATEWAYS - 1, self.processes, Default::default());
-        let candidate = |it| Candidate {
-            member: MemberId(it as u32),
-            gateway: address(it),
-            zone: None,
-            is_leaving: false,
-        };
-        let ranking = Ranking { candidates: (0..GATEWAYS - 1).map(candidate).collect(), endpoint: None };
-        moves.set_ranking(ranking, BTreeSet::new(), self.now);
+            Moves::new(address(gateway), gateway < GATEWAYS - 1, self.processes, self.features.clone());
+        moves.set_ranking(ranking(0..GATEWAYS), BTreeSet::new(), self.now);
         for (author, notes) in self.disks.iter().filter(|(author, _)| author.gateway == address(gateway)) {
             moves.notes.load(*author, notes.clone(), self.now);
         }
         self.running.insert(gateway, moves);
     }
 
+    /// Takes those that don't run out of every ranking, as the members do within seconds.
+    fn drop_the_dead(&mut self) {
+        let ranking = ranking(self.running.keys().copied());
+        self.running.values_mut().for_each(|it| it.set_ranking(ranking.clone(), BTreeSet::new(), self.now));
+    }
+
     fn step(&mut self) {
         self.now += Duration::from_millis(10);
         for letter in Vec::from_iter(self.running.values_mut().flat_map(|it| it.step(self.now).letters)) {
-            let Some(moves) = self.running.get_mut(&letter.to.port().into()) else { continue };
+            let is_cut = [letter.from, letter.to].iter().any(|it| self.cut_off.contains(&it.port().into()));
+            let receiver = self.running.get_mut(&letter.to.port().into());
+            let Some(moves) = receiver.filter(|_| !is_cut || letter.to == letter.from) else { continue };
             if let (true, Message::Notes(NoteMessage::Keep { notes, .. })) =
                 (letter.to == letter.from, &letter.message)
             {
@@ -96,6 +120,13 @@ impl Cluster {
         moves.notes.add_lost(callers(0), 7, ending, self.now);
     }
 
+    /// A connection that watches the key is closed in good order.
+    fn close(&mut self, gateway: usize, key: &str) {
+        let _noted = self.watch(gateway, 7);
+        let notes = &mut self.running.get_mut(&gateway).unwrap().notes;
+        notes.add_closed(callers(0), 7, Some(vec![state(key)]), self.now);
+    }
+
     /// An unwatched write of slot 7, on a new connection.
     fn attempt(&self) -> Attempt {
         let (callers, connected_at) = (callers(0), self.now);
@@ -123,7 +154,7 @@ impl Cluster {
         gateway: usize,
         attempt: Attempt,
         (cleared, inquired): &mut Line,
-    ) -> Result<(), Refusal> {
+    ) -> Result<BTreeSet<KeyState>, Refusal> {
         let limit = self.now + 3 * ANSWER_WITHIN;
         loop {
             let moves = self.running.get_mut(&gateway).unwrap();
@@ -148,6 +179,8 @@ fn every_gateway_knows_of_a_watch_after_its_own_has_died_with_any_other() {
         let mut cluster = Cluster::new();
         let _watch = cluster.watch(own, 7);
         cluster.running.retain(|it, _| ![own, other].contains(it));
+        assert_eq!(cluster.refusals(Some(7)), cluster.running.len(), "{own} and {other}");
+        cluster.drop_the_dead();
         let all = cluster.running.len();
         assert_eq!(
             [Some(7), None, Some(8)].map(|slot| cluster.refusals(slot)),
@@ -184,9 +217,9 @@ fn a_transaction_is_called_not_run_only_if_no_exec_can_have_followed_the_lost_wa
     for (ending, refusal) in [
         (Some(CUT), Refusal::NotRun),
         (Some(Ending::Closed), Refusal::NotRun),
-        (Some(Ending::Cut { is_behind_exec: true }), Refusal::MayHaveRun),
-        (Some(Ending::Answered(1)), Refusal::MayHaveRun),
-        (None, Refusal::MayHaveRun),
+        (Some(Ending::Cut { is_behind_exec: true }), Refusal::MayHaveRun(LONGEST_LIFETIME)),
+        (Some(Ending::Answered(1)), Refusal::MayHaveRun(Duration::ZERO)),
+        (None, Refusal::MayHaveRun(LONGEST_LIFETIME)),
     ] {
         let mut cluster = Cluster::new();
         let _watch = cluster.watch(0, 7);
@@ -205,7 +238,8 @@ fn an_end_that_may_be_no_fault_stops_no_more_after_its_gateway_restarts() {
         cluster.lose(0, ending);
         cluster.wait(1);
         cluster.restart(0);
-        assert!(!cluster.stops(1, Attempt { is_watched: true, ..cluster.attempt() }, &mut Line::default()));
+        let watched = Attempt { is_watched: true, ..cluster.attempt() };
+        assert_eq!(cluster.stops(1, watched, &mut Line::default()), ending == Ending::Closed);
         assert_eq!(cluster.refusals(Some(7)), GATEWAYS);
         cluster.wait(31);
         assert!(!cluster.stops(
@@ -217,34 +251,109 @@ fn an_end_that_may_be_no_fault_stops_no_more_after_its_gateway_restarts() {
 }
 
 #[test]
-fn watchers_that_keep_closing_stop_each_other_but_only_four_tries_of_a_writer() {
-    for watches_again in [false, true] {
-        let mut cluster = Cluster::new();
-        let refused = [(); 5].map(|()| {
-            cluster.lose(0, Ending::Closed);
+fn no_number_of_equal_watchers_lets_one_through() {
+    for ending in [Ending::Closed, Ending::Answered(1)] {
+        let (mut cluster, mut lines) = (Cluster::new(), <[Line; 8]>::default());
+        for line in &mut lines {
+            cluster.lose(0, ending);
             cluster.wait(2);
-            let mut line = Line::default();
-            let is_refused = cluster.refuses(1, Some(7), &mut line);
-            if watches_again {
-                assert!(!cluster.stops(
-                    1,
-                    Attempt { is_watched: true, digest: 2, ..cluster.attempt() },
-                    &mut line
-                ));
-            }
-            is_refused
-        });
-        assert_eq!(refused, [true, true, true, true, watches_again]);
+            assert!(cluster.refuses(1, Some(7), line) && cluster.refuses(2, Some(7), &mut Line::default()));
+        }
+        assert_eq!(cluster.tries(1, cluster.attempt()), [true; 3]);
+        assert!(!cluster.refuses(1, Some(7), &mut lines[7]), "a retry on the same connection runs");
     }
 }
 
 #[test]
-fn equal_watchers_that_stay_connected_never_pass_for_one_writers_tries() {
-    let (mut cluster, mut lines) = (Cluster::new(), <[Line; 8]>::default());
-    for line in &mut lines {
-        cluster.lose(0, Ending::Closed);
+fn a_transaction_takes_over_the_watches_of_connections_that_were_closed() {
+    let mut cluster = Cluster::new();
+    [(0, "a"), (0, "a"), (GATEWAYS - 1, "b")]
+        .into_iter()
+        .for_each(|(gateway, key)| cluster.close(gateway, key));
+    for gateway in 0..GATEWAYS {
+        let mut line = Line::default();
+        let left = [(); 2].map(|()| cluster.check(gateway, cluster.attempt(), &mut line));
+        assert_eq!(left, [Ok([state("a"), state("b")].into()), Ok([].into())]);
+    }
+    assert_eq!([None, Some(8)].map(|slot| cluster.refusals(slot)), [GATEWAYS, 0]);
+    cluster.close(0, &"long".repeat(1000));
+    assert_eq!(cluster.refusals(Some(7)), GATEWAYS);
+}
+
+#[test]
+fn other_gateways_hear_of_no_keys_before_the_finalize_and_refuse() {
+    let mut cluster = Cluster { features: Features::unfinalized(), ..Cluster::default() };
+    (0..GATEWAYS).for_each(|gateway| cluster.restart(gateway));
+    cluster.close(0, "a");
+    assert_eq!(cluster.refusals(Some(7)), GATEWAYS - 1);
+    cluster.features.commit(Feature::FORMAT);
+    assert_eq!(cluster.refusals(Some(7)), 0);
+}
+
+#[test]
+fn an_error_for_a_resend_waits_only_as_long_as_its_first_try_can_live() {
+    let mut cluster = Cluster::new();
+    cluster.lose(0, Ending::Cut { is_behind_exec: true });
+    let lives = [(); 3].map(|()| {
+        let refusal = cluster.check(0, cluster.attempt(), &mut Line::default());
         cluster.wait(2);
-        assert!(cluster.refuses(1, Some(7), line));
+        let Err(Refusal::MayHaveRun(life)) = refusal else { panic!("{refusal:?}") };
+        life.as_secs()
+    });
+    assert_eq!(lives, [3, 1, 0]);
+}
+
+#[test]
+fn a_note_is_not_spread_until_most_holders_have_it() {
+    for caller in callers(0) {
+        let mut cluster = Cluster::new();
+        cluster.cut_off = holders_of(caller).into_iter().skip(1).collect();
+        let noted = cluster.running.get_mut(&(GATEWAYS - 1)).unwrap().notes.add(callers(0), 7, cluster.now);
+        cluster.wait(10);
+        assert!(!noted.is_spread());
+        cluster.cut_off.clear();
+        cluster.wait(2);
+        assert!(noted.is_spread());
+    }
+}
+
+#[test]
+fn an_inquiry_that_too_few_holders_answer_stops_a_connections_first_transaction() {
+    for caller in callers(0) {
+        let (mut cluster, mut line) = (Cluster::new(), Line::default());
+        cluster.cut_off = holders_of(caller).into_iter().skip(1).collect();
+        let refusal = cluster.check(GATEWAYS - 1, cluster.attempt(), &mut line);
+        assert_eq!(refusal, Err(Refusal::MayHaveRun(LONGEST_LIFETIME - QUORUM_WITHIN)));
+        assert!(!cluster.refuses(GATEWAYS - 1, Some(7), &mut line));
+    }
+}
+
+#[test]
+fn a_gateway_with_no_map_takes_that_for_silence() {
+    let mut cluster = Cluster::default();
+    cluster.running.insert(0, Moves::new(address(0), true, 0, Features::default()));
+    assert_eq!(cluster.refusals(Some(7)), 1);
+    cluster.running.get_mut(&0).unwrap().notes.note_map();
+    assert_eq!(cluster.refusals(Some(7)), 0);
+}
+
+#[test]
+fn the_death_of_every_holder_stops_first_transactions_for_a_minute() {
+    let (mut cluster, holders) = (Cluster::new(), holders_of(callers(0)[1]));
+    let own = *holders.first().unwrap();
+    let _watch = cluster.watch(own, 7);
+    cluster.running.retain(|it, _| !holders.contains(it));
+    cluster.drop_the_dead();
+    cluster.wait(30);
+    let elsewhere = Attempt { callers: callers(1), ..cluster.attempt() };
+    assert_eq!(cluster.tries::<8>(GATEWAYS - 1, Attempt { digest: 2, ..elsewhere })[..3], [true; 3]);
+    assert_eq!(cluster.refusals(Some(8)), 0);
+}
+
+#[test]
+fn any_two_zones_leave_a_holder() {
+    for offset in 0..100 {
+        assert_eq!(BTreeSet::from_iter(holders_of(callers(offset)[0]).iter().map(|it| it / 2)).len(), 3);
     }
 }
 
@@ -317,15 +426,15 @@ fn a_client_that_returns_from_another_address_is_refused_once_at_any_gateway() {
 }
 
 #[test]
-fn an_end_that_may_be_no_fault_stops_few_transactions_and_briefly() {
+fn an_end_that_may_be_no_fault_stops_what_may_follow_from_it_and_briefly() {
     for ending in [Ending::Closed, Ending::Answered(1)] {
         let mut cluster = Cluster::new();
         cluster.lose(0, ending);
         let attempt = cluster.attempt();
-        for spared in
+        for other in
             [Attempt { is_watched: true, ..attempt }, Attempt { may_write: false, digest: 2, ..attempt }]
         {
-            assert!(!cluster.stops(1, spared, &mut Line::default()));
+            assert_eq!(cluster.stops(1, other, &mut Line::default()), ending == Ending::Closed);
         }
         cluster.wait(40);
         assert_eq!(cluster.refusals(Some(7)), 0);

@@ -17,7 +17,7 @@ use crate::forward::ClientId;
 use crate::server::admission::{IDLE, Login};
 use crate::server::client::Client;
 use crate::server::loops::Placement;
-use crate::server::tcp::{ClientSocket, Stage};
+use crate::server::tcp::{ClientSocket, Stage, age_of_new};
 use crate::server::{Event, ServiceId};
 
 const CLIENT_READ_BYTES: usize = 64 << 10;
@@ -47,19 +47,28 @@ impl EventLoop {
 
     fn place_client(&mut self, service: ServiceId, socket: TcpStream, peer: SocketAddr) {
         self.services[&service].contacts.statistics.note_connection();
-        let loops = &self.services[&service].contacts.loops;
-        match self.services[&service].contacts.place() {
-            placement if placement.in_loop == self.id => self.add_client(service, socket, peer, placement),
-            placement => loops.tell(placement.in_loop, Event::Client(socket, peer, placement, None)),
+        let (contacts, has_stood_still) =
+            (&self.services[&service].contacts, self.is_older_than_a_freeze(&socket));
+        let placement = contacts.place();
+        match placement.in_loop {
+            own if own == self.id => self.add_client(service, (socket, peer), placement, has_stood_still),
+            other => contacts
+                .loops
+                .tell(other, Event::Client { socket, peer, placement, has_stood_still, _turn: None }),
         }
+    }
+
+    /// For a new connection. The kernel completes those while a process stands still.
+    pub(super) fn is_older_than_a_freeze(&self, socket: &TcpStream) -> bool {
+        self.pulse.has_frozen_within(age_of_new(socket).unwrap_or_default(), self.sockets.now)
     }
 
     pub(super) fn add_client(
         &mut self,
         service: ServiceId,
-        socket: TcpStream,
-        peer: SocketAddr,
+        (socket, peer): (TcpStream, SocketAddr),
         placement: Placement,
+        has_stood_still: bool,
     ) {
         if self.services[&service].is_stopping {
             return;
@@ -81,6 +90,9 @@ impl EventLoop {
             placement,
             self.sockets.now,
         ));
+        if has_stood_still {
+            self.sockets.clients[key].connection.note_freeze();
+        }
         let order = self.services[&service].plan.order_for(self.sockets.clients[key].source);
         self.sockets.clients[key].connection.obey(order, self.sockets.now);
         if let Some(other) =
@@ -167,9 +179,6 @@ impl EventLoop {
                     .is_err()
             {
                 return self.close_client(key, None);
-            }
-            if *now < self.thawing_until {
-                client.connection.note_thaw(*now);
             }
         }
         if client.connection.has_given_up(*now) {

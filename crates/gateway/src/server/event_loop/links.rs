@@ -85,7 +85,7 @@ impl EventLoop {
     }
 
     pub(super) fn flush_forwarder(&mut self, id: ServiceId) {
-        self.sockets.now = self.started.elapsed();
+        self.read_clock();
         let now = self.sockets.now;
         if let Some(service) =
             self.services.get_mut(&id).filter(|service| service.due.is_some_and(|due| due <= now))

@@ -35,7 +35,7 @@ use super::pacer::Pacer;
 use super::service::Service;
 use super::succession::Courier;
 use super::{Event, Limits, ServiceId};
-use crate::connection::PAUSE;
+use crate::connection::{PAUSE, Pulse};
 use crate::forward::Submission;
 
 const LINK_READ_BYTES: usize = 256 << 10;
@@ -89,8 +89,7 @@ pub struct EventLoop {
     polled_at: Time,
     /// Until then, what it reads may have arrived while it stood still.
     wary_until: Time,
-    /// The same, if that lasted long enough for its clients to have been sent elsewhere.
-    thawing_until: Time,
+    pulse: Pulse,
     /// How many requests the client that is being served may start.
     steps: usize,
     logged: FxHashMap<&'static str, Time>,
@@ -135,7 +134,7 @@ impl EventLoop {
             last_sweep: Time::ZERO,
             polled_at: Time::ZERO,
             wary_until: Time::ZERO,
-            thawing_until: Time::ZERO,
+            pulse: Pulse::default(),
             steps: steps_for_each(0),
             logged: FxHashMap::default(),
             scratch: vec![0; LINK_READ_BYTES],
@@ -146,7 +145,8 @@ impl EventLoop {
     pub fn run(mut self) {
         let mut events = mio::Events::with_capacity(EVENTS);
         loop {
-            let timeout = self.next_turn().map(|at| at.saturating_sub(self.sockets.now));
+            let due = self.next_turn().into_iter().chain(self.pulse.next_beat(self.is_serving())).min();
+            let timeout = due.map(|at| at.saturating_sub(self.sockets.now));
             let turn = self.sockets.pacer.turn(self.sockets.now);
             // One cluster's slow requests are no reason to delay another's.
             if !turn.is_zero() && timeout != Some(Duration::ZERO) && !self.rounds.is_shared(self.sockets.now)
@@ -173,10 +173,7 @@ impl EventLoop {
             if let Err(error) = self.poll.poll(events, timeout.replace(Duration::ZERO)) {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             }
-            self.sockets.now = self.started.elapsed();
-            if self.sockets.now > self.polled_at + SWEEP + PAUSE {
-                self.thawing_until = self.sockets.now + URGENT_SWEEP;
-            }
+            self.read_clock();
             let are_stale =
                 self.sockets.now > std::mem::replace(&mut self.polled_at, self.sockets.now) + PAUSE;
             if are_stale {
@@ -188,6 +185,19 @@ impl EventLoop {
             {
                 return;
             }
+        }
+    }
+
+    fn is_serving(&self) -> bool {
+        !self.sockets.clients.is_empty()
+            || self.services.values().any(|service| !service.listeners.is_empty())
+    }
+
+    fn read_clock(&mut self) {
+        self.sockets.now = self.started.elapsed();
+        if self.pulse.beat(self.sockets.now) {
+            self.sockets.clients.iter_mut().for_each(|(_, client)| client.connection.note_freeze());
+            self.services.values_mut().for_each(|service| service.feed(self.sockets.now).note_freeze());
         }
     }
 
@@ -283,7 +293,10 @@ impl EventLoop {
                 self.sockets.budget.forget(id);
                 self.rounds.forget(id);
             }
-            Event::Client(socket, peer, placement, _turn) => self.add_client(id, socket, peer, placement),
+            Event::Client { socket, peer, placement, has_stood_still, _turn } => {
+                let has_stood_still = has_stood_still || self.is_older_than_a_freeze(&socket);
+                self.add_client(id, (socket, peer), placement, has_stood_still)
+            }
             Event::Secured { key, number, session } => self.end_handshake(key, number, session),
             Event::News => {}
             Event::Stop => self.stop(id),
@@ -326,7 +339,11 @@ impl EventLoop {
     fn catch_up(&mut self, id: ServiceId) {
         let before = self.services.get(&id).map(|service| service.users.clone());
         if self.services.get_mut(&id).is_some_and(|service| service.catch_up(self.sockets.now)) {
-            let users = self.services[&id].users.clone();
+            let Service { users, map, contacts, .. } = &self.services[&id];
+            if map.is_ready() {
+                contacts.post.moves(|moves, _| moves.notes.note_map());
+            }
+            let users = users.clone();
             if before.as_ref() != Some(&users) {
                 let is_revoked = |login: &ebb_resp::Login| login.is_revoked(&users);
                 self.dismiss_clients(

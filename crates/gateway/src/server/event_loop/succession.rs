@@ -4,7 +4,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::EventLoop;
-use crate::connection::Socket;
+use crate::connection::{FREEZE, Socket};
 use crate::forward::ClientId;
 use crate::server::ServiceId;
 use crate::server::spill::Spill;
@@ -31,7 +31,10 @@ impl EventLoop {
             Step::Inherit(socket, placement, state) => {
                 let (snapshot, session) = *state;
                 let (key, Ok(peer)) = (self.sockets.clients.vacant_key(), socket.peer_addr()) else { return };
-                self.add_client(id, socket, peer, placement);
+                // Either process may have stood still while it was on its way.
+                let uptime = self.started.started_at() + self.sockets.now;
+                let has_stood_still = snapshot.served_at.is_some_and(|at| uptime >= at + FREEZE);
+                self.add_client(id, (socket, peer), placement, has_stood_still);
                 if let Some(client) = self.sockets.clients.get_mut(key) {
                     if !snapshot.is_silent {
                         client.open(session);
@@ -100,7 +103,8 @@ impl EventLoop {
                 post.moves(|moves, now| moves.predecessors.introductions(client.source..=client.source, now));
             let client = self.remove_client(key);
             let (socket, mut snapshot) = client.connection.into_parts(now);
-            snapshot.introductions = introductions;
+            (snapshot.introductions, snapshot.served_at) =
+                (introductions, Some(self.started.started_at() + self.polled_at));
             socket.deregister(self.poll.registry());
             snapshot.is_silent = matches!(socket.stage, Stage::Silent);
             let (socket, session) = socket.inner.into_parts().expect("it has no spill and no handshake");

@@ -1,0 +1,75 @@
+//! Which gateways hold a caller's notes, and how many of them must answer.
+//!
+//! Silence says nothing of a watch. So a note counts as spread only once most of its holders have it, and an inquiry counts
+//! only if it has reached one of any such majority. When the holders change, those that are left pass their notes on. If
+//! none is left, the new ones know nothing, so an inquiry must also reach one holder of each recent ranking.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+use crate::ranking::{Ranking, Source};
+
+/// For the clients of gateways that were lost together to come back. Any longer, and a dead host would go on costing errors.
+const REPLACED_COUNT_FOR: Duration = Duration::from_secs(60);
+
+/// So many of these gateways.
+pub(super) struct Quorum {
+    pub among: BTreeSet<SocketAddr>,
+    size: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Rankings {
+    current: Ranking,
+    /// Each with when it was replaced.
+    replaced: Vec<(Ranking, Time)>,
+    /// Until then, an empty ranking doesn't show that there are no holders.
+    pub has_had_a_map: bool,
+}
+
+/// A client's gateway, its standby, and one in a third zone if there is any.
+pub(super) fn holders(ranking: &Ranking, client: Source) -> BTreeSet<SocketAddr> {
+    let choice = ranking.choose(client);
+    let mut holders = BTreeSet::from_iter([choice.gateway, choice.standby].into_iter().flatten());
+    let (taken, rest): (Vec<_>, Vec<_>) =
+        ranking.candidates.iter().copied().partition(|it| holders.contains(&it.gateway));
+    let elsewhere =
+        rest.iter().copied().filter(|it| taken.iter().all(|other| other.zone != it.zone)).collect();
+    let first_of = |candidates| Ranking { candidates, endpoint: None }.choose(client).gateway;
+    holders.extend(first_of(elsewhere).or_else(|| first_of(rest)));
+    holders
+}
+
+impl Quorum {
+    /// Those that must have a note.
+    pub fn to_keep(holders: BTreeSet<SocketAddr>) -> Self {
+        Self { size: holders.len().min(holders.len() / 2 + 1), among: holders }
+    }
+
+    pub fn is_met(&self, has_answered: impl Fn(&SocketAddr) -> bool) -> bool {
+        self.among.iter().filter(|it| has_answered(it)).count() >= self.size
+    }
+}
+
+impl Rankings {
+    pub fn follow(&mut self, ranking: &Ranking, now: Time) {
+        self.replaced.retain(|(old, at)| now < *at + REPLACED_COUNT_FOR && old != ranking);
+        if *ranking != self.current {
+            self.replaced.push((std::mem::replace(&mut self.current, ranking.clone()), now));
+            self.has_had_a_map |= !ranking.candidates.is_empty();
+        }
+    }
+
+    /// Those that an inquiry about the client must meet.
+    pub fn to_ask(&self, client: Source) -> impl Iterator<Item = Quorum> {
+        let current = holders(&self.current, client);
+        let size = if self.has_had_a_map { current.len().div_ceil(2) } else { 1 };
+        let former = self.replaced.iter().map(move |(ranking, _)| holders(ranking, client));
+        former
+            .map(|among| Quorum { size: among.len().min(1), among })
+            .chain([Quorum { among: current, size }])
+    }
+}

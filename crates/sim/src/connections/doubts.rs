@@ -1,0 +1,198 @@
+//! Requests that a gateway must refuse because of what may have happened on another connection.
+
+use std::net::IpAddr;
+
+use ebb_gateway::hand_over::{HandOver, Purpose};
+use ebb_gateway::moves::Letter;
+use ebb_gateway::ranking::{Candidate, Ranking};
+use ebb_protocol::format::Features;
+use ebb_protocol::{MemberId, Time};
+
+use super::gateway::{Gateway, Store};
+use super::line::Line;
+use super::wire::Path;
+use super::{NEW, OLD, address};
+use crate::environment::millis;
+
+const SOURCE: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 1, 0, 1));
+const WRITE: &[&str] = &["INCR", "key"];
+const WATCH: &[&str] = &["WATCH", "key"];
+const TRANSACTION: &[&[&str]] = &[&["MULTI"], WRITE, &["EXEC"]];
+
+struct Pair {
+    now: Time,
+    gateways: [Gateway; 2],
+    frozen: Option<usize>,
+    store: Store,
+    post: Vec<Letter>,
+    hand_over: Option<HandOver>,
+}
+
+impl Pair {
+    fn new() -> Self {
+        crate::trace::enter(Time::ZERO, None);
+        let gateways = [OLD, NEW].map(|it| Gateway::new(it, Features::default()));
+        let (store, post) = Default::default();
+        let mut pair = Self { now: Time::ZERO, gateways, frozen: None, store, post, hand_over: None };
+        pair.wait(5000);
+        pair
+    }
+
+    fn open(&mut self, to: usize, library: &str) -> Line {
+        let path = Path { delay: millis(1), segment_bytes: 1448, gap: Time::ZERO };
+        let mut line = Line::open(&mut self.gateways, to, (SOURCE, library, false), path, self.now);
+        // An event loop gives a connection its order as it accepts it.
+        if let Some(work) = &self.hand_over {
+            self.gateways[OLD].census(&work.plan(), self.now);
+        }
+        self.ask(&mut line, &[]);
+        line
+    }
+
+    fn wait(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now += millis(1);
+            let now = self.now;
+            crate::trace::enter(now, None);
+            for (number, gateway) in
+                self.gateways.iter_mut().enumerate().filter(|it| Some(it.0) != self.frozen)
+            {
+                let letters = self.post.extract_if(.., |letter| letter.to == address(number));
+                letters.for_each(|letter| gateway.moves.borrow_mut().receive(letter, now));
+                self.post.extend(gateway.run_errands(now));
+                gateway.step(&mut self.store, false, now);
+            }
+            if let Some(work) = self.hand_over.as_mut().filter(|_| now.as_millis() % 10 == 0) {
+                let old = &mut self.gateways[OLD];
+                work.note_acknowledgements(&mut old.moves.borrow_mut());
+                let letters =
+                    work.advance(old.census(&work.plan(), now), now).into_iter().map(|it| it.letter);
+                self.post.extend(old.moves.borrow_mut().prepare(letters, now));
+            }
+        }
+    }
+
+    /// Returns as soon as the last reply has come.
+    fn ask(&mut self, line: &mut Line, requests: &[&[&str]]) -> Vec<String> {
+        line.send(&Vec::from_iter(requests.iter().map(|words| (*words, None))), self.now);
+        let (mut replies, limit) = (Vec::new(), self.now + millis(10_000));
+        while !line.awaited.is_empty() {
+            assert!(self.now < limit, "only {replies:?} came");
+            self.wait(1);
+            replies
+                .extend(std::iter::from_fn(|| line.next_reply().inspect(|_| _ = line.awaited.pop_front())));
+        }
+        replies
+    }
+
+    fn last_reply(&mut self, line: &mut Line, requests: &[&[&str]]) -> String {
+        self.ask(line, requests).pop().unwrap()
+    }
+
+    /// The old gateway redirects a `WATCH`, and is then the client's own again.
+    fn redirect_watch(&mut self) -> Line {
+        self.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, self.now));
+        self.gateways[OLD].moves.borrow_mut().set_handing_over(true, self.now);
+        self.hand_over = Some(HandOver::new(Purpose::Seal, 1, address(OLD), self.now));
+        self.wait(6000);
+        let mut line = self.open(OLD, "node-redis");
+        self.wait(200);
+        let reply = self.last_reply(&mut line, &[WATCH]);
+        assert!(reply.starts_with("-MOVED"), "{reply}");
+        self.hand_over = None;
+        self.gateways[OLD].census(&Default::default(), self.now);
+        self.gateways[OLD].moves.borrow_mut().set_handing_over(false, self.now);
+        self.gateways.iter().for_each(|gateway| gateway.hear_of(OLD, self.now));
+        self.wait(10_000);
+        line
+    }
+}
+
+fn is_not_run(reply: &str) -> bool {
+    reply.starts_with("-UNCERTAIN not run")
+}
+
+#[test]
+fn a_connection_that_is_older_than_a_freeze_starts_nothing_however_late_it_comes() {
+    for library in ["ioredis", "node-redis", "redis-rs", "redis-py", "go-redis", "jedis"] {
+        let mut pair = Pair::new();
+        let mut old = pair.open(OLD, library);
+        pair.frozen = Some(OLD);
+        pair.wait(5000);
+        pair.frozen = None;
+        pair.wait(20_000);
+        assert_eq!(pair.last_reply(&mut old, &[&["PING"]]), "+PONG\r\n");
+        // The network holds up the end of the pipeline.
+        old.send(&[(WRITE, None); 2], pair.now);
+        pair.wait(500);
+        let replies = pair.ask(&mut old, TRANSACTION);
+        assert!(replies.len() == 5 && replies.iter().all(|it| is_not_run(it)), "{library}: {replies:?}");
+        pair.wait(10);
+        assert!(old.socket.has_ended() && pair.store.is_empty());
+        let mut new = pair.open(OLD, library);
+        assert_eq!(pair.last_reply(&mut new, &[WRITE]), ":1\r\n");
+    }
+}
+
+#[test]
+fn a_write_waits_for_a_gateway_that_has_fallen_out_of_the_maps_until_that_would_refuse_earlier_ones() {
+    let mut pair = Pair::new();
+    let mut old = pair.open(OLD, "redis-rs");
+    pair.frozen = Some(OLD);
+    old.send(&[(WRITE, None)], pair.now);
+    pair.wait(2000);
+    let only = Candidate { member: MemberId(1), gateway: address(NEW), zone: None, is_leaving: false };
+    let ranking = Ranking { candidates: vec![only], endpoint: None };
+    pair.gateways[NEW].moves.borrow_mut().set_ranking(ranking, [address(NEW)].into(), pair.now);
+    let mut new = pair.open(NEW, "redis-rs");
+    assert_eq!(pair.last_reply(&mut new, &[WRITE]), ":1\r\n");
+    pair.frozen = None;
+    assert!(is_not_run(&pair.last_reply(&mut old, &[])));
+}
+
+#[test]
+fn a_redirected_watch_stops_the_next_transaction_on_its_slot_here() {
+    let other_slot: &[&[&str]] = &[&["MULTI"], &["INCR", "other"], &["EXEC"]];
+    let cases: [(&[&[&str]], _, _); 7] = [
+        (&[], TRANSACTION, false),
+        (&[&["GET", "key"]], TRANSACTION, false),
+        (&[], &[&["MULTI"], &["UNWATCH"], &["EXEC"]], false),
+        (TRANSACTION, TRANSACTION, true),
+        (&[&["UNWATCH"]], TRANSACTION, true),
+        (&[&["MULTI"], &["DISCARD"]], TRANSACTION, true),
+        (&[], other_slot, true),
+    ];
+    for (between, transaction, runs) in cases {
+        let mut pair = Pair::new();
+        let mut line = pair.redirect_watch();
+        pair.ask(&mut line, between);
+        let reply = pair.last_reply(&mut line, transaction);
+        assert!(if runs { reply.starts_with(':') } else { is_not_run(&reply) }, "{between:?}: {reply}");
+    }
+}
+
+#[test]
+fn a_transaction_that_may_be_a_resend_is_answered_only_once_its_first_try_has_expired() {
+    let mut pair = Pair::new();
+    pair.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, pair.now));
+    pair.wait(70_000);
+    let mut first = pair.open(OLD, "redis-py");
+    assert_eq!(pair.last_reply(&mut first, &[WATCH]), "+OK\r\n");
+    let (mut second, frozen_at) = (pair.open(NEW, "redis-py"), pair.now);
+    pair.frozen = Some(OLD);
+    second.send(&Vec::from_iter(TRANSACTION.iter().chain([&WRITE]).map(|words| (*words, None))), pair.now);
+    pair.wait(3500);
+    assert!(pair.store.is_empty(), "the write behind it has run");
+    let replies = pair.ask(&mut second, &[]);
+    assert!(replies[2].starts_with("-UNCERTAIN this client") && replies[3] == ":1\r\n", "{replies:?}");
+    assert!(pair.now < frozen_at + millis(4500), "its client has timed out");
+}
+
+#[test]
+fn a_watch_fails_if_its_note_reaches_no_holder() {
+    let mut pair = Pair::new();
+    let mut line = pair.open(NEW, "redis-py");
+    pair.frozen = Some(OLD);
+    assert!(is_not_run(&pair.last_reply(&mut line, &[WATCH])));
+    assert_eq!(pair.last_reply(&mut line, TRANSACTION), "_\r\n");
+}
