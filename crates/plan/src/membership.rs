@@ -424,8 +424,7 @@ fn displacement(world: &World, member: &Member) -> Option<Cause> {
 
 /// A replacement would reject the same config, so that is not a reason for one.
 fn is_dead(world: &World, member: &Member) -> bool {
-    let too_long =
-        member.down_for().max(member.crash_loop.unwrap_or_default()) > world.cluster.spec.replace_after.0;
+    let too_long = member.down_for().max(member.crash_loop.unwrap_or_default()) > world.replace_after(member);
     too_long && !member.in_maintenance && !member.rejects_its_config()
 }
 

@@ -14,6 +14,8 @@ use jiff::Timestamp;
 
 /// A coordinator whose log has stood still for longer is not counted on for a majority.
 pub const SHORT_STALL: Duration = Duration::from_secs(2);
+/// How long a new member may take to reach the coordinators.
+const FIRST_START: Duration = Duration::from_secs(30);
 
 pub struct World<'a> {
     pub snapshot: &'a Snapshot,
@@ -161,9 +163,16 @@ impl<'a> World<'a> {
             || down_for(stray) > self.cluster.spec.replace_after.0
     }
 
+    /// How long the member may be down. A replacement for one that is only slow to start would be as slow, and so
+    /// would the next, so a short `replaceAfter` doesn't cut a first start short.
+    pub fn replace_after(&self, member: &Member) -> Duration {
+        let least = if member.is_in_its_first_start() { FIRST_START } else { Duration::ZERO };
+        self.cluster.spec.replace_after.0.max(least)
+    }
+
     /// It is up, or may yet come back.
     pub fn may_serve(&self, member: &Member) -> bool {
-        member.down_for() <= self.cluster.spec.replace_after.0 && !member.host.is_some_and(Host::is_gone)
+        member.down_for() <= self.replace_after(member) && !member.host.is_some_and(Host::is_gone)
     }
 
     /// Some copy waits for space.
@@ -234,6 +243,11 @@ impl<'a> Member<'a> {
     /// Its agent last reported a process for it.
     pub fn is_running(&self) -> bool {
         self.pod.is_some_and(|pod| pod.status.pid.is_some())
+    }
+
+    /// The coordinators have yet to hear from it, and nothing says that it or its host has failed.
+    fn is_in_its_first_start(&self) -> bool {
+        self.view.is_some_and(|view| view.address.is_none()) && self.host_is_ready() && self.exit().is_none()
     }
 
     /// Zero if it is up, or if nobody knows.

@@ -1,5 +1,6 @@
 //! Hosts and members that can't be used, and choices that have just failed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_api::{Command, Stage};
@@ -30,6 +31,21 @@ fn each_host_is_tried_before_one_is_tried_again() {
     }
     model.converge();
     assert_eq!((model.reached(Stage::Marked).len(), &*model.host_of(MemberId(22))), (2, "b-3"));
+}
+
+#[test]
+fn a_replacement_that_takes_longer_than_replace_after_to_start_is_not_replaced_in_its_turn() {
+    let mut model = Model::cluster("members: 10, replaceAfter: 3s");
+    let mut steps_lived = BTreeMap::new();
+    for _ in 0..1200 {
+        model.members().into_iter().for_each(|member| *steps_lived.entry(member).or_insert(0) += 1);
+        // Each new member takes 8 s to start.
+        let is_starting = |member: MemberId| member.0 > 10 && steps_lived[&member] < 80;
+        model.frozen = model.members_where(|it| it.member == MemberId(6) || is_starting(it.member));
+        model.step();
+    }
+    assert_eq!(model.reached(Stage::Marked), [MemberId(6)].into());
+    model.converge();
 }
 
 #[test]

@@ -208,6 +208,7 @@ impl ToyDatabase {
             let before = std::mem::replace(&mut view.config, self.running.get(&view.spec.id).copied());
             view.steady_millis = if before == view.config { view.steady_millis + millis } else { 0 };
             view.up = view.config.is_some();
+            view.address = view.address.or(view.up.then(|| ([127, 0, 0, 1], view.spec.id.0 as u16).into()));
             view.primaries = usize::from(!resting.contains(&view.spec.id));
         }
         if self.observe().is_some() && self.trouble != Some(Trouble::Blocked) {
