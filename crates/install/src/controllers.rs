@@ -176,7 +176,7 @@ impl Installation {
         let (deadline, fails_after) = (Instant::now() + PATIENCE, Instant::now() + Duration::from_secs(5));
         loop {
             // The others may answer before a controller with an empty disk has written down its address.
-            let is_settled = self.home.address_file().exists() || started[0].check("", deadline).is_err();
+            let is_settled = read_address(&self.home).is_ok() || started[0].check("", deadline).is_err();
             if is_settled
                 && let Ok(client) = Client::for_home(&self.home)
                 && client.keyring().is_some()
@@ -226,7 +226,7 @@ pub(super) async fn enlist(home: &Home, client: &Client, listen: SocketAddr, set
     }
     // A lone controller calls back before it gives up its store.
     let listener = TcpListener::bind(read_address(home)?);
-    client.add_controller(place_of(home, setup)?).await?;
+    add(client, place_of(home, setup)?).await?;
     drop(listener);
     let addresses = Vec::from_iter(client.controllers().await?.iter().map(|row| row.address));
     if let Some(old) = &identity.old {
@@ -243,6 +243,19 @@ pub(super) async fn enlist(home: &Home, client: &Client, listen: SocketAddr, set
     Ok(())
 }
 
+/// Waits while the leader can't tell whether there is room for another controller.
+async fn add(client: &Client, place: ControllerPlace) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match client.add_controller(place).await {
+            Err(error) if error.kind == ebb_api::ErrorKind::Conflict && Instant::now() < deadline => {
+                sleep(POLL * 5).await
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
 pub(super) fn free_address(wanted: SocketAddr) -> Result<SocketAddr> {
     let spares = std::iter::repeat_with(|| rand::random_range(CHOSEN_PORTS)).take(200);
     let ports = if wanted.port() == 0 { spares.collect() } else { vec![wanted.port()] };
@@ -252,14 +265,17 @@ pub(super) fn free_address(wanted: SocketAddr) -> Result<SocketAddr> {
 }
 
 pub(super) fn read_address(home: &Home) -> Result<SocketAddr> {
-    Ok(std::fs::read_to_string(home.address_file())?.trim().parse()?)
+    let address: SocketAddr = std::fs::read_to_string(home.address_file())?.trim().parse()?;
+    ensure!(address.port() != 0, "the orchestrator has yet to choose its port");
+    Ok(address)
 }
 
 fn place_of(home: &Home, setup: &Setup) -> Result<ControllerPlace> {
     Ok(ControllerPlace::new(read_address(home)?, setup.ip))
 }
 
-/// One that the others have dropped, or that lost its address with its disk, is added again.
+/// One that the others have dropped is added again. So is one that has a new address, because its disk was lost or
+/// its port was taken before it first started.
 async fn await_caught_up(
     client: &Client,
     homes: &[Home],
@@ -278,7 +294,7 @@ async fn await_caught_up(
             let place = place_of(home, setup).ok();
             let row = rows.iter().find(|row| Some(row.address) == place.map(|place| place.address));
             if let (None, Some(place)) = (row, place) {
-                client.add_controller(place).await?;
+                add(client, place).await?;
             }
             let is_running = |pid| started.iter().any(|controller| controller.process.pid() == pid);
             are_ready &= row.is_some_and(|row| row.ready && row.pid.is_some_and(is_running));

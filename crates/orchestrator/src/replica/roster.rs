@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use ebb_api::{ControllerPlace, ControllerRow, Error, Result};
+use ebb_api::{ControllerPlace, ControllerRow, Error, ErrorKind, Result};
 use ebb_protocol::{MemberId, Time};
 
 use super::state::{Enrolled, State, Step, id_of, name_of};
@@ -66,6 +66,10 @@ impl ControllerRoster {
         if id == self.leader { Duration::ZERO } else { now.saturating_sub(since) }
     }
 
+    fn is_heard(&self, now: Time, id: MemberId) -> bool {
+        id == self.leader || self.connected.contains_key(&id) && self.silence(now, id) < SILENT_AFTER
+    }
+
     pub fn is_gone(&self, now: Time, id: MemberId) -> bool {
         self.silence(now, id) >= GONE_AFTER
     }
@@ -88,12 +92,16 @@ impl ControllerRoster {
                         place.address
                     )));
                 }
-                if state.ids().iter().filter(|known| **known != id && is_running(known)).count()
-                    >= MOST_CONTROLLERS
-                {
+                let others = || state.ids().iter().copied().filter(|known| *known != id);
+                if others().filter(|other| self.is_heard(now, *other)).count() >= MOST_CONTROLLERS {
                     return Err(Error::refused(format!(
                         "{MOST_CONTROLLERS} controllers are running, which is the most; stop one with `ebb down` first"
                     )));
+                }
+                // One that was just added, or that a new leader has yet to hear, may or may not be running.
+                if others().filter(is_running).count() >= MOST_CONTROLLERS {
+                    let message = "it isn't known yet how many controllers are running; try again";
+                    return Err(Error::new(ErrorKind::Conflict, message));
                 }
                 self.heard.insert(id, now);
                 Ok(Step::Add(place))
@@ -136,7 +144,7 @@ impl ControllerRoster {
         enrolled.sort_by_key(|(_, enrolled)| enrolled.number);
         let row = |(&id, enrolled): (&MemberId, &Enrolled)| {
             let leader = id == self.leader;
-            let heard = self.connected.get(&id).copied().filter(|_| self.silence(now, id) < SILENT_AFTER);
+            let heard = self.connected.get(&id).copied().filter(|_| self.is_heard(now, id));
             let heard = if leader { Some((own_pid, true)) } else { heard };
             let (pid, ready) = (heard.map(|(pid, _)| pid), heard.is_some_and(|(_, is_ready)| is_ready));
             ControllerRow {
