@@ -145,6 +145,27 @@ pub struct Restore {
     pub bytes: u64,
 }
 
+impl Restore {
+    /// No backup has this step, so no member loads anything more.
+    const FAILED: u64 = u64::MAX;
+
+    /// For one that an earlier release began. It never finishes.
+    pub fn fail(&mut self) {
+        self.step = Self::FAILED;
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.step == Self::FAILED
+    }
+
+    pub fn why_it_failed(cluster: &str) -> String {
+        format!(
+            "the restore of {cluster} has failed, since an earlier release began it and may have loaded old values; \
+             destroy {cluster}, and restore it again"
+        )
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct BackupStatus {

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use ebb_protocol::Lineage;
+use ebb_protocol::{Lineage, format::Format};
 
 use crate::{Error, ErrorKind, Result};
 
@@ -30,6 +30,7 @@ use crate::{Error, ErrorKind, Result};
 ///     raft/log            the same, once there are several
 ///     marks               a link to a folder in memory, by which a controller tells an old copy of that log
 ///     progress            the bytes that each cluster had copied when it last answered
+///     converting          only until `ebb up --convert` has finished
 ///     old-token  tls.pem  only in a home of an earlier release: its token, and the API's certificate for that
 ///     lock  orchestrator.log
 /// controllers/N/          a home like this one for each further controller on this machine
@@ -117,6 +118,25 @@ impl Home {
         self.orchestrator_dir().join("store.redb")
     }
 
+    pub fn conversion_note(&self) -> PathBuf {
+        self.orchestrator_dir().join("converting")
+    }
+
+    /// The format that a controller's keys name, which a finalize raises. `None` if they are missing or unreadable.
+    pub fn first_format(&self) -> Option<Format> {
+        if self.recovery_file().exists() {
+            return Some(ebb_tls::Authority::read(&self.recovery_file()).ok()?.first_format);
+        }
+        match Credentials::read(&self.token_file()) {
+            Ok(token) => token.is_old().then_some(0),
+            // A person may have removed the keys, and left the store.
+            Err(_) if self.store_file().exists() || self.raft_log().exists() => {
+                Some(ebb_tls::Identity::read(&self.root).ok()?.certificates.first_format)
+            }
+            Err(_) => None,
+        }
+    }
+
     fn copy_note(&self) -> PathBuf {
         self.orchestrator_dir().join("from-copy")
     }
@@ -196,7 +216,7 @@ pub struct ControllerList(PathBuf);
 const LINEAGE_MARK: &str = ", lineage ";
 const CHECKSUM_MARK: &str = ", checksum ";
 
-/// It comes before the note, where release 0.4.0 passes over it.
+/// It comes before the note. Release 0.4.0 wrote none.
 fn checksum_of(note: &str) -> String {
     match note {
         "" => String::new(),

@@ -119,6 +119,8 @@ pub enum Request {
         ticket: Ticket,
         proof: Proof,
     },
+    /// From `ebb up --convert`. Answered with an `Outcome`.
+    Convert(crate::Conversion),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ impl Release {
     }
 }
 
-/// As in `0.4.0+1a2b3c4d5e6f`.
+/// As in `0.6.0+1a2b3c4d5e6f`.
 impl fmt::Display for Release {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}+{:.12}", self.version, self.hash)
@@ -192,6 +192,11 @@ impl Upgrade {
         }
     }
 
+    /// Whether it has led, or is leading, to a release with the formats of this one, or with later ones.
+    pub fn has_reached(&self, release: &Release) -> bool {
+        self.release(!self.stage.is_undone()).formats.end() >= release.formats.end()
+    }
+
     /// The one that isn't on trial.
     pub fn settled(&self) -> &Release {
         self.release(self.stage.is_final())
@@ -208,8 +213,12 @@ impl Upgrade {
 }
 
 impl RequestRecord {
+    /// One in format 1 doesn't count, since it could start release 0.4.0.
     pub fn upgrade(&self) -> Option<&Upgrade> {
-        if let Subject::Upgrade(upgrade) = &self.subject { Some(upgrade) } else { None }
+        match &self.subject {
+            Subject::Upgrade(upgrade) if upgrade.format > 1 => Some(upgrade),
+            _ => None,
+        }
     }
 }
 

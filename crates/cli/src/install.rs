@@ -12,7 +12,7 @@ use crate::view::units::{count, some_of};
 pub fn run(home: &Home, action: Install, format: Format) -> Result<()> {
     let installation = Installation::current(home)?;
     if let Install::Up(_) | Install::Agent(_) = action {
-        installation.defer_to_its_own_program()?;
+        installation.defer_to_its_own_program(matches!(&action, Install::Up(it) if it.convert))?;
     }
     match action {
         Install::Up(options) => {

@@ -150,7 +150,7 @@ impl Process {
         Process { pid: std::os::unix::process::parent_id(), handle }
     }
 
-    pub(crate) fn program_hash(&self) -> io::Result<String> {
+    pub fn program_hash(&self) -> io::Result<String> {
         ebb_release::hash_of_file(format!("/proc/{}/exe", self.pid).as_ref())
     }
 

@@ -150,8 +150,7 @@ impl Installation {
         while self.home.noted_copy().is_some() {
             ensure!(
                 Instant::now() < deadline,
-                "this home runs, but no leader has recorded that it is a copy; one of release 0.4.0 can't, and may write \
-                 to its original's backups"
+                "this home runs, but no leader has recorded yet that it is a copy"
             );
             sleep(POLL).await;
         }

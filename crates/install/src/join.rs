@@ -49,6 +49,7 @@ impl Installation {
         validate_name("zone", &options.zone)?;
         let (token_file, dir) =
             (std::path::absolute(&options.token_file)?, HostDir(self.home.host_dir(&name)));
+        crate::conversion::refuse_unstamped(&dir)?;
         let own = Keyring::of_host(&dir.0).ok().map(Login::Identity);
         // A service gives the same flags at each start, and the file was erased after the first.
         let login =

@@ -6,6 +6,7 @@
 mod awaited;
 mod connect;
 mod controllers;
+mod conversion;
 mod copies;
 mod join;
 mod kubectl;
@@ -53,8 +54,11 @@ impl Installation {
     }
 
     /// Once a home has had an upgrade, its files are for the programs of that upgrade to write. If this is neither, it
-    /// becomes the settled one, with the same arguments.
-    pub fn defer_to_its_own_program(&self) -> Result<()> {
+    /// becomes the settled one, with the same arguments. A command that `converts` leaves an earlier release behind instead.
+    pub fn defer_to_its_own_program(&self, converts: bool) -> Result<()> {
+        if converts && !self.has_reached_this_release() {
+            return Ok(());
+        }
         self.set_aside_an_earlier_upgrade()?;
         let (programs, own) = (ebb_release::Programs::of(&self.home), ebb_release::own);
         let Some(upgrade) = programs.upgrade().filter(|it| it.releases().all(|release| release != own()))

@@ -39,11 +39,22 @@ pub struct UpOptions {
     /// Start a home whose files are a copy or a backup, without what was written since. Not remembered
     #[arg(long)]
     pub from_copy: bool,
+    /// Move a stopped home of an earlier release to this one, with no way back. Repeat it if it is interrupted
+    #[arg(long)]
+    pub convert: bool,
+    /// With --convert, accept what it has listed, by the code that it printed
+    #[arg(long, value_name = "CODE", requires = "convert")]
+    pub confirm: Vec<String>,
+    /// With --convert, neither wait for these hosts nor believe their records
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "convert")]
+    pub without: Vec<String>,
 }
 
 impl UpOptions {
     pub(crate) fn has_settings(&self) -> bool {
-        UpOptions { from_copy: false, ..self.clone() } != UpOptions::default()
+        let (confirm, without) = Default::default();
+        UpOptions { from_copy: false, convert: false, confirm, without, ..self.clone() }
+            != UpOptions::default()
     }
 }
 

@@ -17,6 +17,7 @@ use super::Installation;
 use super::controllers::{enlist, free_address};
 use super::join::route_to;
 use crate::awaited::{Awaited, PATIENCE, POLL, take};
+use crate::conversion::refuse_unstamped;
 use crate::options::{UpOptions, UpReport};
 
 /// The home's setup once `options` are added to it.
@@ -78,6 +79,9 @@ impl Installation {
             }
             self.ensure_local()?;
         }
+        if !options.convert {
+            self.refuse_an_old_home()?;
+        }
         let has_joined = options.join.is_some() || Setup::read(&self.home)?.is_some_and(|it| it.has_joined);
         if has_joined && options.hosts.as_ref().is_some_and(|hosts| !hosts.0.is_empty()) {
             bail!(ebb_api::Error::invalid(
@@ -100,6 +104,9 @@ impl Installation {
             ebb_host::process::kill_all(|| self.processes())?;
             running.clear();
         }
+        if options.convert {
+            self.check_earlier_release_is_stopped(&running)?;
+        }
         // Stamps change while their processes run.
         let is_cold = !running
             .iter()
@@ -118,6 +125,7 @@ impl Installation {
             self.unshare_store(&stamps)?;
         }
         let setup = self.record_setup(options, !running.is_empty())?;
+        let options = &UpOptions { convert: options.convert && self.begin_conversion()?, ..options.clone() };
         let copied = (options.from_copy && joining.is_none()).then(|| stamps.copied());
         if let (Some(client), Some(listen)) = (joining, setup.listen) {
             ebb_host::block_on(enlist(&self.home, &client, listen, &setup))?;
@@ -132,7 +140,7 @@ impl Installation {
             .map_err(|error| {
                 limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
             })?;
-        if is_cold || options.from_copy {
+        if is_cold || options.from_copy || options.convert {
             self.renew_stamp(true);
         }
         if options.from_copy {
@@ -151,8 +159,14 @@ impl Installation {
                 self.home.root().display()
             )));
         }
+        if !options.convert {
+            self.hosts().try_for_each(|host| refuse_unstamped(&host))?;
+        }
         let _turn = self.take_turn()?;
         let (mut running, mut zones) = (self.processes()?, BTreeSet::new());
+        if options.convert {
+            self.check_earlier_release_is_stopped(&running)?;
+        }
         let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
         let mut agents = Vec::new();
         for settings in self.joined_hosts()? {
@@ -161,7 +175,10 @@ impl Installation {
         for (agent, settings) in agents {
             report.url = ebb_host::block_on(async {
                 let client = self.await_identity(&settings, &agent).await?;
-                self.await_ready(&mut client.watch(Filter::All), &[agent], 0).await?;
+                // No host is let in until the control machine has read most of them.
+                if !options.convert {
+                    self.await_ready(&mut client.watch(Filter::All), &[agent], 0).await?;
+                }
                 Ok(client.url()?)
             })?;
             zones.insert(settings.zone);
@@ -272,6 +289,9 @@ impl Installation {
             }
         }
         (report.hosts, report.zones) = (agents.len(), zones.len());
+        if options.convert {
+            report.warnings.extend(self.convert(&client, options, &agents).await?);
+        }
         self.await_ready(&mut watch, &agents, old_lease).await?;
         report.warnings.extend(self.await_controllers(&client, &controllers, setup).await?);
         Ok(report)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ebb_api::{BackupStatus, Blocker, Cluster, Passes, State, Status};
+use ebb_api::{BackupStatus, Blocker, Cluster, Passes, Restore, State, Status};
 
 /// `report` comes with its age.
 pub fn add_to(
@@ -26,7 +26,15 @@ pub fn add_to(
         requested_backup.filter(|it| open.is_some_and(|open| open.to.trim_end_matches('/') == it.to));
     if cluster.requests.restore.is_some() && !cluster.requests.deleted {
         let restore = status.restore.insert(restore.unwrap_or_default());
-        if let Some(cause) = restore.trouble.as_ref().map(|why| format!("the restore can't go on: {why}")) {
+        if cluster.requests.restore.as_ref().is_some_and(Restore::has_failed) {
+            let cause = Restore::why_it_failed(cluster.name());
+            (restore.failed, restore.trouble) = (true, Some(cause.clone()));
+            status.waiting_on.insert(0, cause.clone());
+            status.blockers.insert(0, Blocker { cause, ..Blocker::default() });
+            status.state = State::Blocked;
+        } else if let Some(cause) =
+            restore.trouble.as_ref().map(|why| format!("the restore can't go on: {why}"))
+        {
             let help = cluster
                 .requests
                 .restore

@@ -50,6 +50,9 @@ fn settings_from_environment() -> Result<Settings> {
 
 /// Opens the store and the port. The future that it returns serves until the store fails.
 pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output = Result<()>> + use<>> {
+    if !ebb_release::is_converting(home) {
+        ebb_release::check_format(home)?;
+    }
     home.create().with_context(|| format!("cannot create {}", home.root().display()))?;
     let lock = lock(home).await?;
     home.sync_found(Some(&home.orchestrator_dir()))?;

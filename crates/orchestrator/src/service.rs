@@ -367,7 +367,7 @@ impl Service {
         };
         let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, self.feed.now());
         self.store_bytes_moved(&snapshot.cluster, &mut status).await;
-        status.warnings.extend(crate::upgrades::warning(&self.feed.read().objects));
+        status.warnings.extend(crate::upgrades::warnings(&self.feed.read().objects));
         crate::backups::add_to(
             &mut status,
             &snapshot.cluster,

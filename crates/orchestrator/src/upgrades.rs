@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use ebb_api::{ControllerRow, Home, Objects, Reply, Request, Result, UpgradeRow, UpgradeStage};
+use ebb_protocol::format;
 use ebb_release::Programs;
 use tokio::time::{Instant, sleep};
 
@@ -53,11 +54,24 @@ impl Service {
 }
 
 /// For `status`.
-pub fn warning(objects: &Objects) -> Option<String> {
-    let upgrade = objects.upgrade()?;
-    let why = upgrade.failure.as_ref()?;
-    Some(format!(
-        "the upgrade to {} was rolled back: {why}; `ebb upgrade --rollback` clears this",
-        upgrade.to
-    ))
+pub fn warnings(objects: &Objects) -> impl Iterator<Item = String> {
+    let failure = objects.upgrade().and_then(|upgrade| {
+        let (to, why) = (&upgrade.to, upgrade.failure.as_ref()?);
+        Some(format!("the upgrade to {to} was rolled back: {why}; `ebb upgrade --rollback` clears this"))
+    });
+    let own = format::build();
+    let is_unfinalized = match objects.upgrade() {
+        // The program was changed by a restart, if at all.
+        None => format::committed() < *own.formats.end(),
+        Some(it) if it.stage.is_undone() => it.format < *it.from.formats.end() || !it.earlier.is_empty(),
+        Some(it) => it.stage != UpgradeStage::Finalized,
+    };
+    let version = objects.upgrade().map_or(own.version, |it| &it.release(!it.stage.is_undone()).version);
+    let unfinalized = is_unfinalized.then(|| {
+        format!(
+            "the upgrade to {version} is not finalized, so its fixes that need a new format are off; run `ebb upgrade \
+             --finalize` once you won't go back"
+        )
+    });
+    failure.into_iter().chain(unfinalized)
 }

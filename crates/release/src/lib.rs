@@ -1,6 +1,7 @@
 //! Programs: which release a file is, whether it is fit to run here, and those that a home keeps.
 
 mod check;
+mod conversion;
 mod hash;
 mod programs;
 
@@ -8,6 +9,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 pub use check::{ask, describe};
+pub use conversion::{check_format, is_converting};
 use ebb_api::Release;
 pub use hash::{HASHES_VARIABLE, hash_of_file, known_hashes};
 pub use programs::Programs;

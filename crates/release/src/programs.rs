@@ -123,7 +123,17 @@ impl Programs {
     /// A damaged note is as good as none, and the orchestrator's word replaces it.
     pub fn noted(&self) -> Option<RequestRecord> {
         let mut note: serde_json::Value = serde_json::from_slice(&fs::read(self.note_file()).ok()?).ok()?;
-        serde_json::from_value(note.get_mut("record")?.take()).ok()
+        let record: RequestRecord = serde_json::from_value(note.get_mut("record")?.take()).ok()?;
+        record.upgrade().is_some().then_some(record)
+    }
+
+    /// For a conversion, after which no program of the noted upgrade is to run.
+    pub fn drop_note(&self) -> Result<()> {
+        if self.note_file().exists() {
+            fs::remove_file(self.note_file())?;
+            ebb_files::sync_folder_of(&self.note_file())?;
+        }
+        Ok(())
     }
 
     pub fn upgrade(&self) -> Option<Upgrade> {

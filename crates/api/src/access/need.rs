@@ -96,6 +96,7 @@ impl Request {
             | Request::NoteUsersSaved { .. }
             | Request::Audit { .. }
             | Request::BeginCopy(_)
+            | Request::Convert(_)
             | Request::CheckRecords => Need::new(Controller, "control"),
         }
     }

@@ -36,7 +36,8 @@ pub(crate) struct News(watch::Sender<Option<Heard>>);
 
 impl News {
     pub fn tell(&self, watch: &Watch) {
-        let record = watch.objects().records.get(&RecordKey::Upgrade).cloned();
+        let record =
+            watch.objects().records.get(&RecordKey::Upgrade).filter(|it| it.upgrade().is_some()).cloned();
         let heard = Some(Heard { boot: watch.cursor().boot, record });
         self.0.send_if_modified(|known| std::mem::replace(known, heard) != *known);
     }

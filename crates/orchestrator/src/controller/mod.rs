@@ -283,6 +283,7 @@ impl Controller {
 
     pub async fn receive(&self, body: &[u8]) -> Result<()> {
         let envelope = peers::Envelope::decode(body)?;
+        crate::core::check_is_not_retired(&envelope.version)?;
         self.hear_of(vec![envelope.from]).await;
         self.versions
             .lock()
@@ -341,15 +342,16 @@ impl Controller {
         Ok(term)
     }
 
-    /// `version` is that of the `ebb` which adds it. Release 0.4.0 gives none, and doesn't listen until it has been added.
+    /// `version` is that of the `ebb` which adds it. Release 0.4.0 gives none.
     pub async fn check_newcomer(&self, place: ControllerPlace, version: Option<&str>) -> Result<()> {
         crate::replica::check_reach(self.place, place)?;
         let (own, given) = (&self.settings.release, version.unwrap_or("0.4.0"));
+        crate::core::check_is_not_retired(given)?;
         if version_numbers(given) < version_numbers(&own.version) {
             let term = self.confirmed_term().await?;
             crate::core::check_host_version(&term.service.feed.read().objects, own, given)?;
         }
-        if self.is_alone() && version.is_some() && place.address != self.place.address {
+        if self.is_alone() && place.address != self.place.address {
             call_back(place.address).await?;
         }
         Ok(())

@@ -42,6 +42,7 @@ impl Term {
         let (history, operator_timeout) = (history.cloned().collect(), settings.operator_timeout);
         let core = Core::restore(saved, settings, rand::random(), clock.now())
             .after_failover(is_failover)
+            .converting(ebb_release::is_converting(&controller.home))
             .having_had_hosts(controller.issuer.shared().has_had_hosts);
         let feed = Arc::new(Feed::new(core.objects().clone(), history, boot, controller.clock.clone()));
         let (writer, failure) = Writer::spawn(core, save, feed.clone(), clock);

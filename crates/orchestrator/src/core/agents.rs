@@ -22,6 +22,8 @@ impl Transaction<'_> {
         validate_name("host", &join.host)?;
         validate_name("zone", &join.zone)?;
         self.check_identity(&join)?;
+        self.hold_for_conversion(&join)?;
+        super::upgrade::check_is_not_retired(&join.version)?;
         let strangers = self.authenticate(&mut join);
         let users = self.users_in_circulation(&join.records);
         self.adopt_records(&join);

@@ -48,11 +48,8 @@ impl Transaction<'_> {
         for &id in &join.destroyed {
             if join.volumes.iter().any(|label| label.volume.cluster_id == id) {
                 self.note_restored(id);
-            } else if self.objects().serial(&RecordKey::Cluster(id)).term > 0 {
+            } else {
                 self.hold_folders(id, &join.host);
-            } else if self.cluster_by_id(id).is_some_and(|cluster| !cluster.requests.restored) {
-                // Earlier releases left no other trace of it.
-                self.bury(id, &join.host);
             }
         }
     }

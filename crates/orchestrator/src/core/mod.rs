@@ -12,6 +12,7 @@ mod archive;
 mod audit;
 mod backups;
 mod commands;
+mod conversion;
 mod copies;
 mod destroy;
 mod disks;
@@ -68,7 +69,7 @@ pub(crate) use saved::RECORDS;
 pub use specs::LAST_APPLIED;
 pub use tokens::Author;
 use transaction::Transaction;
-pub(crate) use upgrade::check_host_version;
+pub(crate) use upgrade::{check_host_version, check_is_not_retired};
 
 /// The reason of an event.
 pub const STATE_CHANGED: &str = "StateChanged";
@@ -142,6 +143,9 @@ pub struct Core {
     heard: BTreeMap<String, Time>,
     /// Of the certificates with which they joined.
     generations: BTreeMap<String, u64>,
+    converting: conversion::Converting,
+    /// Hosts that have joined with unsigned records which are newer than the store's.
+    unsigned: BTreeSet<String>,
     /// When the operator last failed on each host.
     operator_failures: BTreeMap<String, Time>,
     /// Where its last pod was.
@@ -181,6 +185,8 @@ impl Core {
             random: StdRng::seed_from_u64(seed),
             heard: BTreeMap::new(),
             generations: BTreeMap::new(),
+            converting: Default::default(),
+            unsigned: BTreeSet::new(),
             operator_failures: BTreeMap::new(),
             last_operator_host: None,
             listening_since: now.monotonic,
@@ -295,6 +301,7 @@ impl Transaction<'_> {
     fn dispatch(&mut self, request: Request, observed: &Observations) -> Result<Option<Reply>> {
         Ok(match request {
             Request::User { by, dry_run, command } => {
+                self.check_is_converted()?;
                 Some(Reply::Outcome(self.command(command, &by, dry_run, observed)?))
             }
             Request::AcquireLease { pod, floor } => Some(Reply::Lease(self.acquire_lease(pod, floor)?)),
@@ -324,6 +331,7 @@ impl Transaction<'_> {
                 self.audit(&who, &need, outcome);
                 None
             }
+            Request::Convert(asked) => Some(Reply::Outcome(self.convert(&asked)?)),
             Request::CheckRecords => self.check_no_revocation_is_missed().map(|()| None)?,
             Request::BeginCopy(copied) => {
                 self.begin_copy(copied);

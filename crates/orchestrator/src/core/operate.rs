@@ -2,7 +2,7 @@
 
 use ebb_api::{
     Batch, Change, Cluster, Config, Error, ErrorKind, Moved, OPERATOR_POD, OperatorLease, OperatorState, Pod,
-    PodStatus, Record, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
+    PodStatus, Record, Restore, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
 };
 use ebb_protocol::{MemberId, guard::Guard};
 
@@ -161,6 +161,9 @@ impl Transaction<'_> {
             }
             Write::PruneBackup => self.check_may_prune(cluster)?,
             Write::AbandonRestore => self.check_is_destroyed(cluster.id)?,
+            Write::FinishRestore if cluster.requests.restore.as_ref().is_some_and(Restore::has_failed) => {
+                return Err(Error::refused(Restore::why_it_failed(cluster.name())));
+            }
             Write::FinishRestore => cluster.requests.restore = None,
             Write::ConfirmAdoption => cluster.requests.adopted = false,
             Write::Recall { member } => {

@@ -1,15 +1,21 @@
-//! Which of the records and labels that a host brings are this installation's. Nothing else of them is looked at.
+//! Which of the records and labels that a host brings are this installation's. Only a conversion looks at any
+//! that is unsigned.
 
 use ebb_api::{ClusterRecord, Join, RecordKey, RequestRecord, Subject, Volume, VolumeLabel};
 
-use super::Transaction;
+use super::{Transaction, conversion::records_in};
+
+pub(super) const ADVICE_ON_UNSIGNED: &str =
+    "if a release before 0.5.0 ran last, run `ebb down` and `ebb up --convert` on the control machine";
 
 impl Transaction<'_> {
     /// Leaves in `join.records` those that can be believed, the labels' among them. Takes out, and returns, the volumes that
     /// nothing vouches for.
     pub(super) fn authenticate(&mut self, join: &mut Join) -> Vec<Volume> {
+        self.note_unsigned(join);
+        let is_read = |it: &RequestRecord| self.is_converted(it) || self.authentic(it).is_some();
+        join.records_may_be_old |= join.records.is_empty() || !join.records.iter().all(is_read);
         let mut records = Vec::from_iter(join.records.iter().filter_map(|it| self.authentic(it)));
-        join.records_may_be_old |= records.is_empty() || records.len() < join.records.len();
         let labelled = join.volumes.iter().flat_map(VolumeLabel::records);
         records.extend(labelled.filter_map(|it| self.authentic(&it)));
 
@@ -30,6 +36,23 @@ impl Transaction<'_> {
     }
 
     pub(super) fn authentic(&self, record: &RequestRecord) -> Option<RequestRecord> {
-        record.verified(&self.core.settings.root_key)
+        record.verified(&self.core.settings.root_key).filter(|it| !self.is_left_behind(it))
+    }
+
+    /// They never count. But they may be all that is left of an earlier release's requests, so a person is told.
+    fn note_unsigned(&mut self, join: &Join) {
+        let is_news = |it: RequestRecord| {
+            let stored = self.objects().records.get(&it.subject.key());
+            it.signed.is_none()
+                && !self.is_converted(&it)
+                && stored.is_none_or(|known| it.serial > known.serial)
+        };
+        if self.core.term.number().is_some() || !records_in(join).any(is_news) {
+            self.core.unsigned.remove(&join.host);
+        } else if self.core.unsigned.insert(join.host.clone()) {
+            let message =
+                format!("{} has unsigned records, which don't count; {ADVICE_ON_UNSIGNED}", join.host);
+            self.warn(None, "UnsignedRecords", message);
+        }
     }
 }

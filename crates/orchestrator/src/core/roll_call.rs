@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use ebb_api::{Error, ErrorKind, Host, RecordKey, Result, Serial, words};
 use ebb_protocol::{COPIES, guard::Guard};
 
-use super::{Transaction, keepers::StoreTerm};
+use super::{Transaction, keepers::StoreTerm, provenance::ADVICE_ON_UNSIGNED};
 use crate::lookup::advice_on_keepers;
 
 impl Transaction<'_> {
@@ -56,6 +56,9 @@ impl Transaction<'_> {
 
     /// Whether the store has met every request that was acknowledged, or else all that is left of them.
     pub(super) fn has_read_the_keepers(&self) -> bool {
+        if self.check_is_converted().is_err() || self.awaits_a_conversion() {
+            return false;
+        }
         let hosts = &self.objects().hosts;
         let Some(keepers) = self.objects().keepers() else {
             // Earlier releases saved a request on any hosts of so many zones.
@@ -68,6 +71,19 @@ impl Transaction<'_> {
             hosts.get(name).is_some_and(|it| !it.forgotten && !it.lacks_records && !self.may_know_more(it))
         };
         keepers.is_read_quorum(has_shown_its_copy) || !keepers.hosts().any(|(name, _)| self.is_unread(name))
+    }
+
+    /// Most keepers have only unsigned records that are newer than the store's. Going on would overwrite them.
+    fn awaits_a_conversion(&self) -> bool {
+        let is_ahead = |name: &str| {
+            self.core.unsigned.contains(name)
+                && self.objects().hosts.get(name).is_some_and(|it| !it.forgotten)
+        };
+        !self.core.unsigned.is_empty()
+            && self
+                .objects()
+                .keepers()
+                .map_or(self.has_met_only_new_hosts(), |it| it.is_read_quorum(is_ahead))
     }
 
     /// The store was lost, and no host has shown it a record or a label.
@@ -138,6 +154,12 @@ impl Transaction<'_> {
     pub(super) fn check_no_request_is_missed(&self) -> Result<()> {
         if self.core.term != StoreTerm::Reading || !Guard::HostsRejoinFirst.holds() {
             return Ok(());
+        }
+        self.check_is_converted()?;
+        if self.awaits_a_conversion() {
+            return Err(Error::conflict(format!(
+                "the hosts have only unsigned records; {ADVICE_ON_UNSIGNED}"
+            )));
         }
         if self.has_met_only_new_hosts() {
             return Err(Error::conflict(

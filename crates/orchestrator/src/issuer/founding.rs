@@ -27,8 +27,6 @@ impl Issuer {
         let others =
             Vec::from_iter(home.controller_list().read().into_iter().filter(|it| *it != place.address));
         let old = token.clone().and_then(Result::ok).filter(Credentials::is_old);
-        let began_from_old_token =
-            old.is_some() && !home.tls_file().exists() && !home.recovery_file().exists();
         if let Some(old) = &old {
             keep_old_secrets(home, old)?;
             latecomers_file(home).write(&others)?;
@@ -86,7 +84,6 @@ impl Issuer {
             held_by_most: Default::default(),
             denied_at: Default::default(),
             latecomers: Mutex::new(latecomers_file(home).read()),
-            began_from_old_token,
         })
     }
 }

@@ -44,8 +44,6 @@ pub struct Issuer {
     denied_at: Mutex<BTreeMap<String, Instant>>,
     /// Controllers of an earlier release that have yet to fetch the authority, with nothing to show but its token.
     latecomers: Mutex<Vec<SocketAddr>>,
-    /// This run began with nothing but an earlier release's token, so it can't know which hosts there were.
-    pub began_from_old_token: bool,
 }
 
 fn lock<T>(it: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -62,7 +62,8 @@ async fn answer(app: &App, call: IdentityCall, source: IpAddr, is_expired: bool)
         )));
     }
     // An agent gives its version when it first joins with an identity.
-    let is_old = known.map_or(issuer.began_from_old_token, |it| {
+    // A lost store can't know which hosts there were, and a conversion shows a person those that it reads.
+    let is_old = known.map_or(ebb_release::is_converting(&app.controller.home), |it| {
         it.version.is_none() && !it.forgotten && is_from(source, it.ip)
     });
     if app.grant.role == CallerRole::Shared && !(is_old && trust.generation_of(&host) == 0) {

@@ -11,6 +11,7 @@ mod listen;
 mod metrics;
 mod programs;
 mod replies;
+mod retired;
 mod rpc;
 mod unsent;
 mod viewer;

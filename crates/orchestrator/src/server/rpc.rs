@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use axum::extract::DefaultBodyLimit;
 use axum::extract::rejection::JsonRejection;
+use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json};
@@ -16,6 +17,7 @@ use super::app::App;
 use super::certified::{Applicant, Generation};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
+use super::retired;
 use crate::lookup::in_member_order;
 
 /// Enough for a gateway's list of 60,000 clients.
@@ -35,10 +37,17 @@ async fn request(
     Extension(app): Extension<App>,
     generation: Option<Extension<Generation>>,
     applicant: Option<Extension<Applicant>>,
+    headers: HeaderMap,
     body: Result<Json<Request>, JsonRejection>,
 ) -> Response {
     let reply = async {
-        match body.map_err(unreadable)?.0 {
+        let request = body.map_err(unreadable)?.0;
+        if retired::host_of(&app, &headers).is_some()
+            && let Some(answer) = retired::answer_request(&app, &request)
+        {
+            return answer;
+        }
+        match request {
             Request::User { dry_run, command, .. } => {
                 app.access().command(command, dry_run).await.map(Reply::Outcome)
             }
@@ -64,6 +73,7 @@ async fn request(
 async fn query(
     Extension(app): Extension<App>,
     applicant: Option<Extension<Applicant>>,
+    headers: HeaderMap,
     body: Result<Json<Query>, JsonRejection>,
 ) -> Response {
     let response = async {
@@ -71,6 +81,11 @@ async fn query(
         let (need, is_change) =
             (query.need(), matches!(query, Query::Recover { .. } | Query::KillClient { .. }));
         applicant.map_or(Ok(()), |it| it.check(&need))?;
+        if let Some(host) = retired::host_of(&app, &headers)
+            && let Some(answer) = retired::answer_query(&app, &host, &query).await
+        {
+            return answer;
+        }
         let work = answer(&app, query);
         if is_change {
             app.access().carry_out(need, work).await

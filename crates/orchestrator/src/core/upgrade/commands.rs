@@ -12,6 +12,16 @@ use crate::core::specs::Asker;
 use crate::core::{Transaction, select};
 use crate::lookup;
 
+/// Release 0.4.0 writes format 1.
+pub(crate) fn check_is_not_retired(version: &str) -> Result<()> {
+    match version_numbers(version) >= [0, 5, 0] {
+        true => Ok(()),
+        false => Err(Error::refused(format!(
+            "ebb {version} can't be part of this installation; start this machine with the orchestrator's program"
+        ))),
+    }
+}
+
 /// An earlier release catches up once it has joined. A later one may convert the host's disks.
 pub(crate) fn check_host_version(objects: &Objects, own: &Release, version: &str) -> Result<()> {
     let newest =
@@ -81,6 +91,13 @@ impl Transaction<'_> {
             }
         };
         Err(Error::refused(message))
+    }
+
+    /// For a conversion, which has nothing to roll back to.
+    pub(in crate::core) fn finalize_this_release(&mut self, by: &str) {
+        let upgrade = Upgrade { stage: UpgradeStage::Finalizing, ..self.as_installed() };
+        self.notice(None, "Upgrade", format!("finalizing {}, by {by}", upgrade.to));
+        self.put_upgrade(upgrade);
     }
 
     /// Stands in for the record of an installation that has had no upgrade.

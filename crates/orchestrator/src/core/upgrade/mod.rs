@@ -13,7 +13,7 @@ mod laggards;
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
-pub(crate) use commands::check_host_version;
+pub(crate) use commands::{check_host_version, check_is_not_retired};
 use ebb_api::{
     ControllerRow, Daemon, DaemonReport, DaemonState, Host, OPERATOR_POD, RecordKey, Result, RolloutSummary,
     Scope, Subject, Upgrade, UpgradeRow, UpgradeStage,
