@@ -4,7 +4,7 @@ use ebb_protocol::format::Features;
 
 use super::*;
 
-fn stripped(mut join: Join) -> Join {
+pub fn stripped(mut join: Join) -> Join {
     join.volumes.iter_mut().for_each(|label| label.signed = None);
     let labelled = join.volumes.iter_mut().flat_map(|label| &mut label.hosts);
     labelled.chain(&mut join.records).for_each(|record| record.signed = None);

@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod capacity;
+mod conversion;
 mod copies;
 mod destruction;
 mod forgeries;
