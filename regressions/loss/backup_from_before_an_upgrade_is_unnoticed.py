@@ -17,14 +17,14 @@ with Lab() as lab:
     lab.ebb("down")
     subprocess.run(["cp", "-a", lab.home, lab.root / "backup"], check=True)
     harness.EBB = EBB
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     lab.converges(20)
     assert call("SET", "balance", "new") == "OK"
     lab.ebb("down")
     if "--control" not in sys.argv:
         shutil.rmtree(lab.home)
         (lab.root / "backup").rename(lab.home)
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     seen = call("GET", "balance")
     lab.expect(seen != b"old", "the overwritten value is not served")
     lab.figure = f"GET gave {seen!r}"

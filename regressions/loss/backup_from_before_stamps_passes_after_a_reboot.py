@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A home of the build in EBB_OLD is backed up and upgraded, and a key is overwritten. The machine reboots, and the backup, which has no
 stamps, takes the home's place.
 
@@ -18,7 +17,7 @@ with Lab() as lab:
     lab.ebb("down")
     subprocess.run(["cp", "-a", lab.home, lab.root / "backup"], check=True)
     harness.EBB = EBB
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     lab.converges(20)
     assert call("SET", "balance", "new") == "OK"
     lab.ebb("down")

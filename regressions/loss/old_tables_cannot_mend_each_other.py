@@ -47,7 +47,7 @@ with Lab() as lab:
                 os.pwrite(file.fileno(), bytes(len(data[at : at + 4096])), at)
 
     harness.EBB = EBB
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     lab.url = lab.json("endpoint", "db")["url"]
 
     def read(keys):

@@ -34,7 +34,7 @@ with Lab() as lab:
     outdated = sum(map(is_outdated, tables()))
     assert outdated, "nothing was flushed"
     harness.EBB = EBB
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     lab.url = lab.json("endpoint", "db")["url"]
     read_back()
     lab.expect(lab.until(lambda: not any(map(is_outdated, tables())), 60), "every table is written again")

@@ -41,7 +41,7 @@ with Lab() as lab:
         for launch in lab.home.glob("hosts/*/pods/*/*.json"):
             for marks in re.findall(r'"marks":\s*"([^"]+)"', launch.read_text()):
                 shutil.rmtree(marks, ignore_errors=True)
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     lab.converges(60, 5)
     said = [line for log, at in logs.items() if log.exists() for line in log.read_bytes()[at:].decode().splitlines()]
     alarms = [line for line in said if re.search("new id|damaged|missing from", line)]

@@ -29,7 +29,7 @@ with Lab() as lab:
     for zone in "abc":
         subprocess.run(["cp", "/dev/zero", lab.home / f"hosts/{zone}-1/volumes/junk"], capture_output=True)
     harness.EBB = new
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     time.sleep(8)
     stopped = [
         name for name in ["db-1", "db-2", "db-3"] if "cannot open the volume's data" in lab.ebb("logs", name).stdout

@@ -30,7 +30,7 @@ with Lab() as lab:
     if "--control" not in sys.argv:
         shutil.rmtree(MEMORY)
     harness.EBB = NEW
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     lab.converges(20)
     time.sleep(3)
     after = ports()

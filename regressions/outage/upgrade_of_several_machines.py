@@ -36,12 +36,11 @@ with Lab() as lab:
 
     harness.EBB = EBB
     # The one that makes the new authority comes last.
-    others = [machines.start(name, *join) for name in OTHERS]
+    others = [machines.start(name, *join, "--convert") for name in OTHERS]
+    lab.expect(machines.agent(HOSTS[0]).wait() == 3, "a host without stamps needs the flag too")
     time.sleep(1)
-    lab.ebb("up", "--hosts", "none", "--listen", f"{CONTROL_IP}:7400")
+    machines.convert(HOSTS, "up", "--hosts", "none", "--listen", f"{CONTROL_IP}:7400")
     lab.expect(all(other.wait() == 0 for other in others), "every control machine comes up")
-    for name in HOSTS:
-        machines.agent(name)
     lab.converges(60)
     recoveries = {(home / "recovery").read_text() for home in [lab.home, *(lab.root / name for name in OTHERS)]}
     lab.expect(len(recoveries) == 1, "they have one authority")

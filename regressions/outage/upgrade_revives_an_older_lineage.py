@@ -36,7 +36,7 @@ with Lab() as lab:
     assert lab.converges(5)
     lab.ebb("down")
     harness.EBB = harness.EBB if control else new
-    lab.ebb("up")
+    lab.ebb("up", *([] if control else ["--convert"]))
     time.sleep(5)
     is_up = lab.converges(20)
     lab.figure = "it is up" if is_up else "it is down until `ebb recover`"

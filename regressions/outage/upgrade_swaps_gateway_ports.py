@@ -44,7 +44,7 @@ with Lab() as lab:
     if "--control" not in sys.argv:
         shutil.rmtree(MEMORY)
     harness.EBB = NEW
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     for name in NAMES:
         lab.ebb("wait", name, "--timeout", "30s")
     time.sleep(3)

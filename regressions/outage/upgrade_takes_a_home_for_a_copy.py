@@ -15,9 +15,9 @@ with Lab() as lab:
         writer.join()
     lab.ebb("down")
     harness.EBB = EBB
-    for _ in range(2):
+    for flags in ["--convert"], []:
         drop_marks(lab.root)
-        lab.ebb("up")
+        lab.ebb("up", *flags)
         lab.converges(30)
         lab.ebb("down")
     logs = "".join(log.read_text() for log in lab.home.glob("hosts/*/pods/*/log"))

@@ -25,9 +25,7 @@ with Lab() as lab:
         lab.ebb("down", home=home, check=False)
 
     harness.EBB = EBB
-    lab.ebb(*UP)
-    for host in HOSTS:
-        machines.agent(host)
+    machines.convert(HOSTS, *UP)
     lab.converges(60)
     name = "d-2" if "--control" in sys.argv else "d-1"
     machines.start(

@@ -50,6 +50,15 @@ class Machines:
         flags = ["--token-file", self.lab.root / name / "token", "--name", name, "--zone", name[0]]
         return self.start(name, "agent", "--join", f"https://{CONTROL_IP}:7400", *flags, program=program)
 
+    def convert(self, hosts, *up):
+        """Converts an installation from before 0.4.0, whose hosts need the flag too. `up` is the control machine's command."""
+        started = [self.start(name, "up", "--convert") for name in hosts]
+        self.lab.ebb(*up, "--convert")
+        assert all(it.wait() == 0 for it in started)
+        for name in hosts:
+            self.lab.ebb("down", home=self.lab.root / name)
+            self.agent(name)
+
 
 class Capture:
     """Looks for some words in every packet that crosses the bridge."""

@@ -10,10 +10,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut};
 use ebb_protocol::format;
 use rustix::io::retry_on_intr;
+use rustix::net::sockopt::socket_peercred;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
 };
+use rustix::process::{Signal, kill_process};
 
 const HEAD_BYTES: usize = 1 + 4 + 4;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
@@ -62,7 +64,12 @@ impl Channel {
         });
         (&self.0).read_exact(&mut head[count..])?;
         let mut head = &head[..];
-        ensure!(format::build().formats.contains(&head.get_u8()), "the gateway before writes another format");
+        let (written, formats) = (head.get_u8(), &format::build().formats);
+        if written < *formats.start() {
+            // It can reach no member any more, and would hold its ports for good. Its agent starts another.
+            kill_process(socket_peercred(&self.0)?.pid, Signal::KILL)?;
+        }
+        ensure!(formats.contains(&written), "the gateway before writes another format");
         let [mut cluster, mut body] = [(); 2].map(|()| vec![0; head.get_u32_le() as usize]);
         (&self.0).read_exact(&mut cluster)?;
         (&self.0).read_exact(&mut body)?;
