@@ -41,8 +41,8 @@ fn is_paused(ebb: &Ebb) -> bool {
     ebb.status("db")["paused"] == true
 }
 
-fn join(other: &Ebb, url: &str, ip: &str) -> Ebb {
-    let machine = Ebb::extra();
+fn join(other: &Ebb, url: &str, number: u8) -> Ebb {
+    let (machine, ip) = (Ebb::extra(), ebb_loopback::machine(number));
     machine.ok(&format!("up --join {url} --token-file {}/token --advertise {ip}", other.home().display()));
     machine
 }
@@ -74,7 +74,9 @@ struct Site {
 impl Site {
     fn grow(spec: &str) -> Site {
         let (first, hosts, person) = (Ebb::new(), Ebb::extra(), Ebb::extra());
-        let url = text(&first.json("up --hosts none --listen 127.0.0.11:0")["url"]).to_owned();
+        let url =
+            text(&first.json(&format!("up --hosts none --listen {}:0", ebb_loopback::machine(11)))["url"])
+                .to_owned();
         let token = person.home().join("given");
         fs::copy(first.home().join("token"), &token).unwrap();
         let agent = |zone| {
@@ -88,7 +90,7 @@ impl Site {
         person.create("db", spec);
         let before = (person.endpoint("db"), pids(&person.list("get hosts")), pids(&person.member_pods()));
 
-        let controllers = vec![join(&first, &url, "127.0.0.12"), join(&first, &url, "127.0.0.13"), first];
+        let controllers = vec![join(&first, &url, 12), join(&first, &url, 13), first];
         await_ready(&person, 3);
         assert_eq!(
             before,
@@ -138,7 +140,7 @@ fn a_shrink_finishes_after_the_leaders_machine_is_destroyed_and_every_pod_is_del
 
     // Its replacement takes its place, so that one more machine can be lost.
     let survivor = format!("https://{}", text(&leader(&site.person)["address"]));
-    site.controllers.push(join(&site.person, &survivor, "127.0.0.14"));
+    site.controllers.push(join(&site.person, &survivor, 14));
     await_ready(&site.person, 3);
     let also_dead = site.destroy_leader();
     site.person.ok("scale db --members 7");
@@ -160,7 +162,7 @@ fn kubectl_goes_on_with_the_same_kubeconfig_whichever_controllers_machine_is_des
         dead.push(first);
         kubectl(&site.person, &format!("label cluster db round{round}=done"));
         let survivor = format!("https://{}", text(&leader(&site.person)["address"]));
-        site.controllers.push(join(&site.person, &survivor, &format!("127.0.0.2{round}")));
+        site.controllers.push(join(&site.person, &survivor, 20 + round));
         await_ready(&site.person, 3);
     }
     site.person.ok("down");
@@ -343,7 +345,7 @@ fn the_last_controller_goes_on_alone_only_when_told_to() {
     last.ok("up --recover-controllers");
     let url = format!("https://{}", text(&await_ready(&last, 1)[0]["address"]));
     assert!(is_paused(&site.person));
-    let _new = [join(&last, &url, "127.0.0.15"), join(&last, &url, "127.0.0.16")];
+    let _new = [join(&last, &url, 15), join(&last, &url, 16)];
     await_ready(&site.person, 3);
     site.person.ok("resume db");
     site.person.ok("scale db --members 4");
@@ -383,7 +385,7 @@ fn controllers_that_were_only_silent_give_way_even_once_the_survivor_is_gone() {
         (survivor.command("up --recover-controllers").output().unwrap().status.success()).then_some(())
     });
     let url = format!("https://{}", text(&await_ready(&survivor, 1)[0]["address"]));
-    let _new = [join(&survivor, &url, "127.0.0.15"), join(&survivor, &url, "127.0.0.16")];
+    let _new = [join(&survivor, &url, 15), join(&survivor, &url, 16)];
     await_ready(&site.person, 3);
     site.person.ok("pause db");
     drop(survivor);
@@ -405,7 +407,7 @@ fn laptop_of_a_trial(ebb: &Ebb, lineage: u64) -> (Ebb, String) {
     let address = text(&leader(ebb)["address"]).parse().unwrap();
     let connect = format!("connect {address} --token-file {}", token.display());
     laptop.ok(&connect);
-    let stopped = TcpListener::bind("127.0.0.17:0").unwrap().local_addr().unwrap();
+    let stopped = (ebb_loopback::machine(17), ebb_loopback::address().port()).into();
     let installation = ebb_api::Credentials::read(&token).unwrap().installation();
     let list = Home::new(laptop.home()).unwrap().controller_list();
     list.write_with(&[address, stopped], installation, lineage).unwrap();
@@ -481,7 +483,7 @@ fn a_request_whose_sync_fails_is_not_acknowledged_by_a_lone_controller_and_one_o
 fn controllers_agree_on_a_new_clusters_endpoint_at_once_and_any_of_them_serves_the_page_and_watches() {
     let first = Ebb::up_with("a=1,b=1,c=1");
     let url = text(&first.json("up")["url"]).to_owned();
-    let others = [join(&first, &url, "127.0.0.1"), join(&first, &url, "127.0.0.17")];
+    let others = [join(&first, &url, 1), join(&first, &url, 17)];
     let follower =
         others.iter().find(|home| !home.processes().contains(&(number(&leader(home)["pid"]) as i32)));
     let link = follower.unwrap().ok("ui --no-open");
@@ -564,6 +566,17 @@ fn five_survive_two_and_can_become_three() {
 }
 
 #[test]
+fn the_fifth_controller_takes_another_port_if_the_one_chosen_for_it_is_taken() {
+    let ebb = Ebb::new();
+    let taken = TcpListener::bind((ebb_loopback::ip(), ebb_api::CHOSEN_PORTS.start)).unwrap();
+    let fifth = Home::new(ebb.home()).unwrap().of_controller(5);
+    fifth.create().unwrap();
+    fs::write(fifth.address_file(), taken.local_addr().unwrap().to_string()).unwrap();
+    ebb.ok("up --hosts none --controllers 5");
+    await_ready(&ebb, 5);
+}
+
+#[test]
 fn a_controller_that_cannot_start_keeps_nothing_else_from_starting() {
     let ebb = Ebb::with_three_members(4);
     ebb.ok("up --controllers 3");
@@ -594,7 +607,11 @@ fn a_dead_controller_is_gone_by_the_time_that_its_replacement_has_joined() {
     send(followers[0], Signal::STOP);
     let url = format!("https://{}", text(&leader["address"]));
     let new = Ebb::extra();
-    new.ok(&format!("up --join {url} --token-file {}/token --listen 127.0.0.1:0", ebb.home().display()));
+    new.ok(&format!(
+        "up --join {url} --token-file {}/token --listen {}",
+        ebb.home().display(),
+        ebb_loopback::any_port()
+    ));
     send(followers[1], Signal::KILL);
     assert_eq!(new.list("get controllers").len(), 3);
 }

@@ -116,9 +116,9 @@ fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off
 
 #[test]
 fn a_removed_members_port_goes_to_another_host_that_has_no_other() {
-    // One for the endpoint, four for gateways and four for members, below the ranges that the other tests use.
-    let first = rand::random_range(8000..9990);
-    let ebb = Ebb::up_with(&format!("{HOSTS},d=1 --ports {first}-{}", first + 8));
+    // One for the endpoint, four for gateways and four for members.
+    let (first, last) = ebb_loopback::ports(9).into_inner();
+    let ebb = Ebb::up_with(&format!("{HOSTS},d=1 --ports {first}-{last}"));
     ebb.create("db", &format!("{SPEC}, zones: {{a: 1, b: 1, c: 1}}"));
     for zones in [
         "4 --zones a=2,b=1,c=1",
@@ -190,9 +190,12 @@ fn another_home_joins_as_a_host_but_only_with_the_right_token() {
 
 #[test]
 fn a_connected_home_drives_another_homes_orchestrator_and_never_mixes_with_its_own() {
-    let (control, stranger, laptop) = (Ebb::with_three_members(4), Ebb::extra(), Ebb::extra());
+    // Only the shared address has a name. This orchestrator never lets go of its port there.
+    let control = Ebb::up_with("a=1,b=1,c=1 --advertise 127.0.0.1");
+    control.create("db", "members: 3, coordinators: 3, shards: 4");
+    let (stranger, laptop) = (Ebb::extra(), Ebb::extra());
     let connect = |to: &Ebb, token_of: &Ebb| {
-        let url = text(&to.json("up --hosts none")["url"]).replace("127.0.0.1", "localhost");
+        let url = text(&to.json("up --hosts none")["url"]).replace("127.0.0.1:", "localhost:");
         format!("connect {url} --token-file {}", token_of.home().join("token").display())
     };
     let (to_stranger, to_control) = (connect(&stranger, &stranger), connect(&control, &control));

@@ -22,6 +22,11 @@ fn agent(machine: &Ebb, control: &Ebb, flags: &str) -> Tool {
     Tool(machine.command(&line).stderr(Stdio::null()).spawn().unwrap())
 }
 
+/// The address of a second machine.
+fn elsewhere() -> String {
+    ebb_loopback::machine(2).to_string()
+}
+
 /// The cluster `db`, with one member on the host `far`.
 fn cluster() -> (Ebb, Ebb, Tool) {
     let (control, machine) = (Ebb::up_with("a=1,b=1"), Ebb::extra());
@@ -56,13 +61,13 @@ fn a_copy_runs_no_member_whoever_is_away_until_a_person_says_that_the_original_i
     let (control, original, first) = cluster();
     let copy = copy_of(&original);
     control.ok("chaos kill orchestrator");
-    let refused = agent(&copy, &control, "--zone c --advertise 127.0.0.2");
+    let refused = agent(&copy, &control, &format!("--zone c --advertise {}", elsewhere()));
     std::thread::sleep(UNTIL_PODS_RESUME);
     assert_eq!(pods_on(&copy), 0, "without the orchestrator");
 
     control.ok("up");
     await_warning(&control, "a live host is already named far");
-    assert!(control.ok("events db").contains("127.0.0.2"));
+    assert!(control.ok("events db").contains(&elsewhere()));
     drop(first);
     await_warning(&control, "--take-over");
     assert_eq!(pods_on(&copy), 0, "while the original's agent is silent");
@@ -75,14 +80,14 @@ fn a_copy_runs_no_member_whoever_is_away_until_a_person_says_that_the_original_i
 
     drop(refused);
     original.ok("down");
-    let _successor = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
+    let _successor = agent(&copy, &control, &format!("--zone c --advertise {} --take-over", elsewhere()));
     eventually("the member to move", || {
-        control.pod("db-3")["address"].as_str()?.starts_with("127.0.0.2").then_some(())
+        control.pod("db-3")["address"].as_str()?.starts_with(&elsewhere()).then_some(())
     });
     control.wait("db");
 
     let _returned = agent(&original, &control, "--zone c");
-    await_warning(&control, "the machine at 127.0.0.1");
+    await_warning(&control, &format!("the machine at {}", ebb_loopback::ip()));
     std::thread::sleep(UNTIL_PODS_RESUME);
     assert_eq!(pods_on(&original), 0, "once it has been replaced");
 }
@@ -99,12 +104,12 @@ fn a_copy_that_takes_over_from_a_live_original_gets_a_vote_of_its_own() {
     let label = volume.join("label.json");
     let edited = fs::read_to_string(&label).unwrap().replace(from, to);
     fs::write(&label, edited.replacen("checksum", "former checksum", 1)).unwrap();
-    let _successor = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
+    let _successor = agent(&copy, &control, &format!("--zone c --advertise {} --take-over", elsewhere()));
     let log = copy.home().join("hosts/far/pods/db-3/log");
     eventually("the copy to take a new node id", || {
         fs::read_to_string(&log).ok()?.contains("came from another machine").then_some(())
     });
-    await_warning(&control, "db-3 still runs on the machine at 127.0.0.1");
+    await_warning(&control, &format!("db-3 still runs on the machine at {}", ebb_loopback::ip()));
 
     original.ok("down");
     control.wait("db");
@@ -115,9 +120,9 @@ fn a_copy_that_takes_over_from_a_live_original_gets_a_vote_of_its_own() {
 fn a_machine_that_returns_at_another_address_keeps_its_name() {
     let (control, machine, _first) = cluster();
     machine.ok("down");
-    let _second = agent(&machine, &control, "--zone c --advertise 127.0.0.2");
+    let _second = agent(&machine, &control, &format!("--zone c --advertise {}", elsewhere()));
     eventually("the member to move", || {
-        control.pod("db-3")["address"].as_str()?.starts_with("127.0.0.2").then_some(())
+        control.pod("db-3")["address"].as_str()?.starts_with(&elsewhere()).then_some(())
     });
     control.wait("db");
 }

@@ -218,7 +218,7 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
     let config = format!("global: {{scrape_interval: 2s}}\nscrape_configs: [{}]", jobs.join(", "));
     fs::write(folder.join("prometheus.yml"), config).unwrap();
 
-    let address = format!("127.0.0.1:{}", support::reserve_port());
+    let address = ebb_loopback::address().to_string();
     let mut server = Command::new("prometheus");
     server.args([
         "--config.file=prometheus.yml",

@@ -110,9 +110,9 @@ fn coordinators_that_cannot_be_reached_are_not_called_down() {
 #[test]
 fn status_answers_and_pods_return_among_callers_that_are_idle_or_never_read() {
     let ebb = Ebb::new();
+    let script = format!("ulimit -n 256 && exec \"$0\" {}", ebb.with_address("up --hosts a=1,b=1,c=1"));
     let mut up = Command::new("sh");
-    up.args(["-c", "ulimit -n 256 && exec \"$0\" up --hosts a=1,b=1,c=1", BINARY])
-        .env("EBB_HOME", ebb.home());
+    up.args(["-c", &script, BINARY]).env("EBB_HOME", ebb.home());
     Outcome::from(up.output().unwrap()).exited(0, "up");
     ebb.create("db", "members: 3, coordinators: 3, shards: 4");
 
@@ -169,7 +169,12 @@ fn root_is_told_that_a_running_home_is_another_users() {
     std::os::unix::fs::chown(ebb.home(), Some(NOBODY), Some(NOBODY)).unwrap();
     let as_owner = |line: &str| {
         let mut command = Command::new(&binary);
-        command.args(line.split(' ')).env("EBB_HOME", ebb.home()).uid(NOBODY).gid(NOBODY).current_dir("/");
+        command
+            .args(ebb.with_address(line).split(' '))
+            .env("EBB_HOME", ebb.home())
+            .uid(NOBODY)
+            .gid(NOBODY)
+            .current_dir("/");
         // Another thread's child may still hold the copy open for writing.
         Outcome::from(eventually("the copy to run", || command.output().ok())).exited(0, line);
     };

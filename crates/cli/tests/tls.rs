@@ -15,7 +15,7 @@ use ebb_protocol::BootId;
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::users::Verifier;
 use ebb_tls::rustls::{ClientConnection, StreamOwned};
-use ebb_tls::{Authority, Identity, Keyring};
+use ebb_tls::{Authority, Holder, Identity, Keyring};
 use support::{Ebb, PATIENCE, Tool, check, eventually, log_in, text};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -215,7 +215,10 @@ fn every_port_shows_a_supplied_certificate_for_as_long_as_its_file_is_there() {
     let ports = ports_for_clients(&ebb, &url);
     let shown =
         |authority: &str| ports.iter().filter(|port| write_over_tls(**port, &url, authority).is_ok()).count();
-    let [one, other] = [(); 2].map(|()| serde_json::json!(company.keyring("db").last().identity));
+    let [one, other] = [(); 2].map(|()| {
+        let (holder, ip) = (Holder::Host { name: "db".into(), generation: 0 }, ebb_loopback::ip().into());
+        serde_json::json!(company.identity(holder, ip, Default::default(), ebb_tls::now()).unwrap())
+    });
     let pem = |key_of: &serde_json::Value| {
         format!("{}{}", text(&one["certificates"]["forClients"]), text(&key_of["key"]))
     };

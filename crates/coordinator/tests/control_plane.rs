@@ -122,7 +122,7 @@ impl Cluster {
     /// Each start is on a new address.
     fn start(&mut self, members: BTreeSet<MemberId>) {
         for member in members {
-            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let listener = std::net::TcpListener::bind(ebb_loopback::any_port()).unwrap();
             listener.set_nonblocking(true).unwrap();
             let launch = launch(self.folder.path(), member, listener.local_addr().unwrap());
             self.directory.members.insert(member, launch.address);
@@ -253,7 +253,7 @@ async fn a_member_registers_through_another_if_it_is_greeted_and_never_heard() {
         Directory { format: 1, coordinators: [leader, follower].into(), ..Directory::default() };
     let (relayed, mut reports) = tokio::sync::mpsc::unbounded_channel();
     for mock in [leader, follower] {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind(ebb_loopback::any_port()).await.unwrap();
         directory.members.insert(mock, listener.local_addr().unwrap());
         let known =
             Whereabouts { leader: Some((leader, directory.members[&leader])), ..Whereabouts::default() };
@@ -279,7 +279,7 @@ async fn a_member_registers_through_another_if_it_is_greeted_and_never_heard() {
             }
         });
     }
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
+    let listener = TcpListener::bind(ebb_loopback::any_port()).await.unwrap().into_std().unwrap();
     let launch = launch(folder.path(), MemberId(3), listener.local_addr().unwrap());
     std::fs::write(&launch.directory, serde_json::to_vec(&directory).unwrap()).unwrap();
     tokio::spawn(run_member(launch, listener, Arc::default()));
@@ -296,7 +296,7 @@ fn a_coordinator_replaces_a_connection_that_leads_nowhere_though_the_other_direc
     cluster.stop(&[voter].into());
     let endpoint = Endpoint::new(CLUSTER, voter, BootId(1), KEY, &KEYRING);
     cluster.runtime.block_on(async {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind(ebb_loopback::any_port()).await.unwrap();
         let dialled =
             endpoint.dial(leader, cluster.directory.members[&leader], Channel::AcknowledgedRaft).await;
         let (_, mut writer) = endpoint.framed(leader, dialled.unwrap().1);
@@ -446,7 +446,8 @@ fn coordinators_that_were_only_cut_off_give_way_to_a_restarted_quorum_and_keep_t
 
 #[tokio::test]
 async fn a_call_that_comes_just_as_an_idle_coordinator_ends_is_answered() {
-    let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (folder, listener) =
+        (tempfile::tempdir().unwrap(), TcpListener::bind(ebb_loopback::any_port()).await.unwrap());
     let (member, address) = (MemberId(1), listener.local_addr().unwrap());
     let (control, _events) =
         ControlPlane::start(&launch(folder.path(), member, address), BootId(1), DiskId(1), &KEYRING);

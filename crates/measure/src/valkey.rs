@@ -3,7 +3,7 @@
 //! Valkey has 5 primaries with 2 replicas each and `appendfsync always`. `WAITAOF 1 2` follows each pipeline of its writes,
 //! so that they wait for three disks as Ebb's do. Its reads aren't linearizable, and all its data is in memory.
 
-use std::net::TcpListener;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -105,38 +105,36 @@ fn processes_in(home: &Path) -> Result<Vec<u32>> {
 
 async fn valkey(run: &Run) -> Result<Vec<Served>> {
     let folder = tempfile::tempdir_in(&run.parent)?;
-    let free: Vec<_> = (0..2 * PROCESSES).map(|_| TcpListener::bind("127.0.0.1:0")).try_collect()?;
+    let (ip, free) = (ebb_loopback::ip(), ebb_loopback::ports(2 * PROCESSES as u16));
     let (mut servers, mut ports) = (Vec::new(), Vec::new());
-    for (for_clients, for_peers) in free.into_iter().tuples() {
-        let (port, peers_port) = (for_clients.local_addr()?.port(), for_peers.local_addr()?.port());
+    for (port, peers_port) in free.tuples() {
         let own = folder.path().join(port.to_string());
         std::fs::create_dir(&own)?;
         let flags = format!(
-            "--bind 127.0.0.1 --port {port} --cluster-port {peers_port} --cluster-enabled yes --appendonly yes \
-             --appendfsync always --repl-diskless-sync-delay 0"
+            "--bind {ip} --cluster-announce-ip {ip} --port {port} --cluster-port {peers_port} --cluster-enabled yes \
+             --appendonly yes --appendfsync always --repl-diskless-sync-delay 0"
         );
-        drop((for_clients, for_peers));
         let mut command = Command::new("valkey-server");
         command.args(flags.split(' ')).args(["--save", ""]).current_dir(own).stdout(Stdio::null());
         let server = command.kill_on_drop(true).spawn().context("cannot run valkey-server")?;
-        await_info(port, &[&format!("process_id:{}\r", server.id().unwrap_or(0))]).await?;
+        await_info(ip, port, &[&format!("process_id:{}\r", server.id().unwrap_or(0))]).await?;
         servers.push(server);
         ports.push(port);
     }
-    let nodes = ports.iter().map(|port| format!("127.0.0.1:{port}")).join(" ");
+    let nodes = ports.iter().map(|port| format!("{ip}:{port}")).join(" ");
     call(&format!("valkey-cli --cluster create {nodes} --cluster-replicas 2 --cluster-yes")).await?;
     for port in &ports {
-        await_info(*port, &["master_link_status:up", "connected_slaves:2"]).await?;
+        await_info(ip, *port, &["master_link_status:up", "connected_slaves:2"]).await?;
     }
     // A primary takes no writes in its first 2 s.
     sleep(Duration::from_secs(2)).await;
     let pids = servers.iter().filter_map(|server| server.id()).collect();
-    serve(run, &Server { flags: format!("-p {}", ports[0]), pids, needs_waitaof: true }).await
+    serve(run, &Server { flags: format!("-h {ip} -p {}", ports[0]), pids, needs_waitaof: true }).await
 }
 
-async fn await_info(port: u16, any_of: &[&str]) -> Result<()> {
+async fn await_info(ip: Ipv4Addr, port: u16, any_of: &[&str]) -> Result<()> {
     let wait = async {
-        while !call(&format!("valkey-cli -p {port} info"))
+        while !call(&format!("valkey-cli -h {ip} -p {port} info"))
             .await
             .is_ok_and(|info| any_of.iter().any(|it| info.contains(it)))
         {

@@ -295,11 +295,6 @@ fn a_revoked_token_reads_nothing_of_a_control_machine_that_boots_from_a_snapshot
     let _alone =
         Tool(ebb.command(&format!("internal orchestrator {}", ebb.home().display())).spawn().unwrap());
     eventually("the orchestrator", || (ebb.run("get hosts").code == Some(0)).then_some(()));
-    // Another installation may have taken its port while it was down.
-    let [home, leavers] = [&ebb, &leaver].map(|it| Home::new(it.home()).unwrap());
-    let address = fs::read_to_string(home.address_file()).unwrap();
-    leavers.controller_list().write(&[address.trim().parse().unwrap()]).unwrap();
-    fs::write(leavers.remote_file(), address).unwrap();
     assert!(leaver.fails(3, "get hosts").contains("yet to rejoin"));
 }
 

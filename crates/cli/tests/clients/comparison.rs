@@ -275,16 +275,17 @@ impl Redis {
 
     fn spawn() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let [port, bus_port] = [(); 2].map(|()| crate::support::reserve_port().to_string());
+        let ip = ebb_loopback::ip().to_string();
+        let [port, bus_port] = [(); 2].map(|()| ebb_loopback::address().port().to_string());
         let has_valkey = Command::new("valkey-server").arg("--version").output().is_ok();
         let process = Command::new(if has_valkey { "valkey-server" } else { "redis-server" })
-            .args(["--bind", "127.0.0.1", "--port", &port, "--cluster-port", &bus_port])
+            .args(["--bind", &ip, "--cluster-announce-ip", &ip, "--port", &port, "--cluster-port", &bus_port])
             .args(["--cluster-enabled", "yes", "--save", ""])
             .current_dir(folder.path())
             .stdout(Stdio::null())
             .spawn()
             .expect("redis-server is on PATH; scripts/test installs it");
-        Self { _process: Tool(process), address: format!("127.0.0.1:{port}"), bus_port, _folder: folder }
+        Self { _process: Tool(process), address: format!("{ip}:{port}"), bus_port, _folder: folder }
     }
 }
 

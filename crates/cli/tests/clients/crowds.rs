@@ -19,7 +19,8 @@ fn is_ok(reply: Value) -> bool {
 #[test]
 fn more_idle_connections_than_a_process_has_descriptors_keep_nobody_out() {
     let ebb = Ebb::new();
-    let script = format!("ulimit -n {OPEN_FILES} && exec \"$0\" up --hosts a=1,b=1,c=1");
+    let script =
+        format!("ulimit -n {OPEN_FILES} && exec \"$0\" {}", ebb.with_address("up --hosts a=1,b=1,c=1"));
     let up = Command::new("sh").args(["-c", &script, BINARY]).env("EBB_HOME", ebb.home()).output();
     Outcome::from(up.unwrap()).exited(0, "up");
     ebb.create("db", "members: 3, coordinators: 3, shards: 6");

@@ -33,7 +33,7 @@ pub fn print(ebb: &Ebb) {
 fn logs_under(folder: &Path) -> Vec<PathBuf> {
     let mut logs = Vec::new();
     for path in std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
-        if path.is_dir() && !path.ends_with("volumes") {
+        if path.is_dir() && !path.is_symlink() && !path.ends_with("volumes") {
             logs.extend(logs_under(&path));
         } else if path.ends_with("log") || path.extension().is_some_and(|extension| extension == "log") {
             logs.push(path);

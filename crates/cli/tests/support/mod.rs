@@ -9,7 +9,7 @@ mod evidence;
 mod slots;
 
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -30,6 +30,7 @@ const BREAKPOINTS: &str = "breakpoints";
 
 pub struct Ebb {
     home: TempDir,
+    ip: Ipv4Addr,
     _slot: Option<slots::Slot>,
 }
 
@@ -47,12 +48,12 @@ pub struct Outcome {
 impl Ebb {
     /// An empty home. Waits until the machine has room for one more installation.
     pub fn new() -> Self {
-        Self { _slot: Some(slots::take()), home: new_home() }
+        Self { _slot: Some(slots::take()), home: new_home(), ip: ebb_loopback::ip() }
     }
 
     /// An empty home that takes no turn: for a test's second home, or one that starts nothing.
     pub fn extra() -> Self {
-        Self { _slot: None, home: new_home() }
+        Self { _slot: None, home: new_home(), ip: ebb_loopback::ip() }
     }
 
     /// A running installation with three hosts in each of the zones `a` to `e`.
@@ -77,10 +78,28 @@ impl Ebb {
         self.home.path()
     }
 
+    /// Puts what `line` starts on the test's [own address](ebb_loopback), unless it names one or the home has one.
+    pub fn with_address(&self, line: &str) -> String {
+        let words = Vec::from_iter(line.split_whitespace());
+        let has = |flag| words.contains(&flag);
+        // A machine that has only joined hosts refuses an `up` with flags.
+        let is_new = !ebb_host::Setup::file(&ebb_api::Home::new(self.home()).expect("a home")).exists()
+            && (has("--hosts") || !self.home().join("hosts").exists());
+        match words.first().copied() {
+            _ if has("--listen") || has("--advertise") => line.into(),
+            Some("up" | "agent") if has("--join") => format!("{line} --advertise {}", self.ip),
+            Some("up") if is_new => format!("{line} --listen {}:0", self.ip),
+            _ => line.into(),
+        }
+    }
+
     /// `line` is split at white space.
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(line.split_whitespace()).env("EBB_HOME", self.home()).stdin(Stdio::null());
+        command
+            .args(self.with_address(line).split_whitespace())
+            .env("EBB_HOME", self.home())
+            .stdin(Stdio::null());
         command.env(ebb_breakpoint::FOLDER_VARIABLE, self.home().join(BREAKPOINTS));
         // Tests hold the operator for as long as they need, and a restart would hide a real hang.
         command.env("EBB_OPERATOR_TIMEOUT", "1h");
@@ -374,13 +393,4 @@ pub fn noise(seed: u64, length: usize) -> String {
     use rand::SeedableRng;
     use rand::distr::{Alphanumeric, SampleString};
     Alphanumeric.sample_string(&mut rand::rngs::SmallRng::seed_from_u64(seed), length)
-}
-
-/// For a server that is yet to start. A closed connection keeps the kernel from giving the port to anyone else.
-pub fn reserve_port() -> u16 {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    let _client = std::net::TcpStream::connect(address).unwrap();
-    drop(listener.accept().unwrap());
-    address.port()
 }

@@ -23,7 +23,7 @@ const MEMBER: MemberId = MemberId(1);
 const KEY: &str = "key";
 
 async fn listen() -> (TcpListener, SocketAddr) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = TcpListener::bind(ebb_loopback::any_port()).await.unwrap();
     let address = listener.local_addr().unwrap();
     (listener, address)
 }

@@ -26,7 +26,7 @@ async fn connect(dialler: &Endpoint, wanted: MemberId) -> (Outcome, Outcome) {
 }
 
 async fn connect_to(acceptor: &Endpoint, dialler: &Endpoint, wanted: MemberId) -> (Outcome, Outcome) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = TcpListener::bind(ebb_loopback::any_port()).await.unwrap();
     let accept = async { acceptor.accept(listener.accept().await?.0).await };
     tokio::join!(dialler.dial(wanted, listener.local_addr().unwrap(), Channel::Raft), accept)
 }
@@ -54,7 +54,7 @@ async fn a_wrong_key_cluster_or_member_gets_no_answer_to_its_hello() {
 async fn stray_bytes_get_no_more_than_an_alert() {
     const ALERT_BYTES: usize = 7;
     for bytes in [&[MAGIC; 4096][..], &[MAGIC]] {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind(ebb_loopback::any_port()).await.unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         stream.write_all(bytes).await.unwrap();
         stream.shutdown().await.unwrap();

@@ -20,7 +20,7 @@ fn endpoint(member: MemberId, key: &str) -> Endpoint {
 }
 
 async fn port() -> (TcpListener, SocketAddr) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = TcpListener::bind(ebb_loopback::any_port()).await.unwrap();
     let address = listener.local_addr().unwrap();
     (listener, address)
 }
