@@ -11,7 +11,7 @@ fn open(rows: &Rows) -> Core {
 #[test]
 fn every_kind_of_row_of_each_release_opens_and_opens_again_once_converted() {
     for release in ["b02935d", "02cd9fd", "735e710f", "200e88c9"] {
-        let file = std::fs::read_to_string(format!("tests/core/rows/{release}.txt")).unwrap();
+        let file = std::fs::read_to_string(format!("tests/orchestrator/rows/{release}.txt")).unwrap();
         let lines = file.lines().map(|line| line.split_once('\t').unwrap());
         let mut rows = Rows::from_iter(lines.map(|(key, row)| (key.into(), row.to_owned().into())));
         for (key, row) in edits_of(&open(&rows).tick(Story::empty().now)) {

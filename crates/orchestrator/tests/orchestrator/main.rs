@@ -1,4 +1,4 @@
-//! The orchestrator's core, driven by hand as agents, an operator and people would.
+//! The orchestrator. All tests but those in `server` drive its core by hand, as agents, an operator and people would.
 
 mod access;
 mod admission;
@@ -16,6 +16,7 @@ mod namesakes;
 mod old_rows;
 mod random;
 mod recovery;
+mod server;
 mod upgrades;
 
 use std::{collections::BTreeMap, fmt::Debug, time::Duration};
