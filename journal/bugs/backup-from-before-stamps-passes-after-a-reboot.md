@@ -14,7 +14,8 @@
 Ebb finds the same files in both, with the same kinds of times, and nobody else to ask. It can't wait, since nothing more will come. It can't refuse both, since the first is the upgrade
 that release 0.4.0 documents, and must go on working.
 
-**Open.** These were reasoned about, and not built.
+**Fix.** Release 0.6.0 refuses both histories, since every such home now needs a [conversion](../converting-old-homes.md). The refusal says that it may be an old backup.
+These other ideas were reasoned about, and not built.
 
 | Idea | Why not |
 |---|---|
@@ -22,4 +23,4 @@ that release 0.4.0 documents, and must go on working.
 | Note the upgrade outside the home | A home is all that Ebb stores. The note is gone with a lost or restored machine, which is when backups are used. A trial of the upgrade on a copy must not leave one either. |
 | Have the store note which volumes have had stamps | It would tell if only the storage machines were put back, but not for a whole home. |
 
-**Test.** The script of this name, which is expected to fail. `backup_from_before_an_upgrade_is_unnoticed` covers the case without a reboot.
+**Test.** The script of this name, and `an_old_home_is_refused_without_the_flag_and_left_as_it_is`. `backup_from_before_an_upgrade_is_unnoticed` covers the case without a reboot.

@@ -14,3 +14,5 @@
 
 **Tests.** `no_restore_is_left_to_a_release_that_misreads_backups`, and the script `restore_in_a_partial_upgrade_has_old_rows`.
 `restore_that_an_upgrade_overtakes_has_old_rows` shows the first limit, and is expected to fail. Its three restores lacked 275, 347 and 1,116 of 5,120 changes, and none if the upgrade came first.
+
+**Since 0.6.0** this can't arise, and the rules for it are gone. That release never writes format 1 or runs beside 0.4.0, whose homes take a [conversion](../converting-old-homes.md).

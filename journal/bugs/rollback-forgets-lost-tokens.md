@@ -15,3 +15,5 @@ We didn't refuse the recovery instead. A person would then roll back and recover
 **What is left.** These are reasoned. A cluster that still runs 0.4.0 as it is recovered gets no marks. A machine whose agent falls back by itself isn't held.
 
 **Tests.** `no_cluster_goes_back_to_a_release_that_would_run_its_lost_tokens_again`, and the script of this name. The automatic rollback's wait has none.
+
+**Since 0.6.0** this can't arise, and the rules for it are gone. That release never writes format 1 or runs beside 0.4.0, whose homes take a [conversion](../converting-old-homes.md).

@@ -6,6 +6,6 @@
 
 **Cause.** A controller rewrites the file only if its content differs, so that it can start on a full disk.
 
-**Open.** No fix was tried, for lack of time. It could also rewrite a file that lacks a checksum, if a failure of that didn't stop it.
+**Fix.** Release 0.6.0 has no such state. Its [conversion](../converting-old-homes.md) checks the key against a stored password, and rewrites the file.
 
-**Test.** The script `unfinalized_recovery_has_no_checksum`, which is expected to fail.
+**Test.** `a_damaged_root_key_is_noticed_and_the_sound_one_gets_a_checksum`.

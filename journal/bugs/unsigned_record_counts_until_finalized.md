@@ -14,3 +14,6 @@ Refusing them outright there would lose requests: the evidence of the upgrade ma
 **Cost.** A control machine that is rebuilt with this release, for hosts of 0.4.0 of which only one is left, adopts nothing until its next start.
 
 **Tests.** `one_hosts_unsigned_records_do_not_count_where_all_should_be_signed`, `two_hosts_show_that_an_earlier_release_wrote_last`, and the script `unsigned_record_counts_until_finalized`.
+
+**Since 0.6.0** the rule of two hosts and its tests are gone. An unsigned record counts only in a [conversion](../converting-old-homes.md), on a person's word.
+The test is `no_number_of_hosts_makes_an_unsigned_record_count`.

@@ -33,7 +33,12 @@ with Lab() as lab:
     token = shutil.copy(lab.home / "token", lab.root / "token")
     for name in OTHERS:
         machines.add(name)
-        assert machines.start(name, "up", "--join", f"https://{CONTROL_IP}:7400", "--token-file", token, program=OLD).wait() == 0
+        assert (
+            machines.start(
+                name, "up", "--join", f"https://{CONTROL_IP}:7400", "--token-file", token, program=OLD
+            ).wait()
+            == 0
+        )
     for name in HOSTS:
         (machines.add(name) / "token").write_text(lab.ebb("token", "create", f"for-{name}", "--role", "join").stdout)
         machines.agent(name, OLD)

@@ -39,7 +39,12 @@ with Lab() as lab:
     address = (lab.home / "orchestrator" / "address").read_text().strip()
     api = http.client.HTTPSConnection(address, context=context, timeout=20)
     watch = {"filter": {"Host": NAME}, "after": {"boot": 0, "version": 0}, "wait": False}
-    api.request("POST", "/rpc/v1/query", json.dumps({"Changes": watch}), {"Content-Type": "application/json"})
+    api.request(
+        "POST",
+        "/rpc/v1/query",
+        json.dumps({"Changes": watch}),
+        {"Content-Type": "application/json", "ebb-version": "0.6.0"},
+    )
     answer = api.getresponse()
     assert answer.status == 200
     has_key = key in answer.read().decode()

@@ -66,7 +66,6 @@ pub enum Change {
     Rollout(String, Option<Box<Rollout>>),
     Moved(String, Option<Moved>),
     Request(RecordKey, Option<Box<RequestRecord>>),
-    /// Since format 2.
     Shown(String, Option<Shown>),
 }
 

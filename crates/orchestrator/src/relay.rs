@@ -50,7 +50,7 @@ impl Relay {
         self.users.lock().expect("a panic ends the process").insert(host.into(), users);
     }
 
-    /// `None` until the agent is heard. One that names no version, as those of release 0.4.0 don't, lacks none.
+    /// `None` until the agent is heard. One that names no version for the cluster lacks none.
     pub fn saved_users(&self, host: &str, cluster: ClusterId) -> Option<u64> {
         let users = self.users.lock().expect("a panic ends the process");
         Some(users.get(host)?.iter().find(|(id, _)| *id == cluster).map_or(u64::MAX, |(_, version)| *version))

@@ -97,7 +97,7 @@ impl Service {
             sleep(GATEWAY_POLL).await;
         };
         self.note_if_saved(cluster).await;
-        // An agent of release 0.4.0 says only that it has told its members.
+        // An agent names no version for a cluster whose users it has yet to save for the first time.
         let agent = async |host: &String| {
             timeout_at(deadline, self.relay.until_applied(host, version)).await.is_err().then(|| host.clone())
         };
