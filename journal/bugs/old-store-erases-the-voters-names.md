@@ -9,6 +9,8 @@ We first blamed [a partial list](sole-voter-with-a-partial-list.md). The trace o
 
 **Fix.** An agent keeps the voters that it has published while the store names fewer than two, unless the store knows of a restart of the quorum. Only a restart leads back to one voter.
 
-**Cost.** None is known. No format changed. If the hosts' lists go back too, [no trace is left](seeds-first-log.md).
+**Cost.** None is known. No format changed. If the hosts' lists go back too, [no trace is left](sole-voter-with-a-partial-list.md).
 
 **Tests.** `hosts_still_name_the_voters_after_the_store_goes_back_to_the_seed` puts the store back, and `an_old_store_does_not_let_the_seeds_first_log_lead_emptied_members` has the seed. Both fail without the fix.
+
+**Later.** The seed [no longer goes by any list](sole-voter-with-a-partial-list.md), so the agents' rule and its test are deleted.

@@ -15,3 +15,5 @@ and a written shard a replica there. Either would show a log, a shard or a new d
 `a_new_cluster_waits_for_two_silent_zones_after_a_power_loss` is expected to fail.
 
 **Tests.** `after_a_power_loss_a_new_cluster_...` and `the_seeds_old_log_waits_for_a_silent_member_...` in `crates/coordinator/tests/simulation/main.rs`, and the script of this name.
+
+**Later.** That rule and its limits are gone. A sole voter with no mark never leads, and the operator [founds the cluster again](sole-voter-with-a-partial-list.md). The script still holds, and the other tests were replaced.

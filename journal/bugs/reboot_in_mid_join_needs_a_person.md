@@ -8,7 +8,7 @@
 
 **Fix.** None. It waits in both, and the command loses nothing in the first.
 
-Letting it lead is what the guard `LoneReplicaWaits` forbids, and the simulator's controllers break without that. Two other ways were only reasoned about. Going back to a lone store fails once the dropped newcomer calls with its part of the log.
+Letting it lead is what the guard `SoleVoterWaits` forbids, and the simulator's controllers break without that. Two other ways were only reasoned about. Going back to a lone store fails once the dropped newcomer calls with its part of the log.
 A forced restart by itself would outrank the two that lead, unless every growth from one controller first took a lineage that no number of reboots could reach, and that would outrank a person's later recovery.
 
 **Cost.** It is open.

@@ -225,19 +225,12 @@ impl Core {
         }
         let (mut directory, published) =
             (objects.directory(cluster.name()), self.directories.get(&cluster.id));
-        // An old store may not know every member yet, and a sole voter in doubt must hear from them all.
+        // An old store may not know every member yet, and a quorum that resumes must hear from them all.
         let is_partial = cluster.requests.adopted || !cluster.state.initialised;
         let before = published.into_iter().flat_map(|published| published.members.clone());
         let unknown = before.filter(|(member, _)| is_partial || *member >= cluster.state.next_member);
         directory.members =
             unknown.filter(|_| Guard::OldMembersStayListed.holds()).chain(directory.members).collect();
-        // Nor may it know that the quorum grew, and the voters' names may be all that stops the seed's old log.
-        if let Some(published) = published.filter(|it| it.coordinators.len() > 1)
-            && directory.coordinators.len() < 2
-            && directory.lineage == 0
-        {
-            directory.coordinators = published.coordinators.clone();
-        }
         published.inspect(|published| directory.users.advance_to(&published.users));
         (published != Some(&directory)).then(|| {
             self.directories.insert(cluster.id, directory.clone());

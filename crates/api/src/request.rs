@@ -229,6 +229,8 @@ pub enum Write {
         reason: String,
         message: String,
     },
+    /// Alone in its batch. Changes nothing, and fails unless the keepers have saved the cluster's [`crate::Founding`].
+    CheckFounding,
 }
 
 /// What the planner makes of a request that it accepts. The orchestrator stores it, as a new generation if the

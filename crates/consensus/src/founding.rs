@@ -21,6 +21,13 @@ impl<M: Machine> Quorum<M> {
         }
     }
 
+    /// Starts a quorum in place of one that never held anything. Does nothing if this node has heard of that lineage.
+    pub fn found_again(&mut self, now: Time, machine: M, lineage: Lineage) {
+        if lineage > self.node.lineage {
+            self.become_sole_voter(now, machine, lineage);
+        }
+    }
+
     /// Restarts the quorum from this log, if any, uncommitted entries included. The new lineage, which `amend` is
     /// told, is above this node's and `highest`.
     pub fn restart_by_force(&mut self, now: Time, highest: Lineage, amend: impl FnOnce(&mut M, Lineage)) {

@@ -48,7 +48,7 @@ use election::Election;
 use leadership::Leadership;
 pub use log::{Integrity, LogError, LogPosition, Recovered};
 use log::{Promises, Record};
-pub use machine::{Machine, Residence, Respondent};
+pub use machine::{Machine, Respondent};
 use membership::node_id;
 pub use membership::{Membership, NodeId, member_of, members_of};
 pub use message::PeerMessage;
@@ -68,13 +68,10 @@ pub enum Input {
     },
     /// Its connection closed. Only a hint, which speeds up an election.
     PeerLost(MemberId),
-    /// Everyone that the host has heard of from outside the log, and the voters among them. A list that names no
-    /// voter may be partial. Needed before each poll at which [`Quorum::wants_directory`].
+    /// Everyone that the host has heard of from outside the log. Needed before each poll at which
+    /// [`Quorum::wants_directory`].
     Directory {
         members: BTreeSet<MemberId>,
-        voters: BTreeSet<MemberId>,
-        /// The host holds something that no sole voter could have brought about.
-        has_grown: bool,
         /// The one that the host registers with, if it does.
         disk: Option<DiskId>,
         /// See [`Respondent::version`].
@@ -117,10 +114,8 @@ pub struct Quorum<M: Machine> {
     /// Who waits for this node's summary, and their nonces.
     askers: BTreeMap<MemberId, u64>,
     /// As the host's directory last named them.
-    named_voters: BTreeSet<MemberId>,
     listed: BTreeSet<MemberId>,
     given_up: BTreeMap<MemberId, ForgetId>,
-    has_grown: bool,
     disk: Option<DiskId>,
     version: u64,
     asked_for_checkpoint: Time,
@@ -166,17 +161,15 @@ impl<M: Machine> Quorum<M> {
             node.write(Vec::new());
         }
         node.advance(|_, _| {});
-        let rejoin = (node.integrity != Integrity::Whole)
-            .then(|| Rejoin::new(now, random.random(), summary(&node), &node.store().proposed_voters()));
-        let mut quorum = Self {
+        let rejoin =
+            (node.integrity != Integrity::Whole).then(|| Rejoin::new(now, random.random(), summary(&node)));
+        Ok(Self {
             election: Election::at_start(now, &node),
             confirming_write: 0,
             leadership: None,
             askers: BTreeMap::new(),
-            named_voters: BTreeSet::new(),
             listed: BTreeSet::new(),
             given_up: BTreeMap::new(),
-            has_grown: false,
             disk: None,
             version: 0,
             asked_for_checkpoint: now,
@@ -188,11 +181,7 @@ impl<M: Machine> Quorum<M> {
             random,
             node,
             rejoin,
-        };
-        let is_alone = quorum.is_rejoining() && quorum.membership().is_sole(quorum.node_id());
-        let residences = if is_alone { quorum.last_machine().residences() } else { BTreeMap::new() };
-        quorum.rejoin = quorum.rejoin.map(|rejoin| rejoin.with_residences(residences));
-        Ok(quorum)
+        })
     }
 
     fn draw_node_id(&mut self) -> NodeId {
@@ -215,13 +204,11 @@ impl<M: Machine> Quorum<M> {
                     self.node.step_down();
                 }
             }
-            (Input::Directory { members, voters, has_grown, disk, version }, _) => {
+            (Input::Directory { members, disk, version }, _) => {
                 if let Some(rejoin) = &mut self.rejoin {
-                    rejoin.read_directory(members.clone(), &voters, has_grown, self.node.machine());
+                    rejoin.note_members(&members | &self.node.machine().members());
                 }
-                self.listed = members;
-                (self.named_voters, self.has_grown, self.disk, self.version) =
-                    (voters, has_grown, disk, version);
+                (self.listed, self.disk, self.version) = (members, disk, version);
                 self.enter_least_term();
             }
             (Input::GivenUp(members), _) => self.given_up = members,
@@ -319,8 +306,6 @@ impl<M: Machine> Quorum<M> {
 
     fn summary(&self) -> LogSummary {
         LogSummary {
-            named_voters: self.named_voters.clone(),
-            has_grown: self.has_grown,
             disk: self.disk,
             version: self.version,
             claimed: self.survey.claimed,
@@ -461,8 +446,8 @@ fn summary(node: &Node<impl Machine>) -> LogSummary {
         has_leader: node.leader().is_some(),
         version: 0,
         claimed: 0,
-        has_grown: false,
+        stops_sole_voter: true,
         disk: None,
-        named_voters: BTreeSet::new(),
+        unused_voters: BTreeSet::new(),
     }
 }

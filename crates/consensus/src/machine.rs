@@ -6,12 +6,6 @@ use ebb_protocol::{DiskId, ForgetId, Lineage, MemberId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Where a member is, and the disk on which it last registered.
-pub struct Residence {
-    pub zone: String,
-    pub disk: Option<DiskId>,
-}
-
 /// A member that has just answered a node which has no leader.
 pub struct Respondent {
     pub has_log: bool,
@@ -28,8 +22,6 @@ pub trait Machine: Default {
 
     /// The command that restarts a lost quorum, for the log of a node that waits.
     const LAST_RESORT: &'static str = "ebb recover";
-    /// No group has fewer members, so a shorter list of them is partial.
-    const FEWEST_MEMBERS: usize = 1;
 
     /// Must give the same result on every node.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
@@ -42,13 +34,8 @@ pub trait Machine: Default {
     /// The voters that the leader steers toward. With `None` it keeps the present ones.
     fn voter_target(&self) -> Option<&BTreeSet<MemberId>>;
 
-    /// Everyone who could be a voter. A sole voter with no mark must hear from them all.
+    /// Everyone who could be a voter. A sole voter with no mark asks them all for a later quorum.
     fn members(&self) -> BTreeSet<MemberId>;
-
-    /// Only for a group whose voters span three zones once there is more than one.
-    fn residences(&self) -> BTreeMap<MemberId, Residence> {
-        BTreeMap::new()
-    }
 
     /// Those who may show that this state is old. The quorum resumes from it only once each has answered, or is given up.
     /// `listed` is everyone that the host has heard of.

@@ -62,10 +62,12 @@ pub(crate) struct LogSummary {
     pub applied: LogPosition,
     pub membership: Membership,
     pub integrity: Integrity,
-    /// The voters that its host has heard of.
-    pub named_voters: BTreeSet<MemberId>,
-    /// Its host holds something that no sole voter could have brought about.
-    pub has_grown: bool,
+    /// Always empty. Format 2 has a place for it.
+    #[serde(rename = "named_voters")]
+    pub unused_voters: BTreeSet<MemberId>,
+    /// Always set. Without it a sole voter of release 0.5.0 would take the answer for evidence that it may lead.
+    #[serde(rename = "has_grown")]
+    pub stops_sole_voter: bool,
     pub disk: Option<DiskId>,
     /// See [`crate::Respondent::version`].
     pub version: u64,

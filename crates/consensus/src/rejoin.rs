@@ -14,15 +14,9 @@
 //! mark vouches for, since any one of them may be an old copy. If the rest don't meet every majority, a commit may
 //! be gone from every log, so there is no floor, and the quorum must be restarted.
 //!
-//! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
-//! every member must answer, as must the voters of a larger quorum that any of their hosts names.
-//! The floor is the latest entry that any of them knows to be committed. There is
-//! none if its own log or any member's host names another voter, and that voter's log is gone, or if
-//! any member holds something that only a larger quorum could have brought about. If anyone has a commit that such
-//! a disk lacks, the disk is known to be old, and counts as one that has lost something.
-//!
-//! One zone may stay silent, if every member of the others answers with no log, on the disk that it registered with.
-//! A larger quorum had a voter in a third zone, whose disk would have to be a second old copy.
+//! A disk that shows a sole voter may date from the group's first moments, and nothing that others say can prove that
+//! it doesn't. So no comparison gives it a floor. It asks everyone that it has heard of, since a later quorum may take
+//! it in. If anyone has a commit that it lacks, the disk is known to be old, and counts as one that has lost something.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,7 +28,6 @@ use ebb_protocol::{MemberId, Time};
 use crate::log::{Integrity, LogPosition};
 use crate::membership::{Membership, NodeId, member_of, members_of};
 use crate::message::{LogSummary, Question};
-use crate::{Machine, Residence};
 
 const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
 const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
@@ -48,8 +41,8 @@ pub(crate) struct Rejoin {
     membership_as_of: u64,
     /// Nodes that the membership may not name yet.
     callers: BTreeSet<MemberId>,
-    /// All of the cluster's members, once the host has said who they are.
-    members: Option<BTreeSet<MemberId>>,
+    /// Everyone that its log or its host has named.
+    members: BTreeSet<MemberId>,
     replies: BTreeMap<MemberId, LogSummary>,
     highest_term: u64,
     /// Set once the first round is over.
@@ -59,25 +52,17 @@ pub(crate) struct Rejoin {
     ask_at: Time,
     warn_after: Duration,
     integrity: Integrity,
-    /// Every voter that its own log proposes, or that any member's host has heard of.
-    named_voters: BTreeSet<MemberId>,
-    /// Those that a list names beside other voters. One that is named alone may be a seed that never ran.
-    later_voters: BTreeSet<MemberId>,
-    /// Some member has shown that the quorum once had more than one voter.
-    has_grown: bool,
-    /// As a sole voter's own log has them.
-    residences: BTreeMap<MemberId, Residence>,
 }
 
 impl Rejoin {
-    pub fn new(now: Time, nonce: u64, own: LogSummary, proposed_voters: &[NodeId]) -> Self {
+    pub fn new(now: Time, nonce: u64, own: LogSummary) -> Self {
         Self {
             node: own.node,
             nonce,
             membership: own.membership,
             membership_as_of: own.applied.index,
             callers: BTreeSet::new(),
-            members: None,
+            members: BTreeSet::new(),
             replies: BTreeMap::new(),
             highest_term: own.term,
             new_term: None,
@@ -86,15 +71,7 @@ impl Rejoin {
             ask_at: now,
             warn_after: FIRST_WARNING,
             integrity: own.integrity,
-            named_voters: members_of(proposed_voters),
-            later_voters: BTreeSet::new(),
-            has_grown: false,
-            residences: BTreeMap::new(),
         }
-    }
-
-    pub fn with_residences(self, residences: BTreeMap<MemberId, Residence>) -> Self {
-        Self { residences, ..self }
     }
 
     pub fn floor(&self) -> Option<LogPosition> {
@@ -123,39 +100,9 @@ impl Rejoin {
         &self.membership
     }
 
-    /// Learns whom a sole voter must hear from. An orchestrator that has lost its store lists only the members on
-    /// hosts that are up, and names no coordinator until it has rebuilt the store. A new cluster's first list may have
-    /// only the seed.
-    pub fn read_directory<M: Machine>(
-        &mut self,
-        listed: BTreeSet<MemberId>,
-        voters: &BTreeSet<MemberId>,
-        has_grown: bool,
-        machine: &M,
-    ) {
-        self.note_voters(voters);
-        self.has_grown |= has_grown;
-        let known = BTreeSet::from_iter(listed.iter().copied().chain(machine.members()));
-        let may_be_complete =
-            !voters.is_empty() && listed.contains(&member_of(self.node)) && known.len() >= M::FEWEST_MEMBERS;
-        if !may_be_complete && Guard::SettledDirectory.holds() {
-            return;
-        }
-        // Even then a list may be partial, so no member that was ever known is taken off.
-        let members = self.members.get_or_insert_default();
-        members.extend(machine.members());
-        if !Guard::EveryKnownMember.holds() {
-            members.clear();
-        }
-        members.extend(listed);
+    pub fn note_members(&mut self, members: impl IntoIterator<Item = MemberId>) {
+        self.members.extend(members);
         self.conclude();
-    }
-
-    fn note_voters(&mut self, voters: &BTreeSet<MemberId>) {
-        self.named_voters.extend(voters);
-        if voters.len() > 1 {
-            self.later_voters.extend(voters);
-        }
     }
 
     fn is_sole_voter(&self) -> bool {
@@ -165,9 +112,7 @@ impl Rejoin {
     /// Whose summaries it needs.
     pub fn whom_to_ask(&self) -> BTreeSet<MemberId> {
         let mut whom_to_ask = members_of(self.membership.all_voters());
-        whom_to_ask.extend(self.members.iter().flatten().filter(|_| self.is_sole_voter()));
-        // Its own host's list may lack them. Once the quorum is known to have grown, no answers confirm it anyway.
-        whom_to_ask.extend(self.later_voters.iter().filter(|_| self.is_sole_voter() && !self.has_grown));
+        whom_to_ask.extend(self.members.iter().filter(|_| self.is_sole_voter()));
         whom_to_ask.remove(&member_of(self.node));
         whom_to_ask
     }
@@ -205,6 +150,10 @@ impl Rejoin {
         self.whom_to_ask().into_iter().filter(|member| !self.replies.contains_key(member)).collect()
     }
 
+    fn has_heard_everyone(&self) -> bool {
+        !self.whom_to_ask().is_empty() && self.silent().is_empty()
+    }
+
     /// `None` if the answers so far are enough.
     pub fn abstention(&self) -> Option<Abstention> {
         if self.floor.is_some() || self.is_proved(1, |_| true) {
@@ -212,7 +161,7 @@ impl Rejoin {
         }
         let silent = self.silent();
         let may_be_proved = match self.is_sole_voter() {
-            true => !silent.is_empty() || self.members.is_none(),
+            true => !self.has_heard_everyone(),
             false => self.membership.voters.is_empty() || self.have_enough_logs(1, |_| true, &silent),
         };
         Some(if may_be_proved { Abstention::Awaits(silent) } else { Abstention::Unprovable })
@@ -221,7 +170,11 @@ impl Rejoin {
     /// It has waited for a while, though the logs that answered would be enough if none were an old copy.
     pub fn suspects_old_disk(&self) -> bool {
         let is_overdue = self.warn_after > FIRST_WARNING && self.floor.is_none();
-        is_overdue && self.is_proved(0, |_| true) && !self.is_proved(1, |_| true)
+        let would_do = match self.is_sole_voter() {
+            true => self.integrity != Integrity::Lost && self.has_heard_everyone(),
+            false => self.is_proved(0, |_| true),
+        };
+        is_overdue && would_do && !self.is_proved(1, |_| true)
     }
 
     pub fn vouched(&mut self, nonce: u64, fresh: LogPosition) {
@@ -248,8 +201,6 @@ impl Rejoin {
             self.membership_as_of = summary.applied.index;
         }
         self.highest_term = self.highest_term.max(summary.term);
-        self.note_voters(&summary.named_voters);
-        self.has_grown |= summary.has_grown;
         self.replies.insert(member_of(summary.node), summary);
         self.conclude();
     }
@@ -260,11 +211,9 @@ impl Rejoin {
             self.ask_at = self.since;
         }
         let Some(new_term) = self.new_term else { return };
-        let is_alone = self.is_sole_voter();
-        let vouches_for = |summary: &LogSummary| if is_alone { summary.applied } else { summary.last };
-        let positions = self.replies.values().map(vouches_for).chain([LogPosition::default()]);
+        let positions = self.replies.values().map(|summary| summary.last).chain([LogPosition::default()]);
         let floors = positions.filter(|floor| {
-            self.meet_every_majority(|summary| summary.term >= new_term && vouches_for(summary) <= *floor)
+            self.meet_every_majority(|summary| summary.term >= new_term && summary.last <= *floor)
         });
         self.floor = floors.chain(self.floor).min();
     }
@@ -275,43 +224,8 @@ impl Rejoin {
 
     /// Whether the replies that count cover every commit, even if `old_disks` of the unconfirmed logs are old copies.
     fn is_proved(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {
-        if self.is_sole_voter() {
-            self.is_still_sole_voter(old_disks, counts)
-        } else {
-            self.have_enough_logs(old_disks, counts, &BTreeSet::new())
-        }
-    }
-
-    fn is_still_sole_voter(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {
-        let has_answered =
-            |member| self.replies.get(member).is_some_and(|summary| summary.is_empty() || counts(summary));
-        let may_have_known_more = |(member, summary): (&MemberId, &LogSummary)| {
-            summary.integrity == Integrity::Lost || (summary.is_empty() && self.named_voters.contains(member))
-        };
-        let has_lost_writes = self.integrity == Integrity::Lost && Guard::DamagedMajorityWaits.holds();
-        let is_evidence_gone = old_disks > 0
-            && (self.has_grown || self.replies.iter().any(may_have_known_more))
-            && Guard::LostVotersStopSeed.holds();
-        !has_lost_writes
-            && !is_evidence_gone
-            && self.members.is_some()
-            && (self.whom_to_ask().iter().all(has_answered) || self.has_called_no_one())
-    }
-
-    /// Whether nothing speaks of another voter, and only one zone has members that may have been one.
-    fn has_called_no_one(&self) -> bool {
-        let is_untouched = |member: &MemberId| {
-            let registered = self.residences.get(member).and_then(|it| it.disk);
-            self.replies
-                .get(member)
-                .is_some_and(|summary| summary.disk.is_some() && summary.disk == registered)
-        };
-        let others = self.whom_to_ask().into_iter().filter(|member| !is_untouched(member));
-        let zones: Option<BTreeSet<_>> =
-            others.map(|member| Some(&self.residences.get(&member)?.zone)).collect();
-        zones.is_some_and(|zones| zones.len() <= 1)
-            && self.replies.values().all(LogSummary::is_empty)
-            && self.named_voters.iter().all(|voter| *voter == member_of(self.node))
+        let must_wait = self.is_sole_voter() && Guard::SoleVoterWaits.holds();
+        !must_wait && self.have_enough_logs(old_disks, counts, &BTreeSet::new())
     }
 
     /// The logs of `presumed` are taken to be whole.

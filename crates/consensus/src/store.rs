@@ -72,16 +72,6 @@ impl<M: Machine> Store<M> {
         &self.entries[self.offset(self.applied.index + 1)..]
     }
 
-    /// The nodes that entries not yet applied make voters. Each had a log when it was proposed.
-    pub fn proposed_voters(&self) -> Vec<NodeId> {
-        let entries = self.unapplied().iter().filter(|entry| entry.changes_membership);
-        let changes = entries.filter_map(|entry| ConfChangeV2::decode(&entry.data[..]).ok());
-        let added = changes
-            .flat_map(|it| it.changes)
-            .filter(|it| it.change_type() == raft::prelude::ConfChangeType::AddNode);
-        added.map(|change| change.node_id).collect()
-    }
-
     pub fn last(&self) -> LogPosition {
         self.entries.last().map_or(self.base, |entry| entry.at)
     }

@@ -41,7 +41,6 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
         if let Some(heard) = member.node.borrow_mut().neighbours().take_unsaved() {
             neighbours_commits.send_replace(heard);
         }
-        member.control.note_shards(|| member.node.borrow().knows_of_shards());
         member.control.note_map_version(*map_version.borrow());
         let event = tokio::select! {
             event = events.recv() => Some(event.expect("the link to the coordinators runs as long as the process")),

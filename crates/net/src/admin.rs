@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Refusal, Standing};
+use ebb_protocol::admin::{
+    AdminReply, AdminRequest, Change, Inspection, Inventory, MemberSpec, Refusal, Standing,
+};
 use ebb_protocol::launch::Directory;
 use ebb_protocol::map::ShardRecord;
+use ebb_protocol::recovery::Survey;
 use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, format, lineage};
 use ebb_tls::Keyring;
 use serde::{Deserialize, Serialize};
@@ -17,7 +20,7 @@ use crate::error::NetError;
 use crate::leader::{Heard, LeaderLine, find_leader, listen};
 use crate::lineage::Highest;
 use crate::search::Whereabouts;
-use crate::{Channel, Endpoint, OPERATOR};
+use crate::{Channel, Endpoint, FrameReader, OPERATOR};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps a member that greets as the leader and then hangs up from being asked in a tight loop.
@@ -49,9 +52,28 @@ pub enum DirectCall {
     ReadMap,
     /// Of format 2. With the lineages of the earlier recoveries that the caller's store made.
     ForceQuorumAfter(Inventory, BTreeSet<Lineage>),
+    FoundAgain {
+        seed: MemberSpec,
+        fence: u64,
+        lineage: Lineage,
+    },
 }
 
 impl DirectCall {
+    /// For the requests that go to a seed, and to no leader.
+    pub fn for_seed(request: &AdminRequest) -> Option<(MemberId, Self)> {
+        let AdminRequest::Change { fence, change } = request else { return None };
+        match change {
+            Change::Bootstrap { seed } => {
+                Some((seed.id, Self::Bootstrap { seed: seed.clone(), fence: *fence }))
+            }
+            Change::FoundAgain { seed, lineage } => {
+                Some((seed.id, Self::FoundAgain { seed: seed.clone(), fence: *fence, lineage: *lineage }))
+            }
+            _ => None,
+        }
+    }
+
     pub fn force_quorum(inventory: Inventory, earlier: BTreeSet<Lineage>) -> Self {
         match format::is_finalized() && !earlier.is_empty() {
             true => Self::ForceQuorumAfter(inventory, earlier),
@@ -103,6 +125,16 @@ pub struct Survivor {
     pub abstention: Option<ebb_protocol::admin::Abstention>,
 }
 
+pub fn inspection(log: Option<Survivor>, lineage: Lineage, survey: &Survey) -> Inspection {
+    Inspection {
+        lineage,
+        abstains: log.as_ref().is_some_and(|log| log.abstention.is_some() || log.has_lost_writes),
+        voters: log.map(|log| log.voters).unwrap_or_default(),
+        has_leader: survey.has_leader,
+        has_shards: !survey.copies.is_empty(),
+    }
+}
+
 impl Endpoint {
     pub async fn call(
         &self,
@@ -150,7 +182,7 @@ impl AdminClient {
     }
 
     /// Follows the leader, so the reply is never [`Refusal::NotLeader`]. Safe to cancel.
-    /// [`Change::Bootstrap`] goes to its seed alone.
+    /// A call that founds the coordinators goes to its seed alone.
     pub async fn request(&mut self, request: &AdminRequest) -> Result<AdminReply, AdminError> {
         self.request_following(request, || None).await
     }
@@ -162,8 +194,8 @@ impl AdminClient {
         request: &AdminRequest,
         latest: impl Fn() -> Option<Directory>,
     ) -> Result<AdminReply, AdminError> {
-        if let AdminRequest::Change { change: Change::Bootstrap { seed }, fence } = request {
-            return self.order(seed.id, DirectCall::Bootstrap { seed: seed.clone(), fence: *fence }).await;
+        if let Some((seed, call)) = DirectCall::for_seed(request) {
+            return self.order(seed, call).await;
         }
         let limit = self.timeout;
         timeout(limit, self.ask_leader(request, &latest)).await.map_err(|_| AdminError::NoLeader(limit))
@@ -237,11 +269,18 @@ impl AdminClient {
         }
     }
 
-    /// Whether each of these members answers that it holds no coordinator's log.
-    pub async fn are_blank(&self, members: &BTreeSet<MemberId>) -> bool {
-        let calls: JoinSet<_> =
-            members.iter().map(|member| self.call(*member, DirectCall::Inspect)).collect();
-        calls.join_all().await.iter().all(|reply| matches!(reply, Ok(DirectReply::Inspected(None, _))))
+    /// Every member that says both what coordinator's log it holds, and what shards. Needs no leader.
+    pub async fn inspect_all(&self) -> BTreeMap<MemberId, Inspection> {
+        let ask = |(&member, &address): (&MemberId, &SocketAddr)| {
+            let (call, endpoint) = (self.call(member, DirectCall::Inspect), self.endpoint.clone());
+            timeout(self.timeout, async move {
+                let DirectReply::Inspected(log, lineage) = call.await.ok()? else { return None };
+                let (_, stream) = endpoint.dial(member, address, Channel::Survey).await.ok()?;
+                Some((member, inspection(log, lineage, &FrameReader::new(stream).next().await.ok()?)))
+            })
+        };
+        let calls: JoinSet<_> = self.directory.members.iter().map(ask).collect();
+        calls.join_all().await.into_iter().flatten().flatten().collect()
     }
 
     /// The last resort when the quorum is lost for good: restarts it on this member, whose log may lack the

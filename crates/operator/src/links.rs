@@ -1,6 +1,6 @@
 //! The real orchestrator and the real database, behind the two traits.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use ebb_api::{Client, Error, ErrorKind, Reply, Request, Snapshot};
 use ebb_net::admin::AdminClient;
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{AdminReply, AdminRequest};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Inspection};
+use ebb_protocol::format::Features;
 use ebb_protocol::launch::Directory;
 use jiff::Timestamp;
 use tokio::sync::{Mutex, watch};
@@ -48,6 +49,10 @@ pub struct OrchestratorLink {
 impl Orchestrator for OrchestratorLink {
     fn now(&self) -> Timestamp {
         self.session.client.now()
+    }
+
+    fn features(&self) -> Features {
+        Features::of_process().clone()
     }
 
     fn lease(&self) -> u64 {
@@ -161,8 +166,8 @@ impl Database for DatabaseLink {
         reply
     }
 
-    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
+    async fn inspect(&mut self) -> BTreeMap<MemberId, Inspection> {
         self.client.set_directory(ebb_plan::directory(&self.snapshots.borrow()));
-        self.client.are_blank(members).await
+        self.client.inspect_all().await
     }
 }

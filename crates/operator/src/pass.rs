@@ -1,13 +1,14 @@
 //! One pass over one cluster: observe, plan, act.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ebb_api::{Batch, Reply, Request, Snapshot, Write};
+use ebb_api::{Batch, ErrorKind, Founding, Reply, Request, Snapshot, Write};
 use ebb_breakpoint::reach;
 use ebb_plan::{Orders, Step};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Observation, Proof, Refusal};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inspection, Observation, Proof, Refusal};
+use ebb_protocol::format::Features;
 use ebb_protocol::guard::Guard;
 use jiff::Timestamp;
 
@@ -15,6 +16,8 @@ use jiff::Timestamp;
 #[allow(async_fn_in_trait)]
 pub trait Orchestrator {
     fn now(&self) -> Timestamp;
+
+    fn features(&self) -> Features;
 
     /// The number of the lease that this operator holds.
     fn lease(&self) -> u64;
@@ -34,8 +37,8 @@ pub trait Database {
     /// After an error, which says why no answer came, a change may or may not have been made.
     async fn request(&mut self, request: AdminRequest) -> Result<AdminReply, String>;
 
-    /// Whether each of these members says, now, that it holds no coordinator's log.
-    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool;
+    /// What each member that answers says of itself, now.
+    async fn inspect(&mut self) -> BTreeMap<MemberId, Inspection>;
 }
 
 /// What a pass came to, which says how soon the next one is due.
@@ -65,7 +68,7 @@ pub enum Failure {
 impl Failure {
     /// Another operator has taken over, and this one must stop.
     pub fn is_fenced(&self) -> bool {
-        matches!(self, Failure::Orchestrator(error) if error.kind == ebb_api::ErrorKind::Fenced)
+        matches!(self, Failure::Orchestrator(error) if error.kind == ErrorKind::Fenced)
     }
 }
 
@@ -88,7 +91,8 @@ pub async fn reconcile(
     database: &mut impl Database,
 ) -> Result<Progress, Failure> {
     let Some(before) = orchestrator.snapshot() else { return Ok(Progress::Converged) };
-    let running = before.cluster.state.initialised && !before.cluster.requests.deleted;
+    let is_given_up = matches!(before.cluster.state.founding, Some(Founding::Again { .. }));
+    let running = before.cluster.state.initialised && !before.cluster.requests.deleted && !is_given_up;
     let observed = if running { Some(observe(database).await) } else { None };
     let observation = observed.as_ref().and_then(|observed| observed.as_ref().ok());
 
@@ -102,14 +106,18 @@ pub async fn reconcile(
         return Ok(Progress::Acted);
     }
 
-    let step = ebb_plan::next_step(&snapshot, observation, lease, orchestrator.now());
+    let mut step = ebb_plan::next_step(&snapshot, observation, lease, orchestrator.now());
+    if step == Step::Inspect {
+        let answers = database.inspect().await;
+        step = Step::after_inspection(&snapshot, &answers, &orchestrator.features(), orchestrator.now());
+    }
     let (bytes_left, shards) = observation.map_or((0, 0), |seen| (seen.bytes_left, seen.shards.total));
     let waiting = Progress::Waiting { bytes_left, shards };
     let mut pass = Pass { orchestrator, database, snapshot: &snapshot, lease };
     match step {
         Step::Write(writes) => pass.write(writes).await?,
         Step::Bootstrap { seed, if_blank, then } => {
-            if !if_blank.is_empty() && !pass.database.are_blank(&if_blank).await {
+            if !if_blank.is_empty() && !pass.are_blank(&if_blank).await {
                 return Ok(waiting);
             }
             reach("before-bootstrap");
@@ -117,11 +125,25 @@ pub async fn reconcile(
             pass.change(Change::Bootstrap { seed }).await?;
             pass.write(then).await?;
         }
+        Step::FoundAgain { seed, lineage, then } => {
+            if !pass.is_founding_saved().await? {
+                return Ok(waiting);
+            }
+            pass.change(Change::FoundAgain { seed, lineage }).await?;
+            pass.write(then).await?;
+        }
         Step::Order(orders) => {
-            pass.check_store().await?;
+            // No store that has missed the bootstrap, or the seating, may outlive what follows from it.
+            let builds_on_it =
+                |it: &Change| matches!(it, Change::SetVoters { .. } | Change::CreateShards { .. });
+            if snapshot.cluster.state.founding.is_none() || !orders.changes.iter().any(builds_on_it) {
+                pass.check_store().await?;
+            } else if !pass.is_founding_saved().await? {
+                return Ok(waiting);
+            }
             pass.carry_out(orders).await?;
         }
-        Step::Wait => return observed.transpose().map(|_| waiting),
+        Step::Wait | Step::Inspect => return observed.transpose().map(|_| waiting),
         Step::Rest => return Ok(Progress::Converged),
     }
     Ok(Progress::Acted)
@@ -175,6 +197,19 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
     /// Refused while the store may be an old copy, or if the cluster has changed since the plan was made.
     async fn check_store(&mut self) -> Result<(), Failure> {
         self.write(Vec::new()).await
+    }
+
+    /// It checks the store too. Saving takes the keepers a moment, which is no failure.
+    async fn is_founding_saved(&mut self) -> Result<bool, Failure> {
+        match self.write(vec![Write::CheckFounding]).await {
+            Err(Failure::Orchestrator(error)) if error.kind == ErrorKind::Conflict => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
+        let answers = self.database.inspect().await;
+        members.iter().all(|member| answers.get(member).is_some_and(|answer| answer.voters.is_empty()))
     }
 
     fn announce(&self, write: &Write) {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{Config, OperatorState, Write};
-use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Change, MemberSpec};
+use ebb_protocol::{Lineage, MemberId};
 
 use crate::world::World;
 
@@ -19,6 +19,14 @@ pub enum Step {
         seed: MemberSpec,
         /// Each of these must first say that it holds no coordinator's log.
         if_blank: BTreeSet<MemberId>,
+        then: Vec<Write>,
+    },
+    /// A new cluster has no leader. Asks every member why, for [`Step::after_inspection`].
+    Inspect,
+    /// Like `Bootstrap`, in a higher lineage, once the keepers have saved that it is due.
+    FoundAgain {
+        seed: MemberSpec,
+        lineage: Lineage,
         then: Vec<Write>,
     },
     Order(Orders),

@@ -29,8 +29,15 @@ pub fn lacks_a_quorum(world: &World, leaderless: &Leaderless) -> bool {
 }
 
 pub fn explain(world: &World, leaderless: &Leaderless, recovery_loses_nothing: bool) -> Wait {
+    if crate::step::founding::is_unseated(world.state) && lacks_a_quorum(world, leaderless) {
+        return unfinished_creation(world);
+    }
     let unaccounted = (world.cluster.spec.members as usize).saturating_sub(world.members.len());
-    if world.state.presumed && unaccounted > 0 && !sought(world).iter().any(is_stopped) {
+    if world.state.presumed
+        && world.state.founding.is_none()
+        && unaccounted > 0
+        && !sought(world).iter().any(is_stopped)
+    {
         let text = format!(
             "the store was lost, perhaps before the creation had finished: no volume says that the database ever \
              ran, but no host reports the volumes of {}. Bring any missing host back, since it may have data. \
@@ -47,6 +54,13 @@ pub fn explain(world: &World, leaderless: &Leaderless, recovery_loses_nothing: b
         None => absentees(world, leaderless),
     };
     Wait { text: format!("the database is down: {}", wait.text), ..wait.harming(Harm::Writes) }
+}
+
+fn unfinished_creation(world: &World) -> Wait {
+    let stopped = Vec::from_iter(world.members().filter(is_stopped));
+    let text = "the creation was cut short before any write; the operator starts the coordinators again once the members \
+                answer, and most of the hosts that keep requests are up";
+    Wait { help: revive(world, &stopped), members: ids(stopped), ..Wait::on(text) }
 }
 
 /// The coordinators, or every member if they aren't known.

@@ -3,10 +3,12 @@
 //! Whatever must be remembered is written to the orchestrator before the database hears of it. So a step is either
 //! one atomic batch of writes or, when nothing is left to write, orders for the coordinators.
 
+pub(crate) mod founding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::{Operation, OperatorState, ProofSummary, Snapshot, Stage, Volume, Write};
+use ebb_api::{Founding, Operation, OperatorState, ProofSummary, Snapshot, Stage, Volume, Write};
 use ebb_protocol::admin::{Change, Hindrance, MemberSpec, MemberView, Observation, Policy, Proof, Standing};
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
@@ -36,11 +38,13 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     let requests = &world.cluster.requests;
     match observation {
         _ if !world.state.initialised => create(&world, draft),
+        _ if matches!(world.state.founding, Some(Founding::Again { .. })) => Step::Inspect,
         // It may have been a pause or a cancel, so the change that the store remembers must not go on.
         Some(seen) if seen.request > requests.number() => {
             Step::Write(vec![Write::HoldForLostRequest { number: seen.request }])
         }
         Some(seen) => operate(&world, seen, lease, draft),
+        None if founding::is_unseated(world.state) => Step::Inspect,
         None if world.state.presumed => resume_creation(&world, draft),
         None => Step::Wait,
     }
@@ -90,6 +94,9 @@ fn create(world: &World, mut draft: Draft) -> Step {
             present.chain(joining).min_by_key(|id| coordinators::rank(*id, world.snapshot.salt));
         draft.state.coordinators = draft.state.seed.into_iter().collect();
     }
+    // It may have been bootstrapped, so only a higher lineage can take its place.
+    draft.state.initialised =
+        founding::is_unseated(world.state) && seed.is_some_and(|it| !it.host_is_ready());
     let writes = draft.finish(world);
     let listens =
         |seed: &&Member| seed.pod.is_some_and(|pod| pod.status.pid.is_some() && pod.status.address.is_some());
@@ -107,8 +114,8 @@ fn create(world: &World, mut draft: Draft) -> Step {
     }
 }
 
-/// The store was lost, and no label says that the database ever ran. A write needs 3 coordinators, so it has taken
-/// none if the whole roster is here and nobody holds a coordinator's log.
+/// The store was lost while an earlier release created the cluster, and no label says that the database ever ran. A write
+/// needs 3 coordinators, so it has taken none if the whole roster is here and nobody holds a coordinator's log.
 fn resume_creation(world: &World, mut draft: Draft) -> Step {
     let members = ids(world.members());
     let whole_roster = members.len() == world.cluster.spec.members as usize
@@ -142,6 +149,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
 
     take_up_request(world, &mut draft);
     keep_books(world, &mut draft);
+    draft.state.founding = founding::advance(world, seen, can_hold_data(world, seen));
     announce_sidelined(world, seen, &mut draft);
     keep_passed_over(world, seen, &mut draft);
     // Sizes aren't known while members register, so it may only seem that the data fits.
@@ -373,7 +381,8 @@ fn orders(
             zones: world.cluster.spec.required_coordinator_zones() as usize,
         });
     }
-    if seen.shards.total == 0 && changes.is_empty() && awaits_nobody && can_hold_data(world, seen) {
+    let is_seated = can_hold_data(world, seen) && !founding::is_unseated(world.state);
+    if seen.shards.total == 0 && changes.is_empty() && awaits_nobody && is_seated {
         changes.push(Change::CreateShards { count: world.cluster.layout.shards });
     }
     changes.extend(crate::shards::next_split(world, seen));

@@ -110,6 +110,24 @@ pub enum Change {
     GiveUpUntilBack(BTreeMap<MemberId, ForgetId>),
     /// Where replicas differ, a person has chosen against these members' rows. It holds while they are excluded. From format 2.
     Overrule(BTreeSet<MemberId>),
+    /// `Bootstrap` in a higher lineage, for a cluster that the keepers know to have no shards. It is in no log.
+    FoundAgain {
+        seed: MemberSpec,
+        lineage: Lineage,
+    },
+}
+
+/// What a member says of itself while a new cluster has no leader.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inspection {
+    /// The highest that it has heard of.
+    pub lineage: Lineage,
+    /// As its coordinator's log has them. Empty if it has no log.
+    pub voters: BTreeSet<MemberId>,
+    /// It can't vote with that log.
+    pub abstains: bool,
+    pub has_leader: bool,
+    pub has_shards: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,8 @@
 //! never again follows, or serves for, a lower one. The upper half is a count. It keeps up with the clock, so that the
 //! later of two restarts that know nothing of each other usually prevails. No write rests on that: if both have data,
 //! a person chooses. The lower half is random, and breaks ties.
+//!
+//! A cluster that is founded again before its first write takes 1, then 2, and so on. Any restart outranks those.
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
@@ -22,6 +24,16 @@ const LAST_SECOND: u64 = 2_000_000_000;
 /// A new lineage, above this one.
 pub fn after(highest: Lineage, random: u32) -> Lineage {
     (highest / ONE + LEAST_STEP) * ONE + u64::from(random)
+}
+
+/// Whether a cluster began with it, so that no earlier one can have had a shard.
+pub fn is_founding(lineage: Lineage) -> bool {
+    lineage < ONE
+}
+
+/// Any lower epoch is an earlier lineage's.
+pub fn least_epoch(lineage: Lineage) -> u64 {
+    if is_founding(lineage) { 0 } else { lineage }
 }
 
 pub fn count_of(number: u64) -> Count {

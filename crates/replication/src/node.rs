@@ -162,11 +162,6 @@ impl<S: Store, O: Operation> Node<S, O> {
         known
     }
 
-    /// Whether it holds a shard, or knows that one has had a commit.
-    pub fn knows_of_shards(&self) -> bool {
-        !self.local.commits.all().is_empty() || !self.local.store.shards().is_empty()
-    }
-
     pub fn is_serving(&self, shard: ShardId) -> bool {
         self.served_epoch(shard).is_some()
     }
@@ -260,7 +255,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             Body::Commits(commits) => return self.local.neighbours.hear(commits),
             _ => {}
         }
-        if message.epoch < self.local.routing.lineage() {
+        if message.epoch < ebb_protocol::lineage::least_epoch(self.local.routing.lineage()) {
             return;
         }
         let admitted = self.split_filter.admit(&self.local.store, (from, boot), message);

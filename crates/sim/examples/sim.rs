@@ -80,6 +80,9 @@ struct Kind {
     /// The power fails, and one coordinator's machine stays dead. Another may be rolled back
     #[arg(long)]
     dead_machine: bool,
+    /// Cut the power at one step of the creation
+    #[arg(long)]
+    creation: bool,
     /// Give up members that are only cut off, with clients on both sides
     #[arg(long)]
     both_sides: bool,
@@ -146,6 +149,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.slow_survivor => ebb_sim::slow_survivor(seed),
         None if kind.aftermath => ebb_sim::aftermath(seed),
         None if kind.dead_machine => ebb_sim::dead_machine(seed),
+        None if kind.creation => ebb_sim::creation::cut_short(seed),
         None if kind.old_quorum => ebb_sim::old_quorum(seed),
         None if kind.both_sides => ebb_sim::both_sides(seed),
         None if kind.wipes => ebb_sim::wipes(seed),

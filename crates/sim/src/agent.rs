@@ -296,7 +296,6 @@ impl World {
         let directories = &self.hosts[&id].directories;
         for member in self.members.values_mut().filter(|member| member.host == id) {
             let directory = directories.get(&member.label.volume.cluster_id).cloned().unwrap_or_default();
-            member.named_coordinators = directory.coordinators.iter().copied().collect();
             member.directory = directory.members.into_keys().chain(directory.coordinators).collect();
         }
     }

@@ -4,8 +4,8 @@ use ebb_protocol::guard::Guard;
 
 use crate::controllers::{self, ControllerFault};
 use crate::environment::millis;
-pub use crate::faults::ControlScheme;
-use crate::faults::{DiskFault, Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
+pub use crate::faults::{ControlScheme, Scheme};
+use crate::faults::{DiskFault, Fault, GatewayFault, Reach, SplitFault, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::{Broken, Summary, fleet, salvage};
 
@@ -37,7 +37,6 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
     let faults = match guard {
         Guard::ConfirmedLead => [ControllerFault::Pause, ControllerFault::Isolation],
         Guard::SaveInItsTerm => [ControllerFault::StalledCore, ControllerFault::Crash],
-        Guard::LoneReplicaWaits => [ControllerFault::FoundersFirstDisk, ControllerFault::Isolation],
         Guard::RolloutWaitsForAPlace
         | Guard::RolloutWaitsOutTrouble
         | Guard::RolloutHalts
@@ -51,6 +50,7 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
             return crate::cuts::play(stormy(faults_for(guard), seed));
         }
         Guard::DisksConfirmTheMap => return crate::dead_machine(seed),
+        Guard::FoundingIsSavedFirst => return crate::creation::behind_a_cut(seed),
         Guard::UncommittedTokensCount | Guard::TokensAreDatedByTheShard => return tokens(seed),
         Guard::GoneIsLogged
         | Guard::TwoClocksAgree
@@ -88,6 +88,11 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
 /// An ordinary seed, but with only this scheme.
 pub fn play(scheme: ControlScheme, seed: u64) -> Result<Summary, Broken> {
     storm(vec![Fault::Control(scheme)], seed)
+}
+
+/// The same, for a scheme against the database.
+pub fn scheme(scheme: Scheme, seed: u64) -> Result<Summary, Broken> {
+    storm(vec![Fault::Scheme(scheme)], seed)
 }
 
 /// An ordinary seed, but with only damage and read errors, among crashes and splits.
@@ -232,8 +237,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             Fault::Scheme(Scheme::TwoOldVoters),
             Fault::Crash(Reach::Zone),
         ],
-        Guard::LostVotersStopSeed => vec![Fault::Scheme(Scheme::SeedBesideLostVoters)],
-        Guard::ConfirmedLead | Guard::SaveInItsTerm | Guard::LoneReplicaWaits => {
+        Guard::SoleVoterWaits => vec![Fault::Scheme(Scheme::SeedBesideLostVoters)],
+        Guard::FoundingIsSavedFirst => unreachable!("a creation has a plot of its own"),
+        Guard::ConfirmedLead | Guard::SaveInItsTerm => {
             unreachable!("controllers run alone")
         }
         Guard::RolloutWaitsForAPlace
@@ -278,8 +284,6 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::RecoveryWaitsForHolders | Guard::RecoveryKeepsItsWord => {
             vec![Fault::Scheme(Scheme::OldSoleWitness), Fault::Scheme(Scheme::Amnesia)]
         }
-        Guard::SettledDirectory => vec![Fault::Scheme(Scheme::SeedWithRebuiltDirectory)],
-        Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],
         Guard::NoBootstrapBesideLeader => vec![Fault::Scheme(Scheme::LateBootstrap)],
         Guard::NoForceBesideLeader => vec![Fault::Scheme(Scheme::NeedlessRecovery)],
         Guard::IdsPassedOver => vec![Fault::Scheme(Scheme::TotalAmnesia)],

@@ -10,6 +10,7 @@ mod checks;
 mod clients;
 pub mod connections;
 pub mod controllers;
+pub mod creation;
 mod cuts;
 mod dead_machine;
 mod environment;

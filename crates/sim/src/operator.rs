@@ -2,7 +2,7 @@
 //! happen between two calls.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,9 +10,12 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use ebb_api::{Error, ErrorKind, Reply, Request, Snapshot, Uid};
+use ebb_net::admin::{DirectCall, inspection};
 use ebb_operator::pacing::{Next, Pacer, after_keeping_pods};
 use ebb_operator::{Database, Failure, Orchestrator, Progress, keep_pods, reconcile};
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Inspection};
+use ebb_protocol::format::Features;
+use ebb_protocol::recovery::Survey;
 use ebb_protocol::{MemberId, Time};
 use jiff::{SignedDuration, Timestamp};
 use tracing::{debug, info};
@@ -57,13 +60,13 @@ impl Caller {
 enum Call {
     Orchestrator(Box<Request>),
     Database(AdminRequest),
-    AreBlank(BTreeSet<MemberId>),
+    Inspect,
 }
 
 pub enum Answer {
     Orchestrator(ebb_api::Result<Reply>),
     Database(Result<AdminReply, String>),
-    AreBlank(bool),
+    Inspected(BTreeMap<MemberId, Inspection>),
     TimedOut,
 }
 
@@ -79,6 +82,7 @@ pub enum OperatorInput {
 /// What an operator's loops share.
 struct Knowledge {
     now: Timestamp,
+    features: Features,
     lease: u64,
     snapshot: Option<Arc<Snapshot>>,
     /// Passes from the running future to the simulator, and back.
@@ -106,6 +110,10 @@ impl Port {
 impl Orchestrator for Port {
     fn now(&self) -> Timestamp {
         self.0.borrow().now
+    }
+
+    fn features(&self) -> Features {
+        self.0.borrow().features.clone()
     }
 
     fn lease(&self) -> u64 {
@@ -136,8 +144,12 @@ impl Database for Port {
         }
     }
 
-    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
-        matches!(self.call(Call::AreBlank(members.clone())).await, Answer::AreBlank(true))
+    async fn inspect(&mut self) -> BTreeMap<MemberId, Inspection> {
+        if let Answer::Inspected(answers) = self.call(Call::Inspect).await {
+            answers
+        } else {
+            BTreeMap::new()
+        }
     }
 }
 
@@ -184,7 +196,9 @@ impl World {
     pub fn start_operator(&mut self, host: HostId, pod: Uid) {
         info!("starts the operator");
         let (id, clock_error) = (self.env.new_id(), SignedDuration::ZERO);
-        let knowledge = Knowledge { now: Timestamp::MIN, lease: 0, snapshot: None, call: None, answer: None };
+        let features = self.env.finalize.features(Some(host));
+        let knowledge =
+            Knowledge { now: Timestamp::MIN, features, lease: 0, snapshot: None, call: None, answer: None };
         let (port, (tasks, pacer)) = (Port(Rc::new(RefCell::new(knowledge))), Default::default());
         let operator =
             Operator { host, clock_error, paused: None, stale_until: Time::ZERO, pod, port, tasks, pacer };
@@ -256,13 +270,11 @@ impl World {
         }
         match call {
             Call::Database(request) => self.call_database(caller, request),
-            Call::AreBlank(members) => {
-                let is_blank = |id: &MemberId| {
-                    let process = self.members.get(id).and_then(|member| member.awake());
-                    self.env.connects(Site::Operator(host), Site::Member(*id))
-                        && process.is_some_and(|it| it.seat.iter().all(|seat| seat.core.survivor().is_none()))
-                };
-                let (answer, delay) = (Answer::AreBlank(members.iter().all(is_blank)), self.env.latency());
+            Call::Inspect => {
+                let listed = operator.port.snapshot().map(|it| Vec::from_iter(it.volumes.keys().copied()));
+                let answers =
+                    listed.into_iter().flatten().filter_map(|it| Some((it, self.inspect(host, it)?)));
+                let (answer, delay) = (Answer::Inspected(answers.collect()), self.env.latency());
                 self.env.after(delay, Event::Operator(id, OperatorInput::Answer(caller, answer)));
             }
             Call::Orchestrator(request) if self.delays_destruction(&request) => {
@@ -275,11 +287,19 @@ impl World {
         }
     }
 
+    fn inspect(&mut self, from: HostId, id: MemberId) -> Option<Inspection> {
+        let process = self.members.get(&id)?.awake()?;
+        let log = process.seat.as_ref().and_then(|seat| seat.core.survivor());
+        let survey = Survey { has_leader: process.has_session(), ..process.node.survey() };
+        let answer = inspection(log, self.lineage_of(id), &survey);
+        self.env.connects(Site::Operator(from), Site::Member(id)).then_some(answer)
+    }
+
     fn call_database(&mut self, caller: Caller, request: AdminRequest) {
         let from = Site::Operator(caller.host);
-        let target = match &request {
-            AdminRequest::Change { change: Change::Bootstrap { seed }, .. } => Some(seed.id),
-            _ => self.find_leader(from, 0).map(|((leader, _), _)| leader),
+        let target = match DirectCall::for_seed(&request) {
+            Some((seed, _)) => Some(seed),
+            None => self.find_leader(from, 0).map(|((leader, _), _)| leader),
         };
         let Some(target) = target else {
             return self

@@ -1,6 +1,6 @@
 //! The shipped core of the orchestrator, on a store that can be lost or put back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ebb_api::{Change, Error, ErrorKind, Objects, Record, Reply, Request, Snapshot, Stage, Volume};
@@ -26,6 +26,8 @@ pub struct Orchestrator {
     pub clock: Clock,
     pub clock_error: SignedDuration,
     pub roll_calls: RollCalls,
+    /// When each of the operator's calls came that waits for one.
+    held: BTreeMap<u64, Time>,
 }
 
 impl Orchestrator {
@@ -37,6 +39,7 @@ impl Orchestrator {
             clock,
             clock_error: SignedDuration::ZERO,
             roll_calls: RollCalls::default(),
+            held: BTreeMap::new(),
         };
         orchestrator.start(env);
         orchestrator
@@ -101,8 +104,12 @@ impl World {
     pub fn handle_request(&mut self, request: Request) -> ebb_api::Result<Reply> {
         let now = self.orchestrator.now(&self.env);
         let is_users = matches!(request, Request::User { .. });
+        let is_destruction = matches!(request, Request::Destroy { .. });
         let observed = match self.evidence_for(&request) {
             Some(Evidence::RollCall) => self.orchestrator.roll_calls.last_answer(self.env.now, now.monotonic),
+            Some(_) if is_destruction && self.story.fresh_observation(self.env.now).is_none() => {
+                self.orchestrator.roll_calls.last_answer(self.env.now, now.monotonic)
+            }
             None if !is_users => None,
             _ => self.story.fresh_observation(self.env.now).cloned(),
         };
@@ -209,6 +216,15 @@ impl World {
     pub fn serve_operator(&mut self, caller: Caller, request: Request) {
         if self.is_lost_with_its_sender(caller) {
             return;
+        }
+        // The operator's last observation stands in for the orchestrator's, unless a long proof has outlasted it.
+        let came_at = self.orchestrator.held.remove(&caller.call).unwrap_or(self.env.now);
+        if self.evidence_for(&request).is_some()
+            && self.story.fresh_observation(self.env.now).is_none()
+            && self.awaits_roll_call(came_at)
+        {
+            self.orchestrator.held.insert(caller.call, came_at);
+            return self.env.after(millis(5), Event::Orchestrator(caller, Box::new(request)));
         }
         let name = match &request {
             Request::TakeTicket { .. } => "takes a ticket",

@@ -1,6 +1,7 @@
 //! What the orchestrator stores.
 
 mod cluster;
+mod founding;
 mod gateway;
 mod label;
 mod ledger;
@@ -13,6 +14,7 @@ mod workload;
 use std::{collections::BTreeMap, fmt};
 
 pub use cluster::*;
+pub use founding::*;
 pub use gateway::*;
 use jiff::Timestamp;
 pub use label::*;

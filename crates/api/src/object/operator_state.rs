@@ -6,7 +6,7 @@ use ebb_protocol::{ForgetId, Lineage, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Host};
+use crate::{Config, Founding, Host};
 
 /// The part of a cluster that only the operator writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +68,9 @@ pub struct OperatorState {
     /// The bytes a second that a receiver took in the last drain that kept all of them busy, with no cap.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copy_rate: Option<u64>,
+    /// `None` once it has shards, or if an earlier release had a part in its creation. Either counts as seated.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub founding: Option<Founding>,
 }
 
 impl Default for OperatorState {
@@ -97,6 +100,7 @@ impl Default for OperatorState {
             sidelined: BTreeSet::new(),
             returned_with_more: BTreeSet::new(),
             copy_rate: None,
+            founding: None,
         }
     }
 }

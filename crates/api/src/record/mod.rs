@@ -182,6 +182,8 @@ pub struct ClusterRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_config: Option<Config>,
     pub usual_micros: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founding: Option<crate::Founding>,
 }
 
 impl ClusterRecord {
@@ -200,6 +202,7 @@ impl ClusterRecord {
             settled_config: cluster.state.settled_config,
             previous_config: cluster.state.previous_config,
             usual_micros: cluster.state.usual_micros(),
+            founding: cluster.state.founding,
         }
     }
 }

@@ -10,7 +10,7 @@ mod service;
 mod shared;
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -55,7 +55,6 @@ impl ControlPlane {
             belief: watch::Sender::default(),
             highest: Highest::default(),
             heard: Mutex::default(),
-            holds_shards: AtomicBool::new(false),
             map_version: AtomicU64::new(0),
         });
         let file = LineageFile::open(launch);
@@ -119,14 +118,6 @@ impl ControlPlane {
         let (file, directory) = &mut *self.directory.lock().unwrap_or_else(PoisonError::into_inner);
         file.read_if_changed().into_iter().for_each(|newer| *directory = newer);
         directory.members.get(&member).copied()
-    }
-
-    /// A seed that returns on its first log must learn that the cluster has moved on. `holds_shards` is asked until it
-    /// says yes.
-    pub fn note_shards(&self, holds_shards: impl FnOnce() -> bool) {
-        if !self.shared.holds_shards.load(Ordering::Relaxed) && holds_shards() {
-            self.shared.holds_shards.store(true, Ordering::Relaxed);
-        }
     }
 
     /// The latest that this member was sent. No quorum resumes from an earlier one.

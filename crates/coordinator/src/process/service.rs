@@ -255,16 +255,12 @@ impl Service {
         if self.core.wants_directory() {
             let directory = self.peers.directory();
             let members = directory.members.keys().chain(&directory.coordinators).copied().collect();
-            let voters = directory.coordinators.iter().copied().collect();
             let given_up = RaftInput::GivenUp(directory.given_up.clone());
             self.core.handle(self.started.elapsed(), Input::Raft(given_up));
-            let has_grown = self.shared.holds_shards.load(Ordering::Relaxed);
             self.core.handle(
                 self.started.elapsed(),
                 Input::Raft(RaftInput::Directory {
                     members,
-                    voters,
-                    has_grown,
                     disk: Some(self.shared.disk),
                     version: self.shared.map_version.load(Ordering::Relaxed),
                 }),

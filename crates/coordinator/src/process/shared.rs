@@ -1,7 +1,7 @@
 //! What the threads and tasks of a member's control plane share.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -53,7 +53,6 @@ pub(super) struct Shared {
     pub highest: Highest,
     /// When a leader that serves this member last spoke to it.
     pub heard: Mutex<Option<Instant>>,
-    pub holds_shards: AtomicBool,
     pub map_version: AtomicU64,
 }
 

@@ -1,10 +1,10 @@
 //! Calls that need no leader: starting a quorum, restarting a lost one, and showing what log a member has.
 //!
-//! Either kind of start makes this member a sole voter, so it must never happen beside a working quorum.
+//! Either kind of start makes this member a sole voter, so it must never happen beside a quorum that may have shards.
 
 use std::collections::BTreeSet;
 
-use ebb_director::{ClusterMap, Command, RequestId};
+use ebb_director::{ClusterMap, RequestId};
 use ebb_net::admin::{DirectCall, DirectReply, LastMap, Survivor};
 use ebb_protocol::admin::{Inventory, Refusal};
 use ebb_protocol::guard::Guard;
@@ -21,16 +21,26 @@ impl Coordinator {
         let reply = match call {
             DirectCall::Inspect => DirectReply::Inspected(self.survivor(), self.quorum.lineage()),
             DirectCall::ReadMap => DirectReply::Map(self.last_map()),
-            DirectCall::Bootstrap { seed, .. } if seed.id != self.member => {
+            DirectCall::Bootstrap { seed, .. } | DirectCall::FoundAgain { seed, .. }
+                if seed.id != self.member =>
+            {
                 refusal("only the seed itself can start the coordinators")
             }
             // The seed may have lost its log, or the call may be an old one.
             DirectCall::Bootstrap { .. } if has_session && Guard::NoBootstrapBesideLeader.holds() => founded,
-            DirectCall::Bootstrap { .. } if self.quorum.lineage() > 0 => founded,
+            // One that has rebooted since the first call will never lead, and the operator must go on to see that.
+            DirectCall::Bootstrap { .. } if self.quorum.lineage() > 0 || self.is_rejoining() => founded,
             DirectCall::Bootstrap { seed, fence } => {
-                let mut map = ClusterMap::default();
-                map.apply(Command::bootstrap(seed, fence));
-                self.quorum.found(now, Map(map));
+                self.quorum.found(now, Map(ClusterMap::founded(seed, fence, 0)));
+                return self.founders.push(id);
+            }
+            DirectCall::FoundAgain { lineage, .. }
+                if lineage <= self.quorum.lineage() && self.quorum.is_lineage_durable() =>
+            {
+                founded
+            }
+            DirectCall::FoundAgain { seed, fence, lineage } => {
+                self.quorum.found_again(now, Map(ClusterMap::founded(seed, fence, lineage)), lineage);
                 return self.founders.push(id);
             }
             DirectCall::ForceQuorum(_) | DirectCall::ForceQuorumAfter(..)

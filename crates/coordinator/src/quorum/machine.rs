@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_consensus::{Machine, Residence, Respondent};
+use ebb_consensus::{Machine, Respondent};
 use ebb_director::{ClusterMap, Command, Outcome};
 use ebb_protocol::{ForgetId, Lineage, MemberId};
 
@@ -16,7 +16,6 @@ pub(super) struct Map(pub ClusterMap);
 impl Machine for Map {
     type Command = Command;
     type Outcome = Outcome;
-    const FEWEST_MEMBERS: usize = ebb_protocol::COPIES;
 
     fn apply(&mut self, command: Command) -> Outcome {
         self.0.apply(command)
@@ -36,10 +35,6 @@ impl Machine for Map {
 
     fn members(&self) -> BTreeSet<MemberId> {
         self.0.active_members().collect()
-    }
-
-    fn residences(&self) -> BTreeMap<MemberId, Residence> {
-        self.0.disks().map(|(spec, disk)| (spec.id, Residence { zone: spec.zone.clone(), disk })).collect()
     }
 
     fn witnesses(&self, listed: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {

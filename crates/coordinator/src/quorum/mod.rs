@@ -51,8 +51,6 @@ impl Default for Settings {
 
 #[derive(Debug)]
 pub enum Input {
-    /// The directory's `has_grown` is whether this member knows of a shard: shards are created only once the seed has
-    /// been joined by other voters.
     Raft(RaftInput),
     /// A connection has arrived, whose first message may be on its way.
     Connected,

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use ebb_net::admin::DirectCall;
 use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
-use world::{MEMBERS, Machine, World, ids, millis};
+use world::{MEMBERS, World, ids, millis};
 
 fn five() -> BTreeSet<MemberId> {
     ids(1..=5)
@@ -314,36 +314,16 @@ fn the_seed_back_on_its_very_first_disk_starts_no_second_quorum() {
     world.write_and_read();
 }
 
-/// No host has heard of another voter, as if the orchestrator's store were old too.
-fn put_back_the_seed_beside_wiped_voters(leave_trace: impl FnOnce(&mut Machine)) -> World {
+#[test]
+fn the_seeds_old_log_waits_though_no_trace_of_a_later_quorum_is_left() {
     let (mut world, seed) = (World::seeded(1), MemberId(1));
     let first_log = world.machine(seed).log.clone();
     world.settle_on(&five());
     five().into_iter().for_each(|member| world.wipe(member));
     world.machine(seed).log = first_log;
-    world.kill(MemberId(9));
-    leave_trace(world.machine(MemberId(9)));
     world.start_all();
     world.run_for(millis(10_000));
-    world
-}
-
-#[test]
-fn a_member_with_shards_stops_the_seed_when_nothing_else_shows_its_log_to_be_old() {
-    let mut world = put_back_the_seed_beside_wiped_voters(|machine| machine.holds_shards = true);
-    assert!(world.leader().is_none() && world.core(MemberId(1)).survivor().unwrap().suspects_old_disk);
-}
-
-#[test]
-fn a_host_that_names_another_voter_stops_the_seed_when_nothing_else_shows_its_log_to_be_old() {
-    let mut world = put_back_the_seed_beside_wiped_voters(|machine| machine.named_voters = five());
-    assert!(world.leader().is_none() && world.core(MemberId(1)).survivor().unwrap().suspects_old_disk);
-}
-
-#[test]
-#[should_panic(expected = "two histories")]
-fn with_no_trace_of_a_later_quorum_the_seeds_old_log_passes() {
-    put_back_the_seed_beside_wiped_voters(|_| {});
+    assert!(world.leader().is_none() && world.core(seed).survivor().unwrap().suspects_old_disk);
 }
 
 /// The seed is on its very first log. Its host lists only members 6 and 7, and it reaches no others.
@@ -367,11 +347,8 @@ fn grow(world: &mut World) {
 }
 
 #[test]
-fn a_sole_voter_waits_for_voters_that_only_another_hosts_list_names() {
-    let mut world = restart_the_seed_with_a_partial_list(|world| {
-        grow(world);
-        world.machine(MemberId(7)).named_voters = five();
-    });
+fn a_sole_voter_waits_for_the_last_intact_member_though_no_list_names_it() {
+    let mut world = restart_the_seed_with_a_partial_list(grow);
     assert_eq!(world.core(MemberId(1)).serving_term(), None);
     world.cuts.clear();
     world.settle_on(&five());
@@ -379,16 +356,34 @@ fn a_sole_voter_waits_for_voters_that_only_another_hosts_list_names() {
 }
 
 #[test]
-fn after_a_power_loss_a_new_cluster_does_without_members_that_never_listened() {
-    let mut world = restart_the_seed_with_a_partial_list(|_| {});
-    assert!(world.core(MemberId(1)).serving_term().is_some());
+#[should_panic(expected = "two histories")]
+fn a_sole_voter_that_trusts_its_log_starts_a_second_history() {
+    Guard::switch_off(Some(Guard::SoleVoterWaits));
+    restart_the_seed_with_a_partial_list(grow);
 }
 
-/// An open bug. The seed reads and hears just what it does in the test before this one.
+/// The seed reads and hears just what it does in the tests before this one.
 #[test]
-#[should_panic(expected = "two histories")]
-fn a_sole_voter_waits_for_the_last_intact_member_though_no_list_names_it() {
-    restart_the_seed_with_a_partial_list(grow);
+fn after_a_power_loss_a_new_cluster_does_without_members_that_never_listened() {
+    let mut world = restart_the_seed_with_a_partial_list(|_| {});
+    assert_eq!(world.leader(), None);
+    world.found_again(MemberId(1), 1);
+    world.settle_on(&ids([1, 6, 7]));
+    world.write_and_read();
+}
+
+#[test]
+fn a_late_call_to_found_a_cluster_again_changes_nothing() {
+    let mut world = World::seeded(1);
+    world.found_again(MemberId(2), 2);
+    world.settle_on(&five());
+    world.write_and_read();
+    let leaders = world.leaders.clone();
+    for (member, lineage) in five().into_iter().flat_map(|member| [(member, 1), (member, 2)]) {
+        world.call(member, DirectCall::FoundAgain { seed: world::spec(member), fence: 1, lineage });
+        world.write_and_read();
+    }
+    assert_eq!(world.leaders, leaders);
 }
 
 #[test]
@@ -408,14 +403,6 @@ fn a_seed_whose_old_log_proposes_voters_waits_when_their_logs_are_gone() {
     assert!(world.leader().is_none() && world.core(seed).survivor().unwrap().suspects_old_disk);
 }
 
-/// Every member has registered with the seed, which is still the only voter.
-fn new_cluster() -> World {
-    let mut world = World::seeded(1);
-    ids(1..=MEMBERS).into_iter().for_each(|member| world.register(member));
-    world.run_for(millis(100));
-    world
-}
-
 fn leads_after_a_power_loss_without(world: &mut World, dead: &[u32]) -> bool {
     ids(1..=MEMBERS).into_iter().for_each(|member| world.cut_power(member));
     ids((1..=MEMBERS).filter(|id| !dead.contains(id))).into_iter().for_each(|member| world.start(member));
@@ -424,25 +411,19 @@ fn leads_after_a_power_loss_without(world: &mut World, dead: &[u32]) -> bool {
 }
 
 #[test]
-fn after_a_power_loss_a_new_cluster_does_without_one_zone_and_not_two() {
-    assert!(leads_after_a_power_loss_without(&mut new_cluster(), &[2]));
-    assert!(!leads_after_a_power_loss_without(&mut new_cluster(), &[2, 3]));
-}
-
-/// An open bug. The test before this one shows that the wait is meant, since the silent zones may hold a grown quorum.
-#[test]
-#[should_panic(expected = "an empty cluster waits for a person")]
-fn a_new_cluster_waits_for_two_silent_zones_after_a_power_loss() {
-    assert!(
-        leads_after_a_power_loss_without(&mut new_cluster(), &[2, 3]),
-        "an empty cluster waits for a person"
-    );
+fn after_a_power_loss_a_new_cluster_is_founded_again_without_two_silent_zones() {
+    let mut world = World::seeded(1);
+    assert!(!leads_after_a_power_loss_without(&mut world, &[2, 3]));
+    world.found_again(MemberId(4), 1);
+    world.start_all();
+    world.settle_on(&five());
+    world.write_and_read();
 }
 
 #[test]
 fn the_seeds_old_log_waits_for_a_silent_member_if_another_has_a_log_or_a_new_disk() {
     for is_wiped in [false, true] {
-        let (mut world, seed) = (new_cluster(), MemberId(1));
+        let (mut world, seed) = (World::seeded(1), MemberId(1));
         let first_log = world.machine(seed).log.clone();
         world.settle_on(&ids(1..=3));
         world.write_and_read();
@@ -463,6 +444,11 @@ fn a_power_loss_at_any_moment_of_the_first_voter_change_is_survived() {
         world.run_for(millis(moment));
         ids(1..=MEMBERS).into_iter().for_each(|member| world.cut_power(member));
         world.start_all();
+        world.run_for(millis(3000));
+        if world.leader().is_none() {
+            assert_eq!(world.core(MemberId(1)).survivor().unwrap().voters, ids([1]));
+            world.found_again(MemberId(1), 1);
+        }
         world.settle_on(&five());
     }
 }
@@ -531,7 +517,6 @@ fn a_power_loss_just_after_a_restart_by_force_needs_a_person() {
     let mut world = World::new(1);
     let leader = world.leader().unwrap();
     five().into_iter().filter(|member| *member != leader).for_each(|member| world.wipe(member));
-    world.machines.values_mut().for_each(|machine| machine.holds_shards = true);
     world.start_all();
     world.isolate(&[leader].into());
     world.run_for(millis(10_000));

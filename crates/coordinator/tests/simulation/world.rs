@@ -10,8 +10,7 @@ use ebb_coordinator::quorum::{
 use ebb_director::ClusterMap;
 use ebb_net::admin::DirectCall;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
-use ebb_protocol::control::{Registration, Report};
-use ebb_protocol::{BootId, DiskId, MemberId, Time};
+use ebb_protocol::{DiskId, MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -25,7 +24,7 @@ pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-fn spec(id: MemberId) -> MemberSpec {
+pub fn spec(id: MemberId) -> MemberSpec {
     MemberSpec { id, zone: format!("zone-{id}"), host: format!("host-{id}"), capacity_bytes: 1 << 30 }
 }
 
@@ -35,9 +34,6 @@ pub struct Machine {
     pub disk: DiskId,
     pub log: Vec<u8>,
     pub mark: Vec<u8>,
-    pub holds_shards: bool,
-    /// Besides the seed.
-    pub named_voters: BTreeSet<MemberId>,
     /// Its host's list lacks these members.
     pub unlisted: BTreeSet<MemberId>,
     pub frozen_until: Time,
@@ -145,8 +141,6 @@ impl World {
                 now,
                 Input::Raft(RaftInput::Directory {
                     members: &ids(1..=MEMBERS) - &machine.unlisted,
-                    voters: &machine.named_voters | &ids([1]),
-                    has_grown: machine.holds_shards,
                     version: 0,
                     disk: Some(machine.disk),
                 }),
@@ -225,22 +219,13 @@ impl World {
         self.request(&AdminRequest::Observe, Pending::Read(self.acknowledged.clone()));
     }
 
-    pub fn register(&mut self, member: MemberId) {
-        let report = Report::Register(Registration {
-            member,
-            boot: BootId(1),
-            disk: self.machines[&member].disk,
-            address: ([127, 0, 0, 1], 1).into(),
-            config: Default::default(),
-            holdings: Vec::new(),
-            sharding: Default::default(),
-            sidelined: None,
-            map_version: 0,
-            commits_lag: false,
-            commits: Vec::new(),
+    /// As the operator does, if the keepers know that the coordinators were never seated.
+    pub fn found_again(&mut self, seed: MemberId, lineage: u64) {
+        self.call(seed, DirectCall::FoundAgain { seed: spec(seed), fence: 1, lineage });
+        self.run_until("the new seed leads", |world| {
+            world.machines[&seed].core.as_ref().is_some_and(|core| core.serving_term().is_some())
         });
-        let leader = self.leader().expect("one leads");
-        self.deliver(Duration::ZERO, leader, Input::Report { session: member.0.into(), member, report });
+        self.admit_all();
     }
 
     pub fn ask_for_voters(&mut self, voters: &BTreeSet<MemberId>) {

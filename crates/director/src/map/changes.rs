@@ -24,7 +24,7 @@ impl ClusterMap {
         self.fence = fence;
         match change {
             Change::Bootstrap { seed } if self.members.is_empty() => self.admit(vec![seed], outcome),
-            Change::Bootstrap { .. } => Ok(()),
+            Change::Bootstrap { .. } | Change::FoundAgain { .. } => Ok(()),
             Change::Admit(specs) => self.admit(specs, outcome),
             Change::CreateShards { count } => self.create_shards(count, outcome),
             Change::SplitShards { count } => self.split(count as usize, outcome),

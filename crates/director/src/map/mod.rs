@@ -25,12 +25,15 @@ use ebb_protocol::log::{Checksum, Position};
 use ebb_protocol::map::{Continued, Forced, PassedOver, ShardRecord};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::store::Ranks;
-use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
+use ebb_protocol::{BootId, DiskId, EpochNumber, Lineage, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use self::member::Member;
 use self::shards::Shard;
 use crate::command::{Command, Outcome, Start, Step};
+
+/// More than a map can have before it has shards. A member that had noted a later version would take the map for an old one.
+const VERSIONS_OF_A_FOUNDING: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -120,6 +123,13 @@ impl ClusterMap {
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         let map: Self = postcard::from_bytes(&[bytes, &[0; 64]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
+    }
+
+    /// A cluster's first map, which admits the seed.
+    pub fn founded(seed: MemberSpec, fence: u64, lineage: Lineage) -> Self {
+        let mut map = Self { version: lineage * VERSIONS_OF_A_FOUNDING, ..Self::default() };
+        map.apply(Command::bootstrap(seed, fence));
+        map
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {

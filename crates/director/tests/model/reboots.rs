@@ -393,16 +393,6 @@ fn serves_from_an_old_map(lateness: Duration) -> bool {
     has_served
 }
 
-/// That stops a seed on its first log.
-#[test]
-fn an_emptied_member_still_knows_that_there_were_shards_until_its_host_reboots() {
-    let (mut cluster, [first, second, _], _) = power_cut(0);
-    [first, second].into_iter().for_each(|member| cluster.wipe(member));
-    (*cluster).start(first);
-    cluster.start(second);
-    assert_eq!([first, second].map(|member| cluster.process(member).core.knows_of_shards()), [true, false]);
-}
-
 /// A stand-in's epoch takes a write. The coordinators restart from a log that has only its proposal, on the machine of one
 /// replica, which is rolled back too. Another replica is dead.
 fn keeps_a_write_whose_epoch_is_only_proposed() -> bool {

@@ -78,9 +78,26 @@ fn a_creation_finishes_with_one_bootstrap_whenever_the_store_is_lost() {
 }
 
 #[test]
-fn a_creation_that_may_have_missing_volumes_is_not_bootstrapped_and_says_what_helps() {
+fn a_creation_goes_on_without_a_missing_volume_if_the_keepers_know_that_it_has_no_shards() {
     let mut model = creation(1);
     model.operator_runs = false;
+    model.step();
+    model.lose_folder(MemberId(10));
+    model.dark.insert(model.host_of(MemberId(10)));
+    model.restore_store(0);
+    model.operator_runs = true;
+    model.run_for(10);
+    assert_eq!((model.database.bootstrapped.len(), model.database.seen.quorum.lineage), (1, 1));
+    model.dark.clear();
+    model.run_for(10);
+    model.converge();
+}
+
+#[test]
+fn an_earlier_releases_creation_that_may_have_missing_volumes_is_not_bootstrapped_and_says_what_helps() {
+    let mut model = creation(1);
+    model.operator_runs = false;
+    model.drop_founding();
     model.step();
     model.lose_folder(MemberId(10));
     model.dark.insert(model.host_of(MemberId(10)));

@@ -194,6 +194,7 @@ impl Transaction<'_> {
         };
         cluster.state.settled_config = record.settled_config.or(cluster.state.settled_config);
         cluster.state.previous_config = record.previous_config;
+        cluster.state.founding = record.founding;
         // No record says which ports have saved its users.
         let stored = self.objects().secrets.get(name);
         (secret.are_users_awaited, secret.is_tls_awaited) = match stored {

@@ -13,7 +13,10 @@ use std::{
     ops::Range,
 };
 
-use ebb_api::{Host, KeeperSet, Keepers, RecordKey, RequestRecord, Serial, Subject, Volume, highest_serial};
+use ebb_api::{
+    Cluster, Founding, Host, KeeperSet, Keepers, RecordKey, RequestRecord, Serial, Subject, Volume,
+    highest_serial,
+};
 use ebb_protocol::{COPIES, guard::Guard};
 use rand::Rng;
 
@@ -101,6 +104,12 @@ impl Transaction<'_> {
         let drafts = self.objects().records.values().filter(|record| record.serial.draft > 0);
         for subject in Vec::from_iter(drafts.map(|record| record.subject.clone())) {
             self.renumber(subject);
+        }
+        // The operator will act on these once they are saved, so no unsaved founding may turn up later, and win.
+        let is_due = |it: &&Cluster| it.state.founding.is_some_and(|it| it != Founding::Unseated);
+        let young = self.objects().clusters.values().filter(is_due);
+        for key in Vec::from_iter(young.map(|cluster| RecordKey::Cluster(cluster.id))) {
+            self.renumber_in_this_term(&key);
         }
         // A change of keepers that an earlier store began must not turn up later, and win.
         self.renumber(Subject::Keepers(keepers.clone()));

@@ -69,11 +69,16 @@ impl Transaction<'_> {
                 batch.cluster
             )));
         }
+        // The operator is about to bootstrap it, and a store from before that looks the same as one that is current.
+        if batch.writes.is_empty() && !cluster.state.initialised {
+            self.check_no_request_is_missed()?;
+        }
+        let is_question = matches!(batch.writes[..], [Write::CheckFounding]);
         let mut working = Working { first_unused_member: cluster.state.next_member, cluster };
         for write in batch.writes {
             self.write(&mut working, write)?;
         }
-        if decides {
+        if decides && !is_question {
             self.put_cluster(working.cluster);
         }
         Ok(())
@@ -160,6 +165,8 @@ impl Transaction<'_> {
                 cluster.requests.backup_places.note(&to, lineages, cluster.spec.backup.as_ref())
             }
             Write::PruneBackup => self.check_may_prune(cluster)?,
+            Write::CheckFounding if !Guard::FoundingIsSavedFirst.holds() => {}
+            Write::CheckFounding => self.check_is_saved(&ebb_api::RecordKey::Cluster(cluster.id))?,
             Write::AbandonRestore => self.check_is_destroyed(cluster.id)?,
             Write::FinishRestore if cluster.requests.restore.as_ref().is_some_and(Restore::has_failed) => {
                 return Err(Error::refused(Restore::why_it_failed(cluster.name())));

@@ -18,6 +18,8 @@ impl Transaction<'_> {
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
         cluster.requests.kept.extend(members);
         cluster.requests.recoveries += 1;
+        // A recovery gives it shards.
+        cluster.state.founding = None;
         let known = self.mark_kept_volumes(&cluster);
         // The coordinators may name members whose hosts have yet to join a new store.
         cluster.requests.keeps_found_volumes |= unknown || !members.is_subset(&known);

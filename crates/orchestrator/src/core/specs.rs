@@ -182,6 +182,7 @@ impl Transaction<'_> {
         let namesakes = self.core.graves.values().filter(|grave| grave.name == name);
         cluster.predecessors = namesakes.clone().map(|grave| grave.id).collect();
         cluster.state.next_member = namesakes.map(|grave| grave.next_member).fold(MemberId(1), Ord::max);
+        cluster.state.founding = Some(ebb_api::Founding::Unseated);
         let password = self.new_secret();
         let peer_key = rand::distr::Alphanumeric.sample_string(&mut self.core.random, 43);
         let secret = Secret::new(&password, peer_key, &self.core.settings.root_key);

@@ -235,17 +235,8 @@ impl Replica {
     pub fn poll(&mut self, now: Time) -> Vec<Output> {
         if self.quorum.wants_directory() {
             let enrolled = self.quorum.machine().ids().iter().copied();
-            let voters =
-                BTreeSet::from_iter(self.told_of.iter().chain([&self.place.address]).map(|&it| id_of(it)));
-            let members = BTreeSet::from_iter(enrolled.chain(voters.iter().copied()));
-            // With no other controller to ask, its log could be a backup from before others joined. It would then lead
-            // beside them, so it waits for their call or for a person.
-            if members.len() > 1 || !Guard::LoneReplicaWaits.holds() {
-                self.quorum.handle(
-                    now,
-                    consensus::Input::Directory { members, voters, has_grown: false, disk: None, version: 0 },
-                );
-            }
+            let members = enrolled.chain(self.told_of.iter().map(|&it| id_of(it))).collect();
+            self.quorum.handle(now, consensus::Input::Directory { members, disk: None, version: 0 });
         }
         loop {
             self.advance(now);

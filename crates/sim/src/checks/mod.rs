@@ -134,6 +134,11 @@ impl Checks {
             && !epochs.any(|it| it.number > self.lineage && it.takes_writes())
     }
 
+    /// When the operator has a member found the cluster again.
+    pub fn check_founding(&self) {
+        require!(Saved, self.history.acknowledged == 0, "a cluster that has taken writes is founded again");
+    }
+
     pub fn last_applied(&self) -> u64 {
         self.applied.last_key_value().map_or(0, |(index, _)| *index)
     }

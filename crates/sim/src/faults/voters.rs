@@ -36,8 +36,6 @@ impl World {
         let Some(SeedLogs { seed, first, last }) = &self.nemesis.losses.seed_logs else { return };
         let is_first = scheme == Scheme::SeedWithRebuiltDirectory;
         let (seed, log) = (*seed, if is_first { first } else { last }.clone());
-        // The host's list may be as old as the log, from before any other member had an address.
-        let names_coordinators = !is_first || self.env.chance(0.5);
         if !self.members.contains_key(&seed) || !self.may_lose_disks(true) {
             return;
         }
@@ -46,14 +44,9 @@ impl World {
         let member = self.members.get_mut(&seed).expect("it exists");
         (member.disk.quorum_log, member.marks) = (log.into(), Marks::default());
         member.directory = BTreeSet::from([seed]);
-        member.named_coordinators = BTreeSet::from_iter(names_coordinators.then_some(seed));
         if scheme == Scheme::SeedBesideLostVoters {
             let others = Vec::from_iter(self.checks.voters.iter().copied().filter(|voter| *voter != seed));
             others.into_iter().for_each(|voter| self.lose_quorum_log(voter));
-            // As if the orchestrator's store had gone back too.
-            if self.env.chance(0.5) {
-                self.members.values_mut().for_each(|member| member.named_coordinators = [seed].into());
-            }
         }
     }
 
@@ -111,48 +104,5 @@ impl World {
                 None => DirectCall::ForceQuorum(inventory),
             };
         self.call_directly(id, Caller::NOBODY, call);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use ebb_api::Change;
-    use ebb_orchestrator::Entry;
-
-    use crate::environment::millis;
-    use crate::faults::{ControlStep, Fault};
-    use crate::scenario::{Plot, Scenario};
-    use crate::world::World;
-
-    fn names_several_voters(entry: &Entry) -> bool {
-        let Entry::Change(change) = entry else { return false };
-        matches!(&**change, Change::Cluster(_, Some(cluster)) if cluster.state.coordinators.len() > 1)
-    }
-
-    #[test]
-    fn hosts_still_name_the_voters_after_the_store_goes_back_to_the_seed() {
-        for seed in 0..4 {
-            let faults = vec![Fault::BreakSession];
-            let plot =
-                Plot::Storm { faults, length: millis(3000), mean_gap: millis(2000), during_creation: false };
-            let mut is_old = false;
-            World::new(Scenario { plot, ..Scenario::random(seed) }).run_with(|world| {
-                let lists = world
-                    .members
-                    .values()
-                    .map(|it| world.hosts[&it.host].directories.get(&it.label.volume.cluster_id));
-                let are_named =
-                    lists.into_iter().all(|list| list.is_some_and(|it| it.coordinators.len() > 1));
-                assert!(are_named || !is_old, "seed {seed}: a host forgot that the quorum had grown");
-                if are_named && world.story.is_stormy() && !is_old {
-                    let earlier =
-                        world.orchestrator.store.iter().take_while(|it| !it.iter().any(names_several_voters));
-                    let with = earlier.cloned().collect();
-                    (is_old, world.nemesis.losses.store_was_hit) = (true, true);
-                    world.take_control_step(ControlStep::ReplaceStore { with, unreachable_for: millis(0) });
-                }
-            });
-            assert!(is_old, "seed {seed}: the store never went back");
-        }
     }
 }

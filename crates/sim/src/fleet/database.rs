@@ -68,6 +68,16 @@ impl ToyDatabase {
         Some(seen)
     }
 
+    pub(super) fn inspect(&self, id: MemberId) -> Inspection {
+        let quorum = &self.seen.quorum;
+        Inspection {
+            lineage: quorum.lineage,
+            voters: if quorum.voters.contains(&id) { quorum.voters.clone() } else { BTreeSet::new() },
+            has_shards: self.member(id).is_some_and(|view| view.replicas > 0),
+            ..Inspection::default()
+        }
+    }
+
     pub(super) fn serve_clients(&mut self) {
         (self.seen.requests_per_second, self.seen.mean_request_micros) = (1000, 1000);
     }
@@ -82,6 +92,15 @@ impl ToyDatabase {
                     self.admit(seed);
                 }
                 AdminReply::Done
+            }
+            AdminRequest::Change { change: Change::FoundAgain { seed, lineage }, fence } => {
+                self.running.get(&seed.id)?;
+                if lineage > self.seen.quorum.lineage {
+                    assert_eq!(self.seen.shards.total, 0, "a cluster with shards is founded again");
+                    (self.seen, self.bootstrapped, self.admitted) = Default::default();
+                    self.seen.quorum.lineage = lineage;
+                }
+                return self.answer(AdminRequest::Change { fence, change: Change::Bootstrap { seed } });
             }
             AdminRequest::Change { fence, change } => {
                 self.observe()?;
@@ -154,7 +173,10 @@ impl ToyDatabase {
                 return Ok(AdminReply::Proved(proof));
             }
             Change::Forget(ids) => self.seen.members.retain(|view| !ids.contains(&view.spec.id)),
-            Change::CreateShards { .. } | Change::MarkProved(_) | Change::Bootstrap { .. } => {}
+            Change::CreateShards { .. }
+            | Change::MarkProved(_)
+            | Change::Bootstrap { .. }
+            | Change::FoundAgain { .. } => {}
         }
         Ok(AdminReply::Done)
     }

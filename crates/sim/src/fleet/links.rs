@@ -1,13 +1,14 @@
 //! The operator's two traits on the model, counting effects so that it can be crashed at any of them.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ebb_api::{Error, ErrorKind, Reply, Request, Result, Snapshot};
 use ebb_operator::{Database, Orchestrator};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{AdminReply, AdminRequest};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Inspection};
+use ebb_protocol::format::Features;
 
 use super::model::{Model, clock, delete_all_pods};
 
@@ -48,6 +49,10 @@ impl Orchestrator for Link<'_, '_> {
         clock(self.0.borrow().elapsed).wall
     }
 
+    fn features(&self) -> Features {
+        Features::default()
+    }
+
     fn lease(&self) -> u64 {
         self.0.borrow().lease.unwrap_or(0)
     }
@@ -84,9 +89,9 @@ impl Database for Link<'_, '_> {
         reply.ok_or_else(|| "no answer".into())
     }
 
-    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
+    async fn inspect(&mut self) -> BTreeMap<MemberId, Inspection> {
         let mut model = self.0.borrow_mut();
-        let (running, voters) = (model.processes_of(self.1), &model.database_of(self.1).seen.quorum.voters);
-        members.iter().all(|id| running.contains_key(id) && !voters.contains(id))
+        let (running, database) = (model.processes_of(self.1), model.database_of(self.1));
+        running.into_keys().map(|id| (id, database.inspect(id))).collect()
     }
 }

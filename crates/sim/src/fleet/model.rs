@@ -378,6 +378,20 @@ impl Model {
         assert_eq!(self.database.bootstrapped.len(), 1);
     }
 
+    /// As an operator of release 0.5.0 does with its first write.
+    pub fn drop_founding(&mut self) {
+        let cluster = self.snapshot().cluster;
+        let state = ebb_api::OperatorState { founding: None, ..cluster.state };
+        let batch = ebb_api::Batch {
+            lease: self.lease.expect("the operator has run"),
+            cluster: NAME.into(),
+            cluster_id: cluster.id,
+            if_version: Some(cluster.metadata.resource_version),
+            writes: vec![ebb_api::Write::SetState(Box::new(state))],
+        };
+        self.handle(Request::Operate(batch)).expect("the batch is current");
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         self.core.objects().snapshot(NAME).unwrap()
     }

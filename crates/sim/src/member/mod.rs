@@ -72,7 +72,6 @@ pub struct Member {
     pub marks: Marks,
     /// The cluster's members, as its host last heard.
     pub directory: BTreeSet<MemberId>,
-    pub named_coordinators: BTreeSet<MemberId>,
     pub backup: Option<Disk>,
     pub disk_hangs_until: Time,
     /// What its next process runs with, in place of its pod's config.
@@ -125,7 +124,6 @@ impl Member {
             disk: Disk::empty(env),
             marks,
             directory,
-            named_coordinators: BTreeSet::new(),
             backup,
             disk_hangs_until,
             drift,

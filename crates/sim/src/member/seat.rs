@@ -7,7 +7,7 @@ use ebb_consensus::model;
 use ebb_coordinator::quorum::{
     self, Coordinator, DirectCall, Output, RaftInput, RaftOutput, Settings, Write,
 };
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
+use ebb_protocol::admin::{AdminReply, AdminRequest};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, Lineage, MemberId, Time};
@@ -165,8 +165,11 @@ impl World {
         if self.is_lost_with_its_sender(caller) {
             return;
         }
-        if let AdminRequest::Change { fence, change: Change::Bootstrap { seed } } = request {
-            return self.call_directly(id, caller, DirectCall::Bootstrap { seed, fence });
+        if let Some((_, call)) = DirectCall::for_seed(&request) {
+            if matches!(call, DirectCall::FoundAgain { lineage, .. } if lineage > self.lineage_of(id)) {
+                self.checks.check_founding();
+            }
+            return self.call_directly(id, caller, call);
         }
         match self.seated(id).filter(|(seat, ..)| seat.core.serving_term().is_some()) {
             Some((seat, now, env)) => {
@@ -196,18 +199,14 @@ impl World {
     pub(super) fn poll_seat(&mut self, id: MemberId) {
         if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.wants_directory()) {
             let member = &self.members[&id];
-            let (members, voters) = (member.directory.clone(), member.named_coordinators.clone());
+            let members = member.directory.clone();
             let directory = self.hosts[&member.host].directories.get(&member.label.volume.cluster_id);
             let given_up = directory.map(|it| it.given_up.clone()).unwrap_or_default();
             let node = &self.running(id).0.node;
-            let (has_grown, disk, version) =
-                (node.knows_of_shards(), Some(node.store().disk_id()), node.map_version());
+            let (disk, version) = (Some(node.store().disk_id()), node.map_version());
             let (seat, now, _) = self.take_seat(id);
             seat.handle(now, quorum::Input::Raft(RaftInput::GivenUp(given_up)));
-            seat.handle(
-                now,
-                quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown, disk, version }),
-            );
+            seat.handle(now, quorum::Input::Raft(RaftInput::Directory { members, disk, version }));
         }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;

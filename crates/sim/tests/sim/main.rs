@@ -3,6 +3,7 @@
 mod connections;
 mod control;
 mod controllers;
+mod creation;
 mod cuts;
 mod damage;
 mod dead_machine;

@@ -3,7 +3,7 @@
 use ebb_api::Stage;
 use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
-use ebb_sim::guards::stress;
+use ebb_sim::guards::{Scheme, scheme, stress};
 use ebb_sim::sweep;
 use rayon::prelude::*;
 
@@ -97,8 +97,10 @@ fn a_voter_whose_process_returns_late_is_waited_for() {
 
 #[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
-    for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
-        (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
+    for old_seed in [Scheme::SeedWithRebuiltDirectory, Scheme::SeedWithPartialDirectory] {
+        (0..30)
+            .into_par_iter()
+            .for_each(|seed| assert_eq!(scheme(old_seed, seed).err(), None, "seed {seed}"));
     }
 }
 

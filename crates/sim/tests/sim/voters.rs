@@ -18,7 +18,7 @@ fn an_old_log_makes_no_majority_with_wiped_or_damaged_ones() {
 
 #[test]
 fn the_seeds_old_log_leads_no_one_when_the_later_voters_have_lost_theirs() {
-    waits_and_recovers(Guard::LostVotersStopSeed);
+    waits_and_recovers(Guard::SoleVoterWaits);
 }
 
 #[test]
