@@ -208,14 +208,15 @@ impl<M: Machine> Leadership<M> {
                 let change = change.for_raft(node.membership());
                 node.raft.propose_change(change).expect("a leader that stays takes every proposal");
             }
-            None => self.transfer_before_rest(node, &keeping_up),
+            None => self.offer_lead(node, &keeping_up),
         }
     }
 
     /// If the leader went down with the others that rest, whatever waits for them would wait for an election too.
-    fn transfer_before_rest(&mut self, node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) {
+    /// One that its user has no patience with may have a sound disk and a slow link.
+    fn offer_lead(&mut self, node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) {
         let rests = |id: NodeId| node.machine().rests(member_of(id));
-        if !self.has_offered_lead && rests(node.id()) {
+        if !self.has_offered_lead && (rests(node.id()) || self.load.1.is_none()) {
             let successors = keeping_up.iter().copied().filter(|&successor| !rests(successor)).collect();
             transfer_lead(node, &successors);
             self.has_offered_lead = node.raft.is_transferring_lead();

@@ -350,7 +350,7 @@ impl<M: Machine> Quorum<M> {
     }
 
     /// A leader that isn't busy sends fewer heartbeats. It bears a slow disk for at least `patience`.
-    /// With no patience, it gives up the lead as soon as its disk trails.
+    /// With no patience, it offers the lead once, and gives it up whenever its disk trails.
     pub fn set_load(&mut self, is_busy: bool, patience: Option<Duration>) {
         if let Some(leadership) = &mut self.leadership {
             leadership.load = (is_busy, patience);
