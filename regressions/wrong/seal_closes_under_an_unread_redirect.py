@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Default ioredis keeps the order of unawaited writes, or fails them, if it computes for 2 s in a hand-over (L3, L26).
 
 Each client appends a number, blocks its event loop, and appends more. The first call's redirect lies unread meanwhile.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The case of spare_node_strands_a_restarted_ioredis holds if the client at another gateway is an ioredis too."""
 
 import runpy

@@ -1,51 +1,35 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""After a finalized upgrade, a client that reads from replicas keeps each key's order (docs/guarantees.md).
+"""After an upgrade, no standby serves a client's reads, which could pass its unawaited writes (docs/guarantees.md).
 
-node-redis with `useReplicas` and ioredis with `scaleReads` connect to EBB_PREVIOUS, and stay through the upgrade.
-Each keeps sending DEL and GET together, for a key that it has just written. With --control they start after the upgrade.
+Release 0.4.0 showed clients a standby to read from, and kept no note of `READONLY`. Such a connection outlives any upgrade.
+To later releases it is one that only reads, at a gateway that isn't its own, so this script makes those. A client that writes
+there has merely stayed at a former gateway, and must still be served. With --control the readers connect to their own gateway.
 """
 
-import harness
 from harness import *
+from streams import Streams
 
-NEW = EBB
-CLIENTS = """
-const Redis = require("ioredis"), { createCluster } = require("redis");
-const url = process.argv[1], { hostname: host, port, password } = new URL(url);
-const work = (name, client) => setInterval(async () => {
-  const key = `key:${Math.random()}`;
-  console.log(name, await client.set(key, "read").then(() => Promise.all([client.del(key), new Promise(setImmediate).then(() => client.get(key))])).then(([, it]) => it, () => "failed"));
-}, 40);
-work("ioredis", new Redis.Cluster([{ host, port: +port }], { scaleReads: "all", redisOptions: { password } }).on("error", () => {}));
-createCluster({ rootNodes: [{ url }], useReplicas: true, defaults: { password } }).on("error", () => {}).connect().then((it) => work("node-redis", it));
-"""
-seen = collections.Counter()
+LIBRARIES = ["node-redis", "ioredis", "redis-py"]
 
 
-def start():
-    lab.children.append(child := subprocess.Popen(["node", "-e", CLIENTS, url], stdout=subprocess.PIPE, text=True))
-    threading.Thread(target=seen.update, args=[map(str.strip, child.stdout)], daemon=True).start()
-    time.sleep(4)
+def connect(host, library, *command):
+    link = Link(("127.0.0.1", streams.ports[host]), Client(streams.url).password, 30)
+    link.call("CLIENT", "SETINFO", "LIB-NAME", library)
+    assert not isinstance(link.call(*command), Refusal)
+    return link
 
 
 with Lab() as lab:
     signal.alarm(240)
-    harness.EBB = shutil.copy(os.environ["EBB_PREVIOUS"], lab.root / "ebb")
-    lab.ebb("up", "--hosts", "a=1,b=1,c=1")
-    lab.create(members=3, coordinators=3)
-    url = lab.json("endpoint", "db")["url"]
-    if "--control" not in sys.argv:
-        start()
-    lab.say(f"before the upgrade: {dict(seen)}")
-    for flags in [("--to", NEW), ("--finalize",)]:
-        lab.ebb("upgrade", *flags)
-        lab.ebb("wait", "--all", "--timeout", "90s")
-    harness.EBB = NEW
-    if "--control" in sys.argv:
-        start()
-    time.sleep(15)
-    seen.clear()
-    time.sleep(15)
-    lab.figure = f"15 to 30 s after it was finalized, the GETs gave {dict(seen)}"
-    lab.expect(seen and not any(line.endswith("read") for line in list(seen)), "each GET saw the DEL before it")
+    program = shutil.copy(EBB, lab.root / "ebb")
+    with open(program, "ab") as file:
+        file.write(b"\0")
+    streams, is_control = Streams(lab), "--control" in sys.argv
+    readers = {name: connect(streams.host if is_control else streams.standby, name, "GET", "key") for name in LIBRARIES}
+    writer = connect(streams.standby, "node-redis", "SET", "other", "value")
+    lab.ebb("upgrade", "--to", program)
+    lab.ebb("wait", "--all", "--timeout", "90s")
+    replies = {name: link.call("GET", "key") for name, link in readers.items()}
+    lab.figure = f"after the upgrade, the readers got {replies}"
+    lab.expect(all(str(it).startswith("MOVED") != is_control for it in replies.values()), "no standby serves a read")
+    lab.expect(writer.call("GET", "other") == b"value", "a client that writes stays where it is")

@@ -74,6 +74,10 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         | Guard::LeftWatchesAreReported => {
             return crate::connections::run(seed);
         }
+        Guard::DoubtedTicketsAreFenced
+        | Guard::FencesOutlastPauses
+        | Guard::UnreadRedirectsStayOpen
+        | Guard::CrossingCallsGetTickets => return crate::connections::late_resends::run(seed),
         Guard::LaterRequestWins
         | Guard::DraftsGiveWay
         | Guard::TermIsSavedFirst
@@ -186,6 +190,10 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::SecondStopIsRefused
         | Guard::LatePilotsAreRefused
         | Guard::RedirectsNeedTickets
+        | Guard::DoubtedTicketsAreFenced
+        | Guard::FencesOutlastPauses
+        | Guard::UnreadRedirectsStayOpen
+        | Guard::CrossingCallsGetTickets
         | Guard::LeftWatchesAreReported => {
             unreachable!("connections run alone")
         }

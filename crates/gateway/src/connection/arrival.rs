@@ -39,8 +39,6 @@ struct Wait {
     pilot: Option<PilotRun>,
     /// A request has started that wasn't part of a pilot.
     is_past_pilots: bool,
-    /// Another request came before its pilot was answered.
-    has_outrun_its_pilot: bool,
 }
 
 pub(super) enum Standing {
@@ -48,7 +46,7 @@ pub(super) enum Standing {
     Behind,
     /// Another gateway waits for it to run.
     Pilot,
-    /// It is, or may be, a pilot that later requests may have overtaken.
+    /// It is a pilot that later requests may have overtaken.
     Overdue,
     /// Its client has other requests here, which may be earlier or later.
     Unordered,
@@ -110,9 +108,7 @@ impl<S> Connection<S> {
             if !(wait.is_past_pilots || is_a_new_call) {
                 let carried = may_stop_over.then_some(&mut series);
                 match moves.pilots.look_up(caller, || digest(request), wait.pilot.as_ref(), carried) {
-                    Match::None => {
-                        wait.has_outrun_its_pilot |= wait.pilot.is_some() && self.has_requests_under_way()
-                    }
+                    Match::None => {}
                     Match::Early => return (Standing::Behind, false),
                     Match::Next { run, is_late } => {
                         (wait.pilot, wait.asked, wait.asked_here) = (Some(run), None, None);
@@ -158,22 +154,17 @@ impl<S> Connection<S> {
                 (wait.asked, wait.asked_here, wait.cleared_bytes) = (None, None, bytes);
             }
             (wait.pilot, wait.is_past_pilots) = (None, true);
-            let twins = || moves.pilots.twins(caller, wait.has_outrun_its_pilot);
-            let may_be_a_twin = twins().next().is_some() && self.may_have_its_pilot_mistaken();
-            // Nothing depends on when a lone `WATCH` ran.
-            if may_be_a_twin && !request.is_watch() && twins().any(|it| it.contains(&digest(request))) {
-                return (Standing::Overdue, false);
-            }
             if !is_pooled && moves.pilots.is_any_overdue(caller, now) {
                 let carried = may_stop_over.then_some(&mut series);
                 let is_overdue = moves.pilots.take_overdue(caller, digest(request), carried);
                 return (if is_overdue { Standing::Overdue } else { Standing::Clear }, false);
             }
-            (Standing::Clear, !may_be_a_twin && sources.values().all(|tie| *tie == Tie::Serving))
+            (Standing::Clear, sources.values().all(|tie| *tie == Tie::Serving))
         });
         self.stopover.series = series;
         if let Some((from, _)) = series.filter(|_| may_stop_over && self.stopover.open.is_none()) {
-            self.stopover.open = Some((backend.moves(|moves, _| moves.stopovers.begin(caller, from)), now));
+            self.stopover.open =
+                Some((backend.moves(|moves, now| moves.begin_stopover(caller, from, now)), now));
         }
         self.arrival.wait = (!is_over).then_some(wait);
         match standing {

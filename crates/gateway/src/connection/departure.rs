@@ -46,8 +46,6 @@ const ALL_KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_KEPT_BYTES: usize = 128 << 10;
 /// For a client to read its last replies. It may close the connection once another of its own is redirected.
 pub const TO_READ_REPLIES: Duration = Duration::from_millis(100);
-/// A sealed connection is closed after this long unused. Left open, it would hang once the machine is off.
-pub const KEPT_IDLE: Duration = Duration::from_secs(1);
 const MAY_STAND_STILL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -166,9 +164,7 @@ impl<S: Socket> Connection<S> {
 
     /// Returns when to look again.
     pub(super) fn review_departure(&mut self, now: Time) -> Option<Time> {
-        if self.departure.is_none() {
-            return self.close_if_left(now);
-        }
+        self.departure.as_ref()?;
         if let Some((page, _)) = self.replies.open_scan.filter(|(page, _)| self.replies.awaits(*page)) {
             self.replies.open_scan = Some((page, now));
         }
@@ -186,7 +182,7 @@ impl<S: Socket> Connection<S> {
                 let has_left =
                     self.library.stops_over && (departure.is_redirected || self.side_port.is_some());
                 self.stopover.left_after = has_left.then_some(self.last_run);
-                return self.close_if_left(now);
+                return None;
             } else {
                 self.departure = Some(departure);
             }
@@ -404,8 +400,11 @@ impl<S> Connection<S> {
 
     /// How much of the end of its output must not be sent yet.
     pub(super) fn kept_bytes(&self) -> usize {
-        let Some(departure) = self.departure.as_ref().filter(|_| !self.is_ending) else { return 0 };
         let all = self.replies.output.len();
+        if self.keeps_replies_of_stopover() && !self.is_ending && all <= MOST_KEPT_BYTES {
+            return all;
+        }
+        let Some(departure) = self.departure.as_ref().filter(|_| !self.is_ending) else { return 0 };
         match departure.state {
             _ if matches!(self.late_login, LateLogin::Kept(..)) => all,
             // It may await each `QUEUED`, and can't be sealed before its `EXEC` anyway.
@@ -456,16 +455,10 @@ impl<S> Connection<S> {
         }
     }
 
-    /// Whether it is sealed, owed nothing, and to be closed.
-    pub fn has_departed(&self, now: Time) -> bool {
+    /// Whether it is sealed and owed nothing, and its client has no more use for it.
+    pub(super) fn is_left_by_its_order(&self, now: Time) -> bool {
         self.departure.as_ref().is_some_and(|departure| {
-            // Only a new connection can take a proxy's client elsewhere.
-            let kept =
-                if self.follows_redirects() || !departure.is_redirected { KEPT_IDLE } else { Duration::ZERO };
-            let is_unused = self.is_idle()
-                && !self.is_readable
-                && now >= self.last_heard() + kept
-                && !self.may_be_amid_a_pipeline(now);
+            let is_unused = self.is_idle() && !self.is_readable && !self.may_be_amid_a_pipeline(now);
             let is_due = departure.order.stage >= Stage::Redirect && departure.lifted_at.is_none();
             // A client that has moved may keep it for its standby, and would find it closed only in its next hand-over.
             let is_spare = (departure.is_redirected || self.was_pinged_as_a_spare)

@@ -50,6 +50,10 @@ impl<S> Connection<S> {
         since: Time,
         now: Time,
     ) -> Gate {
+        if self.closing.has_ended_its_stream() {
+            return self.gate_after_end(backend, since);
+        }
+        self.join_cohort(backend);
         self.send_held_notice();
         // It got a spread's order before it had logged in.
         self.departure
@@ -117,6 +121,8 @@ impl<S> Connection<S> {
             && self.last_read_bytes <= WHOLE_SEND_BYTES
             && self.may_be_a_stream()
             && begins_a_send
+            // A pilot of one request needs no fence.
+            && (self.input.is_empty() || !self.library.stops_over)
             && !self.session.is_watching()
         {
             (departure.state, departure.is_a_stream) = (State::Sealed, true);

@@ -7,6 +7,7 @@
 //! connection, so most of what is here sees to it that neither happens to a request that has run.
 
 mod arrival;
+mod closing;
 mod departure;
 mod dismissal;
 mod freezes;
@@ -44,6 +45,7 @@ use ebb_protocol::Time;
 use ebb_resp::Session;
 
 use self::arrival::Arrival;
+use self::closing::Closing;
 use self::departure::Departure;
 pub use self::departure::TO_READ_REPLIES;
 pub use self::dismissal::Dismissal;
@@ -159,9 +161,12 @@ pub struct Connection<S> {
     stopover: Stopover,
     welcome: Welcome,
     was_pinged_as_a_spare: bool,
+    /// It came from an earlier process, and had only read.
+    may_be_at_a_standby: bool,
     replica_reader: Option<InUse>,
     watching: Watching,
     departure: Option<Box<Departure>>,
+    closing: Closing,
     /// And since when.
     dismissal: Option<(Dismissal, Time)>,
 }
@@ -218,9 +223,11 @@ impl<S> Connection<S> {
             stopover: Stopover::default(),
             welcome: Welcome::default(),
             was_pinged_as_a_spare: false,
+            may_be_at_a_standby: false,
             replica_reader: None,
             watching: Watching::default(),
             departure: None,
+            closing: Closing::default(),
             dismissal: None,
         }
     }
@@ -253,6 +260,11 @@ impl<S> Connection<S> {
     }
 
     pub fn note_hang_up(&mut self, is_reset: bool, now: Time) {
+        // What it sent before that still needs tickets.
+        if self.closing.has_ended_its_stream() && !is_reset {
+            self.has_hung_up = true;
+            return;
+        }
         let has_waited = !self.replies.awaits_none() && now > self.last_heard() + HALF_CLOSE_WITHIN;
         if has_waited && self.reads_after_hanging_up() {
             self.refuse(DROPPED);
@@ -269,7 +281,7 @@ impl<S> Connection<S> {
 
     fn has_hung_up_late(&self, now: Time) -> bool {
         let was_held = self.hold.since.is_some_and(|since| now > since + HALF_CLOSE_WITHIN);
-        self.has_hung_up && (self.library.times_out || was_held)
+        self.has_hung_up && (self.library.times_out || was_held) && !self.closing.has_ended_its_stream()
     }
 
     /// Whether closing it could make its library send a write again. redis-py resends even those that were answered,
@@ -317,7 +329,10 @@ impl<S> Connection<S> {
     }
 
     pub fn has_requests_to_start(&self) -> bool {
-        self.has_requests_to_parse() || self.has_tickets_to_apply_for() || self.has_a_login_to_report()
+        self.has_requests_to_parse()
+            || self.has_tickets_to_apply_for()
+            || self.has_a_login_to_report()
+            || self.closing.has_a_question()
     }
 
     fn has_requests_to_parse(&self) -> bool {

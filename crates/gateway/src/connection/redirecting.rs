@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::Time;
+use ebb_protocol::format::Feature;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
@@ -13,10 +14,11 @@ use ebb_resp::Request;
 use super::arrival::digest;
 use super::departure::Departure;
 use super::late_login::LateLogin;
-use super::{Backend, Connection};
+use super::verdict::BEFORE_AN_ORDER;
+use super::{Backend, Connection, Socket};
 use crate::block::SidePort;
 use crate::forward::Tag;
-use crate::moves::{Answer, Application, DELIVER_WITHIN, EqualWrites, Footprint, Redirected};
+use crate::moves::{Answer, Application, DELIVER_WITHIN, Doubted, EqualWrites, Footprint, Redirected};
 
 pub const OVERTAKEN: &[u8] =
     b"-UNCERTAIN not run, though later requests may have: this client is changing its gateway\r\n";
@@ -48,6 +50,7 @@ pub struct Target {
 struct Held {
     tag: Tag,
     slot: u16,
+    digest: u64,
     target: Target,
     is_write: bool,
     is_watch: bool,
@@ -63,6 +66,8 @@ pub(super) struct Redirects {
     answered: Vec<(Vec<Held>, Answer)>,
     first_refused_at: Option<Time>,
     last_sent_at: Option<Time>,
+    /// The gateway reaches too few others to count on an answer.
+    is_cut_off: bool,
 }
 
 fn moved(slot: u16, node: SocketAddr, must_reload: bool) -> Bytes {
@@ -88,7 +93,8 @@ impl<S> Connection<S> {
         if footprint.keys.is_empty() || !Guard::RedirectsNeedTickets.holds() {
             return self.replies.push(moved(request.slot(), target.node, must_reload));
         }
-        if let Some(departure) = self.departure.as_mut().filter(|_| self.library.stops_over) {
+        let is_heard = !self.closing.has_ended_its_stream();
+        if let Some(departure) = self.departure.as_mut().filter(|_| self.library.stops_over && is_heard) {
             departure
                 .place_in_maps
                 .get_or_insert_with(|| backend.moves(|moves, _| moves.stopovers.leave(caller)));
@@ -96,19 +102,21 @@ impl<S> Connection<S> {
         // A redirect doesn't change its map, so none of its new calls can pass for a redirected one there.
         // But a watch is on its connection to the main port.
         let needs_no_watch = !(request.is_watch() || request.is_transaction());
-        if needs_no_watch && self.resends_at_the_unlisted_port(target.gateway, backend) {
+        if is_heard && needs_no_watch && self.resends_at_the_unlisted_port(target.gateway, backend) {
             target.node = SidePort::UNLISTED.at(target.gateway);
         }
         let held = Held {
             tag: self.replies.reserve(size_of_val(&footprint.keys[..]), false, came),
             slot: request.slot(),
+            digest: digest(request),
             target,
             is_write: footprint.is_write,
             is_watch: request.is_watch(),
             deadline: self.end_of_wait(came).clamp(now + LEAST_WAIT, now + 2 * DELIVER_WITHIN),
         };
         let redirects = self.redirects.get_or_insert_default();
-        redirects.unasked.push_back((held, Redirected { digest: digest(request), footprint }));
+        let request = Redirected { digest: held.digest, footprint };
+        redirects.unasked.push_back((held, request));
     }
 
     pub(super) fn holds_redirects(&self) -> bool {
@@ -151,28 +159,72 @@ impl<S> Connection<S> {
         self.last_read.checked_sub(self.redirects.as_ref()?.first_refused_at.filter(|at| *at >= since)?)
     }
 
+    fn doubted(&self) -> Doubted {
+        let is_cut = self.departure.as_ref().is_some_and(|it| it.is_a_stream) && self.has_sent_a_write;
+        if is_cut && !(self.is_its_clients_only() || self.closing.has_ended_its_stream()) {
+            Doubted::AllWrites
+        } else if self.pauses.has_sent_ahead && !self.library.is_pooled {
+            Doubted::EqualRequests
+        } else {
+            Doubted::Nothing
+        }
+    }
+
+    /// Whether ioredis may make a new call after it has read some of the redirects that are held, and before the rest.
+    fn may_call_amid_redirects(&self, node: SocketAddr, have_some_left: bool) -> bool
+    where
+        S: Socket,
+    {
+        let bytes = self.replies.open() * moved(u16::MAX, node, false).len();
+        let is_a_stream = self.departure.as_ref().is_some_and(|it| it.is_a_stream);
+        let may_come_in_parts =
+            || have_some_left || self.socket.segment_bytes().is_ok_and(|segment| bytes > segment);
+        is_a_stream && self.replies.open() > 1 || self.pauses.has_sent_ahead && may_come_in_parts()
+    }
+
     /// Due after requests have been parsed.
-    pub(super) fn apply_for_tickets(&mut self, backend: &mut impl Backend, now: Time) {
+    pub(super) fn apply_for_tickets(&mut self, backend: &mut impl Backend, now: Time)
+    where
+        S: Socket,
+    {
         let next = self.redirects.as_ref().filter(|it| it.asked.is_none()).and_then(|it| it.unasked.front());
-        let Some(&(Held { target: Target { gateway, node, since }, .. }, _)) = next else { return };
+        let Some(&(Held { target: Target { gateway, node, since }, .. }, _)) = next else {
+            return;
+        };
         let (library, is_unlisted) = (self.current_library(), |node| node == SidePort::UNLISTED.at(gateway));
         let is_for_a_stopover = (library.stops_over || library.resends_in_any_order) && is_unlisted(node);
+        let have_some_left = self.redirects.as_ref().and_then(|it| it.last_sent_at) >= Some(since);
+        let (can_fence, is_cut_off, hand_over_age) = backend.moves(|moves, now| {
+            (moves.features.has(Feature::RedirectFences), moves.is_cut_off, now - moves.hand_over_began)
+        });
+        // Its request may have waited for this connection for longer than that has lasted.
+        let may_be_older =
+            self.may_send_ahead() && self.departure.is_some() && !self.closing.has_ended_its_stream();
+        let least_age = if may_be_older { hand_over_age + BEFORE_AN_ORDER } else { Duration::ZERO };
         let mut application = Application {
             caller: self.caller(backend.source()),
             connection: self.session.id(),
-            age: now.saturating_sub(since),
+            age: now.saturating_sub(since).max(least_age),
             counts_from_login: matches!(self.late_login, LateLogin::NotedAt(it) if it == gateway),
             is_for_a_stopover,
-            may_be_scattered: self.may_have_scattered_calls(),
+            // Its stopover may have had later calls by now.
+            may_be_scattered: self.may_have_scattered_calls()
+                || library.stops_over && is_for_a_stopover && have_some_left,
             equal_writes: match library {
                 _ if library.resends_in_any_order => EqualWrites::MaySwap,
+                _ if is_for_a_stopover && self.may_call_amid_redirects(node, have_some_left) => {
+                    EqualWrites::MayShift
+                }
                 _ if library.is_pooled || is_for_a_stopover => EqualWrites::KeepTheirOrder,
                 _ => EqualWrites::MayShift,
             },
-            must_move: self.has_stayed_for(since) >= Some(STAYS_AFTER),
+            must_move: self.has_stayed_for(since) >= Some(STAYS_AFTER) || self.closing.has_ended_its_stream(),
+            doubted: if can_fence { self.doubted() } else { Doubted::Nothing },
             requests: Vec::new(),
         };
-        let Redirects { unasked, asked, .. } = &mut **self.redirects.get_or_insert_default();
+        let redirects = &mut **self.redirects.get_or_insert_default();
+        redirects.is_cut_off = is_cut_off;
+        let Redirects { unasked, asked, .. } = redirects;
         let held;
         let goes_along = |it: Target| it.gateway == gateway && is_unlisted(it.node) == is_unlisted(node);
         (held, application.requests) =
@@ -199,10 +251,13 @@ impl<S> Connection<S> {
     }
 
     fn send_redirects(&mut self, held: Vec<Held>, answer: &Answer, now: Time) {
-        for (place, Held { tag, slot, target, is_write, is_watch, .. }) in held.into_iter().enumerate() {
+        for (place, Held { tag, slot, digest, target, is_write, is_watch, .. }) in
+            held.into_iter().enumerate()
+        {
             let may_go = match answer.get() {
                 Some(issued) => issued.get(place) == Some(&true),
-                // This gateway may be cut off, and must not keep its clients for ever.
+                None if !self.redirects.as_ref().is_some_and(|it| it.is_cut_off) => false,
+                // To the others this gateway is dead, and it must not keep its clients for ever.
                 None => {
                     !is_write
                         || self.has_stayed_for(target.since).is_some()
@@ -212,6 +267,9 @@ impl<S> Connection<S> {
             };
             if may_go {
                 self.redirects.get_or_insert_default().last_sent_at = Some(now);
+                if answer.get().is_some() {
+                    self.closing.note_redirect(target.gateway, digest, now);
+                }
             } else {
                 if is_watch && self.watching.is_elsewhere {
                     self.session.fail_watch();

@@ -122,6 +122,7 @@ impl<S: Socket> Connection<S> {
         self.end_pilot(backend, now);
         self.report_late_login(backend, now);
         self.apply_for_tickets(backend, now);
+        self.ask_before_closing(backend, now);
         self.library = self.current_library();
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
         self.is_in_a_pipeline = more_follows;

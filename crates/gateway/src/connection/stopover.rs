@@ -10,8 +10,7 @@
 use ebb_protocol::Time;
 use ebb_resp::Role;
 
-use super::departure::KEPT_IDLE;
-use super::{Connection, Socket};
+use super::Connection;
 use crate::block::SidePort;
 use crate::forward::Tag;
 use crate::moves::{InUse, Series, TO_FOLLOW_SURELY};
@@ -87,17 +86,12 @@ impl<S> Connection<S> {
         is_unused && (self.session.library().is_none_or(<[u8]>::is_empty) || self.may_be_stopping_over())
     }
 
-    /// ioredis starts afresh only once it has lost every node, so it must not keep a former gateway. Returns when to look again.
-    pub(super) fn close_if_left(&mut self, now: Time) -> Option<Time>
-    where
-        S: Socket,
-    {
-        self.stopover.left_after.filter(|last| *last == self.last_run && !self.is_ending)?;
-        let due = self.last_heard() + KEPT_IDLE;
-        if now >= due && self.is_idle() && !self.is_readable {
-            self.end();
-        }
-        (now < due).then_some(due)
+    /// ioredis starts afresh only once it has lost every node, so it must not keep a former gateway.
+    pub(super) fn was_left_in_a_spread(&self) -> bool {
+        self.departure.is_none()
+            && self.stopover.left_after == Some(self.last_run)
+            && self.is_idle()
+            && !self.is_readable
     }
 
     /// Due while it has no request under way.

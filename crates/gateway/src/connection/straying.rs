@@ -32,6 +32,13 @@ pub(super) enum Welcome {
 const STAY: Duration = Duration::from_secs(10);
 
 impl<S> Connection<S> {
+    /// For one that comes from an earlier process. Release 0.4.0 showed clients replicas to read from, and kept no note of
+    /// `READONLY`. Such a connection outlives any upgrade, and only a write shows that a connection isn't one.
+    pub(super) fn inherit_welcome(&mut self) {
+        self.may_be_at_a_standby = !self.has_sent_a_write;
+        self.welcome = if self.has_sent_a_write { Welcome::Resident } else { Welcome::Unknown };
+    }
+
     /// Its client has another primary, and may be choosing a node at random for each call.
     pub(super) fn may_have_scattered_calls(&self) -> bool {
         matches!(self.welcome, Welcome::Asking(..)) || self.is_to_a_spare()
@@ -43,6 +50,9 @@ impl<S> Connection<S> {
         if self.session.last_command() == Some("readonly") {
             backend.moves(|moves, _| self.note_replica_reader(source, moves));
         }
+        if self.session.last_command() == Some("info") {
+            self.join_cohort(backend);
+        }
         if self.session.last_command() == Some("ping") && self.current_library().resends_in_any_order {
             self.was_pinged_as_a_spare = backend.moves(|moves, _| moves.home_elsewhere(source).is_some());
         }
@@ -52,6 +62,9 @@ impl<S> Connection<S> {
     pub fn note_replica_reader(&mut self, source: Source, moves: &mut Moves) {
         let is_one = self.session.reads_from_replicas() && shares_replicas(&self.session);
         self.replica_reader = is_one.then(|| moves.add_replica_reader(source));
+        if self.has_sent_a_write {
+            moves.tickets.recent.note_writer(self.caller(source).hash(), Time::ZERO);
+        }
     }
 
     /// ioredis says `READONLY` only to what it takes for a replica.
@@ -94,16 +107,29 @@ impl<S> Connection<S> {
             }
             _ => {}
         }
+        let caller = self.caller(backend.source());
+        if self.may_be_at_a_standby && !matches!(self.welcome, Welcome::Asking(..)) {
+            // A pool writes over other connections, which a redirect would have it close.
+            let has_written = match self.library.is_pooled {
+                true => backend.moves(|moves, now| moves.has_writers(caller, now))?,
+                false => false,
+            };
+            if has_written || request.may_write() {
+                self.welcome = Welcome::Resident;
+                return None;
+            }
+        }
         // Only that slot has replicas in its map.
         let may_be_for_a_replica = self.session.reads_from_replicas()
             && (request.slot() == 0 || self.replica_reader.is_some())
             && !request.may_write();
-        let (may_be_scattered, library) =
-            (may_be_for_a_replica || self.is_to_a_spare(), self.current_library());
+        let (may_be_scattered, library) = (
+            self.may_be_at_a_standby || may_be_for_a_replica || self.is_to_a_spare(),
+            self.current_library(),
+        );
         // A pool closes its other connections at a redirect, and sends their writes again.
         let keeps_to_its_map = (library.is_pooled || library.has_no_standby) && !may_be_scattered;
         let is_exempt = keeps_to_its_map || !self.is_a_cluster_library();
-        let caller = self.caller(backend.source());
         let home =
             if is_exempt { None } else { backend.moves(|moves, _| moves.home_elsewhere(caller.source)) };
         let Some(gateway) = home else {

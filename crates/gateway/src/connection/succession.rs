@@ -55,6 +55,7 @@ pub struct Snapshot {
     /// The machine's uptime when its gateway last served it.
     pub(crate) served_at: Option<Duration>,
     redirected_watches: RedirectedWatches,
+    is_strandable: bool,
     #[serde(skip)]
     unparsed: Bytes,
     #[serde(skip)]
@@ -81,6 +82,7 @@ impl<S> Connection<S> {
     ///
     /// A hand-over, or the pipeline of a client that has one timeout for all of it, may end here unless it `is_overdue`.
     pub fn prepare_to_move(&mut self, is_overdue: bool) -> bool {
+        self.has_left |= self.closing.has_ended_its_stream();
         let has_more = self.is_in_a_pipeline && (self.is_readable || !self.input.is_empty());
         let had_better_stay = self.has_hung_up
             || self.departure.is_some()
@@ -105,7 +107,7 @@ impl<S> Connection<S> {
     /// run on meanwhile.
     pub fn note_transit(&mut self, received_ago: Duration, sent_ago: Duration, now: Time) {
         (self.was_in_transit, self.last_written) = (true, now.saturating_sub(sent_ago));
-        self.welcome = super::Welcome::Resident;
+        self.inherit_welcome();
         let waited = received_ago.min(sent_ago);
         // One that was only done sending would pass for one that has given up.
         if waited > PAUSE && !self.input.is_empty() && !self.has_hung_up {
@@ -131,6 +133,7 @@ impl<S> Connection<S> {
         let snapshot = Snapshot {
             has_run_requests: self.has_run_requests(),
             is_refusing: self.is_refusing(),
+            is_strandable: self.is_strandable(),
             scanned_ago: self.replies.open_scan.map(|(_, at)| now.saturating_sub(at)),
             introductions: Vec::new(),
             tls: None,
@@ -179,6 +182,7 @@ impl<S> Connection<S> {
         let defer = |(request, age)| Deferred { request, since: now.saturating_sub(age), until: None };
         self.deferred = snapshot.deferred.map(defer).map(Box::new);
         self.input.push(&snapshot.unparsed);
+        self.inherit_cohort(snapshot.is_strandable);
         self.has_hung_up = snapshot.has_hung_up;
         [self.is_ending, self.input.is_complete] = [snapshot.is_input_complete; 2];
         // A request of no bytes would count as past every barrier.

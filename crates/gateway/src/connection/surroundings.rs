@@ -19,6 +19,8 @@ pub trait Socket: Read + Write {
     fn silence(&self) -> io::Result<Duration>;
     /// The size of a full segment on its path.
     fn segment_bytes(&self) -> io::Result<usize>;
+    /// Its client can still send. Whatever is written from now on is dropped.
+    fn end_stream(&mut self) -> io::Result<()>;
 }
 
 /// A cluster's map and forwarder, as one connection uses them. Replies come back by their tags, through

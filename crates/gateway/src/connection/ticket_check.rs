@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::Time;
@@ -16,6 +17,11 @@ use crate::block::SidePort;
 use crate::forward::Tag;
 use crate::moves::{Admission, Entrant, Footprint, Loan, RecentKeys, Way};
 
+const MAY_BE_RESENT: &[u8] =
+    b"-UNCERTAIN this client is changing its gateway, and may be resending a write that ran; it was not run here\r\n";
+/// For a stopover's client to load its map.
+const REPLIES_KEPT_FOR: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct TicketCheck {
     /// With one moment by their clock, and by the connection's.
@@ -27,6 +33,8 @@ pub(super) struct TicketCheck {
     /// The next request comes behind `ASKING`.
     is_marked: bool,
     doubt: Option<Box<Doubt>>,
+    /// Of a stopover that has a fence. Callers that await them then make their next calls at the main port, which has none.
+    keeps_replies_until: Option<Time>,
 }
 
 /// Writes that may have passed for redirected ones. A client that loads a map before it follows a redirect sends the real ones
@@ -73,24 +81,30 @@ impl<S> Connection<S> {
         }
         let run = self.ticket_check.run.as_ref().map(|(run, _)| run.clone()).unwrap_or_default();
         let entrant = Entrant { may_wait, ..self.entrant(request, caller, &run, now) };
-        let admission = backend.moves(|moves, now| {
+        let (admission, is_fenced) = backend.moves(|moves, now| {
             let admission = moves.tickets.admit(&entrant, now);
+            let is_fenced = moves.tickets.is_fenced(&entrant);
             match admission {
                 // A doubtful one may be a new call.
-                Admission::Ticketed if entrant.way != Way::Doubtful => {
+                Admission::Ticketed
+                    if entrant.is_at_a_stopover() || !(is_fenced || entrant.way == Way::Doubtful) =>
+                {
                     moves.tickets.recent.note_caller(caller, now)
                 }
                 Admission::Ticketed | Admission::Free => moves.tickets.recent.note(request, caller, now),
-                Admission::Wait | Admission::Overtaken | Admission::Repeat => {}
+                Admission::Wait | Admission::Overtaken | Admission::MayHaveRun | Admission::Repeat => {}
             }
-            admission
+            (admission, is_fenced)
         });
-        if matches!(admission, Admission::Ticketed | Admission::Overtaken) {
+        if is_fenced && matches!(admission, Admission::Ticketed | Admission::Overtaken) {
             self.note_doubt(&entrant);
         }
         match admission {
             Admission::Free => self.gate_unticketed(request, backend),
             Admission::Ticketed => {
+                if is_fenced && self.is_stopping_over() {
+                    self.ticket_check.keeps_replies_until.get_or_insert(now + REPLIES_KEPT_FOR);
+                }
                 self.ticket_check.run = Some((run, None));
                 Gate::Open
             }
@@ -100,13 +114,17 @@ impl<S> Connection<S> {
                 Gate::SendAway(self.redirect_to_itself(request, backend))
             }
             // A loop's next `WATCH` can pass for the overtaken one, and every watcher is ready for an abort.
-            Admission::Overtaken if request.is_watch() => {
+            Admission::Overtaken | Admission::MayHaveRun if request.is_watch() => {
                 self.session.fail_watch();
                 Gate::Open
             }
             Admission::Overtaken => {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(OVERTAKEN))
+            }
+            Admission::MayHaveRun => {
+                backend.metrics().cluster_down += 1;
+                Gate::SendAway(Bytes::from_static(MAY_BE_RESENT))
             }
         }
     }
@@ -125,9 +143,9 @@ impl<S> Connection<S> {
         Gate::SendAway(Bytes::from_static(OVERTAKEN))
     }
 
-    /// Due when a request has used a ticket, valid or void.
+    /// Due when a request has raised a fence, or met one.
     fn note_doubt(&mut self, entrant: &Entrant) {
-        if entrant.way == Way::Doubtful && entrant.footprint.is_write {
+        if !entrant.is_at_a_stopover() && entrant.loan.is_none() && entrant.footprint.is_write {
             let doubt = self.ticket_check.doubt.get_or_insert_default();
             doubt.digests.insert(entrant.digest);
             doubt.end = None;
@@ -169,7 +187,9 @@ impl<S> Connection<S> {
     pub(super) fn forfeit_ticket(&mut self, request: &Request, backend: &mut impl Backend, now: Time) {
         let run = Arc::default();
         let entrant = self.entrant(request, self.caller(backend.source()).hash(), &run, now);
-        if backend.moves(|moves, now| moves.tickets.refuse(&entrant, now)) {
+        if backend
+            .moves(|moves, now| moves.tickets.refuse(&entrant, now) && moves.tickets.is_fenced(&entrant))
+        {
             self.note_doubt(&entrant);
         }
     }
@@ -180,6 +200,8 @@ impl<S> Connection<S> {
             Way::Stopover { has_been_here: self.stopover.came_from_the_main_port }
         } else if library.resends_in_any_order && self.side_port == Some(SidePort::UNLISTED) {
             Way::Stopover { has_been_here: true }
+        } else if self.ticket_check.is_marked && self.may_mark_its_resends() {
+            Way::Marked
         } else if (self.is_a_cluster_library() || self.takes_notices())
             && !(library.is_pooled || library.resends_in_any_order)
         {
@@ -210,7 +232,12 @@ impl<S> Connection<S> {
         }
     }
 
-    pub(super) fn review_ticket_check(&mut self) {
+    pub(super) fn keeps_replies_of_stopover(&self) -> bool {
+        self.ticket_check.keeps_replies_until.is_some() && self.is_stopping_over()
+    }
+
+    /// Returns when to look again.
+    pub(super) fn review_ticket_check(&mut self, now: Time) -> Option<Time> {
         // Only a read shows that nothing more has arrived.
         self.is_readable |= self.ticket_check.doubt.as_ref().is_some_and(|it| it.end.is_none());
         let Self { ticket_check, replies, last_run, .. } = self;
@@ -218,5 +245,7 @@ impl<S> Connection<S> {
             *last = last.or(*last_run);
             last.is_none_or(|tag| !replies.awaits(tag))
         });
+        ticket_check.keeps_replies_until.take_if(|until| *until <= now);
+        ticket_check.keeps_replies_until
     }
 }

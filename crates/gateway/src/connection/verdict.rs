@@ -1,6 +1,7 @@
 //! What becomes of a request at the gate.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -12,6 +13,9 @@ use crate::moves::DELIVER_WITHIN;
 
 const NO_SUCCESSOR: &[u8] =
     b"-UNCERTAIN not run: this gateway's host is retired or in maintenance, or its network is failing; `ebb endpoint` names another\r\n";
+
+/// Maps change ahead of an order, and the successor counts back from when it gets a letter.
+pub(super) const BEFORE_AN_ORDER: Duration = LONGEST_WITHDRAWAL.saturating_add(DELIVER_WITHIN);
 
 pub enum Gate {
     Open,
@@ -29,10 +33,5 @@ pub(super) fn redirect(departure: &Departure, to: Option<SocketAddr>, backend: &
         backend.metrics().cluster_down += 1;
         return Gate::SendAway(Bytes::from_static(NO_SUCCESSOR));
     };
-    // Maps change ahead of the order, and the successor counts back from when it gets the letter.
-    Gate::Redirect(Target {
-        gateway,
-        node,
-        since: ordered_at.saturating_sub(LONGEST_WITHDRAWAL + DELIVER_WITHIN),
-    })
+    Gate::Redirect(Target { gateway, node, since: ordered_at.saturating_sub(BEFORE_AN_ORDER) })
 }

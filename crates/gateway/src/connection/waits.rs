@@ -18,8 +18,8 @@ const NOTICE_IN_OWN_WAIT: Duration = Duration::from_millis(30);
 impl<S: Socket> Connection<S> {
     /// Ends the waits that are over. Returns when to look again.
     pub fn review_waits(&mut self, has_budget: bool, now: Time) -> Option<Time> {
-        self.review_ticket_check();
         let ends = [
+            self.review_ticket_check(now),
             self.review_redirects(now),
             self.review_late_login(now),
             self.greeting.review(&mut self.replies, now),
@@ -32,6 +32,7 @@ impl<S: Socket> Connection<S> {
             self.review_deferred(now),
             self.review_watches(now),
             self.review_departure(now),
+            self.review_closing(now),
             self.review_arrival(now),
         ];
         ends.into_iter().flatten().min()

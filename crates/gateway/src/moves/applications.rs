@@ -29,6 +29,25 @@ pub enum EqualWrites {
     KeepTheirOrder,
 }
 
+/// What the successor is to [fence](super::fences), by what the client did at its old gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubted {
+    #[default]
+    Nothing,
+    /// It sends ahead of its replies, so a new call may pass for a redirected one.
+    EqualRequests,
+    /// It never fell silent, so this may be the rest of a pipeline, which some libraries send again whole.
+    AllWrites,
+}
+
+/// A request that was redirected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redirect {
+    pub caller: Caller,
+    pub connection: u64,
+    pub digest: u64,
+}
+
 /// For requests of one connection, in their order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
@@ -45,6 +64,9 @@ pub struct Application {
     /// Refusals haven't moved its client. So a request that can't run gets a void ticket, and is refused after its redirect.
     pub must_move: bool,
     pub requests: Vec<Redirected>,
+    /// Only [`Message::ApplyInDoubt`] carries it.
+    #[serde(skip)]
+    pub doubted: Doubted,
 }
 
 impl Application {
@@ -61,6 +83,7 @@ impl Application {
             equal_writes,
             must_move,
             requests,
+            doubted: Doubted::Nothing,
         }
     }
 }
@@ -68,9 +91,14 @@ impl Application {
 /// Which of the requests have tickets. An application is repeated for as long as its connection keeps this.
 pub type Answer = Arc<OnceLock<Vec<bool>>>;
 
+enum Question {
+    Tickets(Application),
+    HasCome(Redirect),
+}
+
 struct Open {
     to: SocketAddr,
-    application: Application,
+    question: Question,
     answer: Answer,
     made_at: Time,
     send_at: Time,
@@ -87,8 +115,16 @@ impl Applications {
     }
 
     pub fn make(&mut self, to: SocketAddr, application: Application, now: Time) -> Answer {
+        self.ask(to, Question::Tickets(application), now)
+    }
+
+    pub fn ask_whether_followed(&mut self, to: SocketAddr, redirect: Redirect, now: Time) -> Answer {
+        self.ask(to, Question::HasCome(redirect), now)
+    }
+
+    fn ask(&mut self, to: SocketAddr, question: Question, now: Time) -> Answer {
         self.last_number += 1;
-        let open = Open { to, application, answer: Answer::default(), made_at: now, send_at: now };
+        let open = Open { to, question, answer: Answer::default(), made_at: now, send_at: now };
         self.open.entry(self.last_number).or_insert(open).answer.clone()
     }
 
@@ -106,11 +142,17 @@ impl Applications {
         self.open.retain(|_, open| Arc::strong_count(&open.answer) > 1);
         for (&number, open) in self.open.iter_mut().filter(|(_, open)| now >= open.send_at) {
             open.send_at = now + REPEAT_EVERY;
-            let age = open.application.age + (now - open.made_at);
-            send(
-                open.to,
-                Message::Apply { number, application: Application { age, ..open.application.clone() } },
-            );
+            let message = match &open.question {
+                Question::HasCome(redirect) => Message::HasCome { number, redirect: *redirect },
+                Question::Tickets(it) => {
+                    let application = Application { age: it.age + (now - open.made_at), ..it.clone() };
+                    match it.doubted {
+                        Doubted::Nothing => Message::Apply { number, application },
+                        doubted => Message::ApplyInDoubt { number, application, doubted },
+                    }
+                }
+            };
+            send(open.to, message);
         }
     }
 }

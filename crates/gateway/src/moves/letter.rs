@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_net::frame;
 use serde::{Deserialize, Serialize};
 
-use super::applications::Application;
+use super::applications::{Application, Doubted, Redirect};
 use super::notes::NoteMessage;
 use super::watches::WatchReport;
 use crate::ranking::Source;
@@ -122,6 +122,17 @@ pub enum Message {
         client: Source,
     },
     Notes(NoteMessage),
+    /// From format 3. The answer to [`Message::Apply`] also acknowledges these fences.
+    ApplyInDoubt {
+        number: u64,
+        application: Application,
+        doubted: Doubted,
+    },
+    /// From format 3. Answered by [`Message::Tickets`], with whether that request has come.
+    HasCome {
+        number: u64,
+        redirect: Redirect,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

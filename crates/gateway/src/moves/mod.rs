@@ -5,9 +5,11 @@
 //! whose clients are all where they belong, nothing is sent and nothing waits.
 //!
 //! A request that is redirected could still arrive behind later ones. It needs a [ticket](tickets), and is refused if it does.
+//! Where an equal call could pass for it, a [fence](fences) refuses both.
 
 mod applications;
 mod barriers;
+mod fences;
 mod in_use;
 mod letter;
 mod lost_watches;
@@ -17,6 +19,7 @@ mod pilots;
 mod predecessors;
 mod recent_keys;
 mod retries;
+mod spares;
 mod stopovers;
 mod tickets;
 mod watches;
@@ -29,7 +32,7 @@ use ebb_protocol::Time;
 use ebb_protocol::format::Features;
 
 use self::applications::Applications;
-pub(crate) use self::applications::{Answer, Application, EqualWrites, Redirected};
+pub(crate) use self::applications::{Answer, Application, Doubted, EqualWrites, Redirect, Redirected};
 pub use self::barriers::Barrier;
 use self::barriers::Barriers;
 pub(crate) use self::in_use::InUse;
@@ -46,9 +49,11 @@ pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
 pub(crate) use self::recent_keys::{Footprint, RecentKeys};
 pub(crate) use self::retries::Attempt;
 use self::retries::Retries;
+pub(crate) use self::spares::Cohort;
+use self::spares::Cohorts;
 use self::stopovers::Stopovers;
 use self::tickets::Tickets;
-pub(crate) use self::tickets::{Admission, Entrant, Loan, Way};
+pub(crate) use self::tickets::{Admission, Entrant, KEPT_FOR as TICKETS_KEPT_FOR, Loan, Way};
 use self::watches::Watches;
 pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR};
 use crate::ranking::{Ranking, Source};
@@ -79,6 +84,7 @@ pub struct Moves {
     /// Each address with its successor, until the hand-over takes them.
     pub(crate) acknowledged: BTreeSet<(Source, SocketAddr)>,
     pub(crate) stopovers: Stopovers,
+    cohorts: Cohorts,
     pub(crate) watches: Watches,
     pub(crate) notes: Notes,
     retries: Retries,
@@ -91,6 +97,10 @@ pub struct Moves {
     introduce_at: Option<Time>,
     /// A hand-over makes its own introductions.
     is_handing_over: bool,
+    /// Of the latest one.
+    pub(crate) hand_over_began: Time,
+    /// This gateway is losing its clients because it is isolated or slow.
+    pub is_cut_off: bool,
     /// Another process has some of this gateway's connections, so no barrier is passed. Its asker repeats it.
     pub(crate) is_divided: bool,
 }
@@ -120,6 +130,7 @@ impl Moves {
             answers: Vec::new(),
             acknowledged: BTreeSet::new(),
             stopovers: Stopovers::default(),
+            cohorts: Cohorts::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
             notes: Notes::new(myself, first_number, features),
             retries: Retries::default(),
@@ -129,6 +140,8 @@ impl Moves {
             replica_readers: BTreeMap::new(),
             introduce_at: None,
             is_handing_over: false,
+            hand_over_began: Time::ZERO,
+            is_cut_off: false,
             is_divided: false,
         }
     }
@@ -152,6 +165,9 @@ impl Moves {
     }
 
     pub fn set_handing_over(&mut self, is_handing_over: bool, now: Time) {
+        if is_handing_over && !self.is_handing_over {
+            self.hand_over_began = now;
+        }
         self.is_handing_over = is_handing_over;
         self.introduce_all(now);
     }
@@ -206,9 +222,24 @@ impl Moves {
         origins
     }
 
+    pub(crate) fn begin_stopover(&mut self, caller: Caller, from: SocketAddr, now: Time) -> InUse {
+        self.cohorts.note_stopover(caller.source, now);
+        self.stopovers.begin(caller, from)
+    }
+
+    /// Whether the caller writes here. That isn't known while another process has some of the connections.
+    pub(crate) fn has_writers(&self, caller: Caller, now: Time) -> Option<bool> {
+        let since = now.saturating_sub(SERVED_FOR);
+        (!self.is_divided).then(|| self.tickets.recent.has_written(caller.hash(), since))
+    }
+
+    pub(crate) fn home(&self, client: Source) -> Option<SocketAddr> {
+        self.ranking.choose(client).gateway
+    }
+
     /// The gateway at which the client belongs, if that is another host's.
     pub(crate) fn home_elsewhere(&self, client: Source) -> Option<SocketAddr> {
-        self.ranking.choose(client).gateway.filter(|home| self.is_a_hosts && *home != self.myself)
+        self.home(client).filter(|home| self.is_a_hosts && *home != self.myself)
     }
 
     /// A scattering client's other calls may be on their way here.
@@ -322,11 +353,14 @@ impl Moves {
                     true => vec![self.serves(&application, now)],
                     false => self.tickets.issue(from, number, application, now),
                 };
-                self.answers.push(Letter {
-                    from: self.myself,
-                    to: from,
-                    message: Message::Tickets { number, issued },
-                });
+                self.answer(from, number, issued);
+            }
+            Message::ApplyInDoubt { number, application, doubted } => {
+                let issued = self.tickets.issue(from, number, Application { doubted, ..application }, now);
+                self.answer(from, number, issued);
+            }
+            Message::HasCome { number, redirect } => {
+                self.answer(from, number, vec![self.tickets.has_come(from, redirect)])
             }
             Message::Acknowledgement { client } => {
                 self.acknowledged.extend(self.is_handing_over.then_some((client, from)))
@@ -340,6 +374,10 @@ impl Moves {
             Message::Watches(reports) => self.watches.receive(reports, now),
             Message::Notes(message) => self.notes.receive(from, message, &mut self.watches, now),
         }
+    }
+
+    fn answer(&mut self, to: SocketAddr, number: u64, issued: Vec<bool>) {
+        self.answers.push(Letter { from: self.myself, to, message: Message::Tickets { number, issued } });
     }
 
     /// Nothing listens at its address.

@@ -7,9 +7,9 @@
 //! A pilot that comes after the old gateway has stopped waiting may have been overtaken, so it is refused.
 //!
 //! At a main port, an equal call can pass for a pilot, which may then still be on its way. So a client that doesn't await
-//! its replies is refused what it sent behind such a pilot, and any *twin*: a further call with the pilot's words.
+//! its replies is refused what it sent behind such a pilot, and a [fence](super::fences) refuses further equal calls.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,8 +98,6 @@ struct Expected {
     series: Option<Series>,
     digests: Vec<u64>,
     started: usize,
-    /// The digests that have started at the main port.
-    twins: BTreeSet<u64>,
     run: PilotRun,
     heard_at: Time,
     /// What its gateway has been told since it last asked: whether it has ended.
@@ -234,7 +232,6 @@ impl Pilots {
             series: series.map(|it| (from, it)),
             digests: Vec::new(),
             started,
-            twins: BTreeSet::new(),
             is_sure,
             is_late,
             is_confirmed: false,
@@ -349,20 +346,10 @@ impl Pilots {
             Some(pilot) if !is_its_own(pilot) && Arc::strong_count(&pilot.run.0) > 1 => Match::Early,
             Some(pilot) => {
                 pilot.started += 1;
-                pilot.twins.extend(pilot.series.is_none().then_some(*digest));
                 carried.into_iter().for_each(|carried| *carried = pilot.series);
                 Match::Next { run: pilot.run.clone(), is_late: pilot.is_late }
             }
         }
-    }
-
-    /// For each of the caller's pilots that seems to have come to the main port, the digests that may yet be the real one.
-    /// One that isn't sure counts only if its client has shown here that it sends ahead.
-    pub fn twins(&self, caller: Caller, has_sent_ahead: bool) -> impl Iterator<Item = &BTreeSet<u64>> {
-        self.expected
-            .values()
-            .filter(move |it| it.caller == caller && !it.twins.is_empty() && (it.is_sure || has_sent_ahead))
-            .map(|it| &it.twins)
     }
 
     pub fn is_busy(&self) -> bool {

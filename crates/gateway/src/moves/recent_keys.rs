@@ -90,9 +90,10 @@ pub struct RecentKeys {
     /// Made at the first request, since most of a host's clusters may get none.
     sets: OnceLock<Box<[Set]>>,
     callers: Box<[AtomicU64]>,
+    writers: Box<[AtomicU64]>,
     /// No request is noted with a lower one.
     least_tick: AtomicU64,
-    /// How many tickets each caller may have, so that the others need no lock.
+    /// How many tickets and fences each caller may have, so that the others need no lock.
     tickets: Box<[AtomicU32]>,
     pub(super) last_ticket: AtomicU64,
 }
@@ -103,7 +104,7 @@ impl Default for RecentKeys {
             (0..CALLERS).map(|_| T::default()).collect()
         }
         let (sets, least_tick, last_ticket) = Default::default();
-        Self { sets, callers: cells(), least_tick, tickets: cells(), last_ticket }
+        Self { sets, callers: cells(), writers: cells(), least_tick, tickets: cells(), last_ticket }
     }
 }
 
@@ -129,13 +130,28 @@ impl RecentKeys {
             set.note(fingerprint, tick);
         }
         self.note_caller(caller, now);
+        if is_write {
+            self.note_writer(caller, now);
+        }
     }
 
     pub fn note_caller(&self, caller: u64, now: Time) {
-        let (last, Tick(tick)) = (&self.callers[caller as usize % CALLERS], self.tick(now));
+        self.note_in(&self.callers, caller, now);
+    }
+
+    pub fn note_writer(&self, caller: u64, now: Time) {
+        self.note_in(&self.writers, caller, now);
+    }
+
+    fn note_in(&self, cells: &[AtomicU64], caller: u64, now: Time) {
+        let (last, Tick(tick)) = (&cells[caller as usize % CALLERS], self.tick(now));
         if last.load(SeqCst) < tick {
             last.fetch_max(tick, SeqCst);
         }
+    }
+
+    pub fn has_written(&self, caller: u64, since: Time) -> bool {
+        self.writers[caller as usize % CALLERS].load(SeqCst) >= Tick::of(since).0
     }
 
     pub fn has_served(&self, caller: u64, since: Time) -> bool {

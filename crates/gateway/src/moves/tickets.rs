@@ -5,7 +5,8 @@
 //! waits a while for the ticket's, and then voids it. The wait decides who gets an error, and never the order.
 //!
 //! A ticket knows its request only by its words, which the end of a split pipeline may repeat. But that end comes over a
-//! connection that was taken from its pool before the ticket was issued, so no such connection may use the ticket.
+//! connection that was taken from its pool before the ticket was issued, so no such connection may use the ticket. Wherever
+//! else an equal call may have used a ticket, a [fence](super::fences) refuses the real request.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -15,16 +16,16 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 
-use super::applications::{Application, EqualWrites, Redirected};
+use super::applications::{Application, Doubted, EqualWrites, Redirect, Redirected};
+use super::fences::{Fences, Reach};
+use super::letter::DELIVER_WITHIN;
 use super::recent_keys::{Footprint, RecentKeys, Tick};
 
 const AWAITED_FOR: Duration = Duration::from_secs(1);
 /// A client that stands still for longer has lost its connections anyway.
-const KEPT_FOR: Duration = Duration::from_secs(600);
-/// If an equal call may have used a ticket, the real one is refused for this long.
-const DOUBTED_FOR: Duration = Duration::from_secs(4);
-/// The first call that a void ticket refuses may be an equal one too.
-const REFUSES_FOR: Duration = Duration::from_millis(500);
+pub const KEPT_FOR: Duration = Duration::from_secs(600);
+/// A used ticket orders the requests that come while its own runs, and those that may have been scattered.
+const USED_KEPT_FOR: Duration = Duration::from_secs(4);
 /// A pool's pipelines use no void ticket up, and its own client may be gone.
 const REFUSES_PIPELINES_FOR: Duration = Duration::from_secs(10);
 /// Longer than an application is repeated.
@@ -39,6 +40,8 @@ pub enum Admission {
     Ticketed,
     Wait,
     Overtaken,
+    /// It may be of a pipeline that ran in part, and is being sent again whole.
+    MayHaveRun,
     /// It is a redirected request, or the end of that one's pipeline. Sent again, it comes in its turn either way.
     Repeat,
 }
@@ -76,15 +79,25 @@ impl Entrant<'_> {
     fn may_use(&self, ticket: u64) -> bool {
         self.loan.is_none_or(|loan| ticket <= loan.follows_ticket)
     }
+
+    pub fn is_at_a_stopover(&self) -> bool {
+        matches!(self.way, Way::Stopover { .. })
+    }
+
+    fn reach(&self) -> Reach {
+        Reach::Equal { digest: self.digest, is_at_a_stopover: self.is_at_a_stopover() }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Way {
     /// Only a redirect leads there. A client has been at the main port unless it shows otherwise.
     Stopover { has_been_here: bool },
+    /// It comes behind `ASKING`, as no new call does.
+    Marked,
     /// A new call with the same words could pass for the redirected one.
     Doubtful,
-    /// It is doubted only if its connection goes on past its tickets without awaiting their replies.
+    /// It is doubted only if its client has been seen to send ahead of its replies, here or at its former gateway.
     Plain,
 }
 
@@ -103,8 +116,9 @@ struct Ticket {
     may_be_scattered: bool,
     /// Of a stopover's: its keys had been used, perhaps only by a neighbour.
     is_contested: bool,
-    /// It turns void once it has run.
+    /// A new call may pass for its request, whichever way that comes.
     is_in_doubt: bool,
+    first_refused_a_pipeline_at: Option<Time>,
     issued_at: Time,
     until: Time,
     state: State,
@@ -120,6 +134,9 @@ pub struct Tickets {
     void_by_digest: BTreeSet<(u64, u64)>,
     by_end: BTreeSet<(Time, u64)>,
     answers: BTreeMap<(SocketAddr, u64), (Vec<bool>, Time)>,
+    /// When each connection was last granted a ticket.
+    granted: BTreeMap<(SocketAddr, u64), Time>,
+    fences: Fences,
     /// By the connection, with when each was reported.
     logins: BTreeMap<(SocketAddr, u64), (Tick, Time)>,
 }
@@ -144,6 +161,7 @@ impl Tickets {
             may_be_scattered,
             equal_writes,
             must_move,
+            doubted,
             requests,
             ..
         } = application;
@@ -154,10 +172,13 @@ impl Tickets {
         }
         let login = self.logins.get(&origin).filter(|_| application.counts_from_login);
         let since = login.map_or(Tick::of(now.saturating_sub(age)), |(tick, _)| *tick);
+        // An earlier process may have run later requests. The age allows for a slow letter.
+        let has_forgotten = login.is_none() && age > now + DELIVER_WITHIN;
+        self.granted.retain(|_, at| now < *at + ANSWERS_KEPT_FOR);
         // A request that is noted from now on waits for the lock.
         recent.tickets(caller).fetch_add(1, SeqCst);
         let answer = Vec::from_iter(requests.into_iter().map(|request| {
-            let is_contested = recent.conflicts(&request.footprint, caller, since);
+            let is_contested = has_forgotten || recent.conflicts(&request.footprint, caller, since);
             let is_void = is_contested && (may_be_scattered || !is_for_a_stopover)
                 || self
                     .last_rivals(&request.footprint)
@@ -170,6 +191,13 @@ impl Tickets {
                     .rev()
                     .any(|it| self.all[&it].origin == origin);
             let is_void = is_void || is_a_repeat && equal_writes == EqualWrites::MayShift;
+            // After its first redirect ioredis sends new calls to its stopover, even before it has read the next.
+            let is_later =
+                self.granted.insert(origin, now).is_some() || equal_writes == EqualWrites::MayShift;
+            let is_in_doubt = match is_for_a_stopover {
+                true => is_later && equal_writes != EqualWrites::MaySwap,
+                false => doubted != Doubted::Nothing,
+            };
             let number = recent.last_ticket.fetch_add(1, SeqCst) + 1;
             let ticket = Ticket {
                 caller,
@@ -178,7 +206,8 @@ impl Tickets {
                 is_for_a_stopover,
                 may_be_scattered,
                 is_contested,
-                is_in_doubt: false,
+                is_in_doubt,
+                first_refused_a_pipeline_at: None,
                 issued_at: now,
                 until: now + KEPT_FOR,
                 state: if is_void { State::Void } else { State::Awaited },
@@ -188,9 +217,24 @@ impl Tickets {
             self.index(number, true);
             !(is_a_repeat && equal_writes == EqualWrites::MaySwap)
         }));
+        if doubted == Doubted::AllWrites && answer.contains(&true) {
+            let is_new = self.fences.raise_ahead((caller, Reach::AllWrites), now + KEPT_FOR);
+            recent.tickets(caller).fetch_add(is_new.into(), SeqCst);
+        }
         recent.tickets(caller).fetch_sub(1, SeqCst);
         self.answers.insert((from, number), (answer.clone(), now));
         answer
+    }
+
+    /// Whether that request has come, or is no longer awaited.
+    pub fn has_come(&self, from: SocketAddr, Redirect { caller, connection, digest }: Redirect) -> bool {
+        let equal = [&self.by_digest, &self.void_by_digest].map(|it| numbers(it, digest ^ caller.hash()));
+        equal.into_iter().flatten().all(|it| self.all[&it].origin != (from, connection))
+    }
+
+    /// Whether an equal call would now be refused.
+    pub fn is_fenced(&self, entrant: &Entrant) -> bool {
+        self.fences.has((entrant.caller, entrant.reach()))
     }
 
     /// For each key, the latest valid ticket whose order with that request matters.
@@ -203,7 +247,7 @@ impl Tickets {
 
     /// Clients that follow no redirects must not keep the others from moving.
     fn make_room(&mut self, now: Time) -> bool {
-        while self.by_key.len().max(self.all.len()) >= MOST_KEYS {
+        while self.by_key.len().max(self.all.len() + self.fences.count()) >= MOST_KEYS {
             match self.all.first_key_value() {
                 Some((&oldest, ticket)) if now >= ticket.issued_at + KEPT_FOR / 10 => self.remove(oldest),
                 _ => return false,
@@ -214,6 +258,10 @@ impl Tickets {
 
     pub fn admit(&mut self, entrant: &Entrant, now: Time) -> Admission {
         self.expire(now);
+        if entrant.footprint.is_write && self.fences.refuses((entrant.caller, Reach::AllWrites), now) {
+            self.refuse(entrant, now);
+            return Admission::MayHaveRun;
+        }
         let own = self.find(&self.by_digest, entrant, now);
         let fitting = own.or_else(|| self.find(&self.void_by_digest, entrant, now));
         if entrant.loan.is_some_and(|it| it.is_lone) && fitting.is_some_and(|it| !entrant.may_use(it)) {
@@ -221,6 +269,15 @@ impl Tickets {
         }
         let repeats_an_awaited_read = own.is_some() && !entrant.footprint.is_write;
         let own = own.filter(|it| entrant.may_use(*it));
+        // The request whose ticket was taken must not take a neighbour's.
+        let may_be_another = own.is_none_or(|own| match entrant.way {
+            Way::Doubtful => true,
+            Way::Plain => self.all[&own].is_in_doubt,
+            Way::Stopover { .. } | Way::Marked => false,
+        });
+        if may_be_another && !repeats_an_awaited_read && self.is_stopped(entrant, now) {
+            return Admission::Overtaken;
+        }
         let mut ahead = BTreeSet::new();
         for &key in &entrant.footprint.keys {
             ahead.extend(numbers(&self.by_key, key).take_while(|it| own.is_none_or(|own| *it < own)));
@@ -248,36 +305,57 @@ impl Tickets {
             return Admission::Overtaken;
         }
         for number in ahead {
-            let Ticket { state, is_in_doubt, request, .. } = &self.all[&number];
-            let goes_on = |run| own.is_none() && entrant.way == Way::Plain && entrant.owns(run);
-            match state {
-                State::Running(run) if !(request.footprint.is_write && (*is_in_doubt || goes_on(run))) => {
-                    // A scattered call must still find one.
-                    if own.is_some() {
-                        self.remove(number)
-                    }
-                }
-                _ => self.change(number, |ticket| ticket.state = State::Void),
+            let Ticket { state: State::Running(run), is_in_doubt, request, is_for_a_stopover, .. } =
+                &self.all[&number]
+            else {
+                self.change(number, |ticket| ticket.state = State::Void);
+                continue;
+            };
+            // A read is out of its turn only behind a write.
+            let is_doubted = match request.footprint.is_write {
+                true => entrant.way == Way::Plain && entrant.owns(run),
+                false => *is_in_doubt,
+            };
+            let reach = Reach::Equal { digest: request.digest, is_at_a_stopover: *is_for_a_stopover };
+            // Otherwise it stays, since a scattered call must still find one.
+            if own.is_some() {
+                self.remove(number);
+            } else if is_doubted {
+                self.remove(number);
+                self.raise(entrant.caller, reach, now);
             }
         }
         match own {
             Some(own)
                 if self.all[&own].is_contested && entrant.way != (Way::Stopover { has_been_here: false }) =>
             {
-                self.remove(own);
+                self.use_up(own, entrant, now);
                 Admission::Overtaken
             }
             Some(own) => {
+                let is_in_doubt = self.all[&own].is_in_doubt && entrant.way != Way::Marked;
+                if entrant.footprint.is_write && (is_in_doubt || entrant.way == Way::Doubtful) {
+                    self.raise(entrant.caller, entrant.reach(), now);
+                }
                 self.change(own, |ticket| {
-                    (ticket.state, ticket.until) =
-                        (State::Running(Arc::downgrade(entrant.run)), now + DOUBTED_FOR);
-                    ticket.is_in_doubt = entrant.way == Way::Doubtful;
+                    (ticket.state, ticket.until, ticket.is_in_doubt) =
+                        (State::Running(Arc::downgrade(entrant.run)), now + USED_KEPT_FOR, is_in_doubt);
                 });
                 Admission::Ticketed
             }
-            None if !repeats_an_awaited_read && self.refuse(entrant, now) => Admission::Overtaken,
+            None if repeats_an_awaited_read => Admission::Free,
+            None if self.is_stopped(entrant, now) || self.refuse(entrant, now) => Admission::Overtaken,
             None => Admission::Free,
         }
+    }
+
+    /// By a fence. It then loses any ticket that it has.
+    fn is_stopped(&mut self, entrant: &Entrant, now: Time) -> bool {
+        let is_stopped = self.fences.refuses((entrant.caller, entrant.reach()), now);
+        if is_stopped {
+            self.refuse(entrant, now);
+        }
+        is_stopped
     }
 
     /// Uses up the ticket of a request that doesn't run. Returns whether it had one.
@@ -286,35 +364,41 @@ impl Tickets {
             .find(&self.by_digest, entrant, now)
             .or_else(|| self.find(&self.void_by_digest, entrant, now));
         let Some(number) = found else { return false };
-        if self.all[&number].is_for_a_stopover {
-            self.remove(number);
+        if entrant.may_use(number) {
+            self.use_up(number, entrant, now);
             return true;
         }
-        let end = now + if entrant.may_use(number) { REFUSES_FOR } else { REFUSES_PIPELINES_FOR };
-        let most = match entrant.loan {
-            // However slowly its client resends, each has its own refusal.
-            Some(_) if entrant.may_use(number) => 1,
-            _ if self.all[&number].until > end => usize::MAX,
-            _ => 0,
-        };
-        let equal =
-            [number].into_iter().chain(numbers(&self.void_by_digest, entrant.digest ^ entrant.caller));
-        for number in Vec::from_iter(equal.filter(|it| self.all[it].until > end).take(most)) {
-            self.change(number, |ticket| (ticket.state, ticket.until) = (State::Void, end));
+        let since = self.all[&number].first_refused_a_pipeline_at.unwrap_or(now);
+        self.change(number, |it| (it.state, it.first_refused_a_pipeline_at) = (State::Void, Some(since)));
+        now < since + REFUSES_PIPELINES_FOR
+    }
+
+    /// The call that is refused in its name may be an equal one too.
+    fn use_up(&mut self, number: u64, entrant: &Entrant, now: Time) {
+        let Ticket { is_for_a_stopover, is_in_doubt, .. } = self.all[&number];
+        if entrant.way != Way::Marked && (is_in_doubt || !is_for_a_stopover) {
+            self.raise(entrant.caller, entrant.reach(), now);
         }
-        true
+        self.remove(number);
+    }
+
+    fn raise(&mut self, caller: u64, reach: Reach, now: Time) {
+        self.recent.tickets(caller).fetch_add(self.fences.raise((caller, reach), now).into(), SeqCst);
     }
 
     fn find(&self, index: &BTreeSet<(u64, u64)>, entrant: &Entrant, now: Time) -> Option<u64> {
         numbers(index, entrant.digest ^ entrant.caller).find(|number| {
             let Ticket { is_for_a_stopover, issued_at, .. } = self.all[number];
-            is_for_a_stopover == matches!(entrant.way, Way::Stopover { .. }) && issued_at + entrant.age <= now
+            is_for_a_stopover == entrant.is_at_a_stopover() && issued_at + entrant.age <= now
         })
     }
 
     fn expire(&mut self, now: Time) {
         while let Some(&(_, number)) = self.by_end.first().filter(|(until, _)| *until <= now) {
             self.remove(number);
+        }
+        while let Some(caller) = self.fences.take_lapsed(now) {
+            self.recent.tickets(caller).fetch_sub(1, SeqCst);
         }
     }
 

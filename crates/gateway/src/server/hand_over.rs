@@ -58,6 +58,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
     let mut current = first.map(|first| (Purpose::Seal, first));
     loop {
         let asked = *requests.borrow_and_update();
+        contacts.post.moves(|moves, _| moves.is_cut_off = asked.is_isolated || asked.is_slow);
         let spread = current.as_ref().filter(|(it, _)| *it == Purpose::Spread).map(|(_, work)| work);
         let has_spread = spread.is_some_and(|work| work.may_end(started.elapsed()));
         let is_spreading =

@@ -27,7 +27,6 @@ use super::{Entrance, Role, counting};
 use crate::block::SidePort;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 use crate::hand_over::Plan;
-use crate::moves::Tie;
 use crate::ranking::Source;
 use crate::traffic::Recorder;
 
@@ -222,20 +221,8 @@ impl Server for Front<'_> {
             return map.topology(viewer, &[]);
         }
         let (spares, successors) = contacts.post.moves(|moves, now| {
-            let mut spares = moves.predecessors(viewer.source, now);
-            let origins = moves.origins_of_stopovers(viewer.source, viewer.is_at_the_unlisted_port, now);
-            if viewer.stops_over && !origins.is_empty() {
-                spares.retain(|it, _| {
-                    origins
-                        .iter()
-                        .any(|&(caller, origin)| origin == *it || moves.barriers.is_open(caller, *it))
-                });
-            } else if viewer.stops_over {
-                spares.retain(|at, tie| {
-                    *tie != Tie::Done && moves.predecessors.may_have_ioredis(viewer.source, *at, now)
-                });
-            }
-            (Vec::from_iter(spares.into_keys()), moves.stopovers.gateways(viewer.source, now))
+            let spares = moves.spares(viewer.source, viewer.stops_over, viewer.is_at_the_unlisted_port, now);
+            (spares, moves.stopovers.gateways(viewer.source, now))
         });
         let mut topology = map.topology(viewer, &spares);
         if viewer.stops_over {

@@ -32,6 +32,8 @@ pub enum Stage {
     Silent,
     Handshake(#[expect(dead_code, reason = "it ends when it is dropped")] Handshake),
     Open,
+    /// The gateway has ended its stream.
+    Ended,
 }
 
 impl ClientSocket {
@@ -96,7 +98,7 @@ impl ClientSocket {
 impl Read for ClientSocket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match self.stage {
-            Stage::Open => self.inner.read(buffer),
+            Stage::Open | Stage::Ended => self.inner.read(buffer),
             Stage::Silent | Stage::Handshake(_) => Err(ErrorKind::WouldBlock.into()),
         }
     }
@@ -106,6 +108,7 @@ impl Write for ClientSocket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match (&self.stage, &self.inner.session) {
             (Stage::Handshake(_), _) => Err(ErrorKind::WouldBlock.into()),
+            (Stage::Ended, _) => Ok(bytes.len()),
             (_, Some(session)) => {
                 self.received_before = session.received_bytes();
                 self.inner.send(&bytes[..bytes.len().min(MOST_SEALED_BYTES)])
@@ -131,6 +134,11 @@ impl Socket for ClientSocket {
         let is_cut = session.has_unread()
             || (session.received_bytes() - self.received_before).is_multiple_of(segment.into());
         Ok(if is_cut { 1 } else { MOST_RECORD_BYTES })
+    }
+
+    fn end_stream(&mut self) -> io::Result<()> {
+        self.stage = Stage::Ended;
+        Ok(rustix::net::shutdown(&self.inner, rustix::net::Shutdown::Write)?)
     }
 }
 

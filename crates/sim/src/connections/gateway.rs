@@ -29,6 +29,7 @@ pub struct Gateway {
     pub moves: Rc<RefCell<Moves>>,
     clients: Vec<(Source, Connection<End>, Forwarded)>,
     pulse: Pulse,
+    accepted: u64,
     scratch: Vec<u8>,
 }
 
@@ -51,8 +52,14 @@ fn ranking(mapped: usize) -> Ranking {
 impl Gateway {
     pub fn new(number: usize, features: Features) -> Self {
         let moves = Rc::new(RefCell::new(Moves::new(address(number), true, 0, features)));
-        let gateway =
-            Self { number, moves, clients: Vec::new(), pulse: Pulse::default(), scratch: vec![0; 16 << 10] };
+        let gateway = Self {
+            number,
+            moves,
+            clients: Vec::new(),
+            pulse: Pulse::default(),
+            accepted: 0,
+            scratch: vec![0; 16 << 10],
+        };
         gateway.hear_of(OLD, Time::ZERO);
         gateway
     }
@@ -85,9 +92,24 @@ impl Gateway {
             gateway,
             is_watching: false,
         };
-        let mut connection = Connection::new(socket, 1, now);
+        self.accepted += 1;
+        let mut connection = Connection::new(socket, self.accepted, now);
         connection.side_port = side_port;
         self.clients.push((source, connection, forwarded));
+    }
+
+    /// Its connections go on as a new process would have them.
+    #[cfg(test)]
+    pub fn upgrade(&mut self, now: Time) {
+        for (source, connection, forwarded) in std::mem::take(&mut self.clients) {
+            let (side_port, (socket, snapshot)) = (connection.side_port, connection.into_parts(now));
+            let mut connection = Connection::new(socket, 1, now);
+            (connection.side_port, connection.is_admitted) = (side_port, true);
+            connection.restore(snapshot, now);
+            connection.note_transit(Time::ZERO, Time::ZERO, now);
+            connection.note_replica_reader(source, &mut self.moves.borrow_mut());
+            self.clients.push((source, connection, forwarded));
+        }
     }
 
     /// Returns whether a write ran.

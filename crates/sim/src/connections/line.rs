@@ -15,6 +15,9 @@ use super::wire::{self, End, Path};
 /// The line to the successor's unlisted port. The other two have their gateways' numbers.
 pub const STOPOVER: usize = 2;
 
+/// Such a client gives no sign of being a library.
+pub const NAMELESS: &str = "nameless";
+
 pub struct Line {
     pub socket: End,
     input: Vec<u8>,
@@ -39,7 +42,8 @@ impl Line {
             (&["CLIENT", "SETINFO", "LIB-NAME", library], None),
             (&["CLIENT", "MAINT_NOTIFICATIONS", "ON"], None),
         ];
-        line.send(&greeting[..2 + usize::from(takes_notices)], now);
+        let count = if library == NAMELESS { 1 } else { 2 + usize::from(takes_notices) };
+        line.send(&greeting[..count], now);
         line
     }
 

@@ -8,10 +8,14 @@ mod client;
 #[cfg(test)]
 mod doubts;
 mod gateway;
+pub mod late_resends;
 mod latecomer;
 mod line;
+mod single_move;
 #[cfg(test)]
 mod slow_moves;
+#[cfg(test)]
+mod unproved_moves;
 mod watcher;
 mod wire;
 

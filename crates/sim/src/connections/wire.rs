@@ -24,6 +24,7 @@ struct Direction {
     /// An empty one ends the stream.
     segments: VecDeque<(Time, Vec<u8>)>,
     last_taken: Time,
+    has_ended: bool,
 }
 
 /// Dropping it closes the connection.
@@ -35,20 +36,20 @@ pub struct End {
 /// The client's end, and the gateway's.
 pub fn connect(path: Path) -> (End, End) {
     let back = Path { gap: Duration::ZERO, segment_bytes: 1 << 16, ..path };
-    let [up, down] = [path, back]
-        .map(|path| Rc::new(RefCell::new(Direction { path, segments: VecDeque::new(), last_taken: now() })));
+    let [up, down] = [path, back].map(|path| {
+        Rc::new(RefCell::new(Direction {
+            path,
+            segments: VecDeque::new(),
+            last_taken: now(),
+            has_ended: false,
+        }))
+    });
     (End { incoming: down.clone(), outgoing: up.clone() }, End { incoming: up, outgoing: down })
 }
 
 impl End {
     pub fn has_bytes(&self) -> bool {
         self.incoming.borrow().segments.front().is_some_and(|(at, _)| *at <= now())
-    }
-
-    /// It can still read.
-    #[cfg(test)]
-    pub fn end_stream(&self) {
-        drop(Self { incoming: self.incoming.clone(), outgoing: self.outgoing.clone() });
     }
 
     pub fn has_ended(&self) -> bool {
@@ -58,7 +59,10 @@ impl End {
 
 impl Drop for End {
     fn drop(&mut self) {
-        let Direction { path, segments, .. } = &mut *self.outgoing.borrow_mut();
+        let Direction { path, segments, has_ended, .. } = &mut *self.outgoing.borrow_mut();
+        if std::mem::replace(has_ended, true) {
+            return;
+        }
         segments.retain(|(at, _)| *at <= now() + path.delay);
         segments.push_back((now() + path.delay, Vec::new()));
     }
@@ -84,8 +88,8 @@ impl Read for End {
 
 impl Write for End {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Direction { path, segments, .. } = &mut *self.outgoing.borrow_mut();
-        for segment in bytes.chunks(path.segment_bytes) {
+        let Direction { path, segments, has_ended, .. } = &mut *self.outgoing.borrow_mut();
+        for segment in bytes.chunks(path.segment_bytes).filter(|_| !*has_ended) {
             let free_at = segments.back().map_or(Time::ZERO, |(at, _)| *at + path.gap);
             segments.push_back((free_at.max(now() + path.delay), segment.to_vec()));
         }
@@ -106,5 +110,10 @@ impl Socket for End {
 
     fn segment_bytes(&self) -> io::Result<usize> {
         Ok(self.incoming.borrow().path.segment_bytes)
+    }
+
+    fn end_stream(&mut self) -> io::Result<()> {
+        drop(Self { incoming: self.incoming.clone(), outgoing: self.outgoing.clone() });
+        Ok(())
     }
 }

@@ -10,3 +10,11 @@ fn a_hand_over_doubles_and_reorders_nothing() {
         assert!(summary.acknowledged_writes > 0, "seed {seed}");
     });
 }
+
+#[test]
+fn a_call_that_is_sent_again_late_runs_in_its_order_or_not_at_all() {
+    (0..150).into_par_iter().for_each(|seed| {
+        ebb_sim::connections::late_resends::run(seed)
+            .unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}

@@ -3,6 +3,7 @@ use ebb_resp::Request;
 use super::Admission::*;
 use super::*;
 use crate::moves::Caller;
+use crate::moves::fences::LONGEST_SILENCE;
 
 const CALLER: Caller = Caller { source: std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), library: 1 };
 
@@ -43,6 +44,7 @@ impl Successor {
             is_for_a_stopover: self.equal_writes == EqualWrites::MaySwap,
             equal_writes: self.equal_writes,
             must_move,
+            doubted: Doubted::Nothing,
             requests: sets
                 .iter()
                 .map(|&(key, digest)| Redirected { digest, footprint: footprint(key) })
@@ -82,7 +84,7 @@ fn a_key_that_was_used_since_the_move_began_gets_no_valid_ticket() {
     assert_eq!(it.issue(1, false, &[("before", 1), ("since", 2), ("another's", 3)]), [true, false, true]);
     assert_eq!(it.issue(2, true, &[("since", 2)]), [true]);
     assert_eq!([("before", 1), ("since", 2)].map(|set| it.admit(set, Way::Plain)), [Ticketed, Overtaken]);
-    it.now += REFUSES_FOR;
+    it.now += LONGEST_SILENCE;
     assert_eq!(it.admit(("since", 2), Way::Plain), Free);
 }
 
@@ -142,7 +144,7 @@ fn the_end_of_a_split_pipeline_uses_no_ticket_of_its_start() {
         [2, 1, 1, 1].map(|digest| admit(digest, 0, false, AWAITED_FOR)),
         [Free, Overtaken, Overtaken, Overtaken]
     );
-    assert_eq!([(); 4].map(|()| admit(1, 3, true, REFUSES_FOR)), [Overtaken, Overtaken, Overtaken, Free]);
+    assert_eq!([(); 4].map(|()| admit(1, 3, true, LONGEST_SILENCE)), [Overtaken, Overtaken, Overtaken, Free]);
 }
 
 #[test]
@@ -194,7 +196,7 @@ fn the_real_request_is_refused_if_an_equal_one_may_have_used_its_ticket() {
         let mut it = Successor::new();
         it.issue(1, false, &[("key", 1)]);
         assert_eq!([1, 2, 1].map(|digest| it.admit(("key", digest), way)), [Ticketed, Free, Overtaken]);
-        it.now += DOUBTED_FOR;
+        it.now += LONGEST_SILENCE;
         assert_eq!(it.admit(("key", 1), way), Free);
         assert!(!it.tickets.recent.may_have_tickets(CALLER.hash()));
     }

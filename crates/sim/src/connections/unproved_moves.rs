@@ -1,0 +1,136 @@
+//! Moves in which a gateway lacks a fact that it needs, and so must refuse, redirect or wait.
+
+use ebb_protocol::format::Features;
+
+use super::gateway::Gateway;
+use super::line::{Line, NAMELESS, STOPOVER};
+use super::single_move::Move;
+use super::{NEW, OLD};
+use crate::environment::millis;
+
+const READ: (&[&str], Option<u64>) = (&["GET", "counter"], Some(0));
+
+#[test]
+fn only_a_gateway_that_is_cut_off_redirects_with_no_answer_from_its_successor() {
+    for is_cut_off in [false, true] {
+        let (mut it, mut old) = Move::begin(NAMELESS, false, 60_000);
+        it.gateways[OLD].moves.borrow_mut().is_cut_off = is_cut_off;
+        let mut redirects = Vec::new();
+        for request in [(&["INCR", "counter"][..], Some(2)), (&["INCR", "counter"], Some(3)), READ] {
+            old.send(&[request], it.now);
+            it.wait(1600);
+            redirects.push(it.read(&mut old).len());
+        }
+        assert_eq!((old.awaited.len(), redirects), (0, vec![0, is_cut_off.into(), is_cut_off.into()]));
+    }
+}
+
+#[test]
+fn a_call_may_have_waited_for_its_connection_since_the_seal_began() {
+    let (mut it, _) = Move::begin("redis-rs", false, 1);
+    let mut new = it.open(NEW);
+    it.call(&mut new, 1);
+    it.wait(10_000);
+    let mut old = it.open(OLD);
+    it.wait(200);
+    it.call(&mut old, 1);
+    it.wait(200);
+    let (redirects, mut stopover) = (it.read(&mut old), it.open(STOPOVER));
+    it.follow(&mut stopover, &redirects);
+    it.wait(2000);
+    it.read(&mut stopover);
+    assert_eq!((it.counts, stopover.awaited.len()), (vec![], 0));
+}
+
+#[test]
+fn a_successor_that_started_in_the_move_grants_no_ticket() {
+    use ebb_gateway::moves::{Letter, Message};
+
+    let (mut it, mut old) = Move::begin("redis-py", false, 1);
+    it.wait(10_000);
+    it.letters_take = millis(1000);
+    it.call(&mut old, 1);
+    it.wait(10);
+    let application = it.post.iter().find(|(_, it)| matches!(it.message, Message::Apply { .. })).unwrap();
+    for (uptime, is_granted) in [(20_000, true), (5000, false)] {
+        let successor = Gateway::new(NEW, Features::default());
+        let mut moves = successor.moves.borrow_mut();
+        moves.receive(application.1.clone(), millis(uptime));
+        let is_the_answer =
+            |it: &Letter| matches!(&it.message, Message::Tickets { issued, .. } if issued == &[is_granted]);
+        assert!(moves.step(millis(uptime)).letters.iter().any(is_the_answer));
+    }
+}
+
+#[test]
+fn callers_that_await_their_equal_calls_get_no_error_from_a_stopovers_fence() {
+    let (mut it, mut old) = Move::begin("ioredis", false, 1);
+    it.call(&mut old, 3);
+    it.wait(100);
+    let (redirects, mut stopover) = (it.read(&mut old), it.open(STOPOVER));
+    it.follow(&mut stopover, &redirects);
+    it.wait(200);
+    it.read(&mut stopover);
+    assert_eq!(it.counts.len(), 1, "its callers would go on at the stopover");
+    stopover.send(&[(&["READONLY"], None)], it.now);
+    let mut new = it.open(NEW);
+    it.call(&mut new, 3);
+    it.wait(100);
+    it.read(&mut stopover);
+    it.read(&mut new);
+    assert_eq!(it.counts, Vec::from_iter((1..=7).map(|it| (it, it))));
+}
+
+#[test]
+fn a_seal_leaves_ioredis_open_if_it_started_while_its_maps_had_a_spare() {
+    for has_a_spare in [false, true] {
+        let (mut it, _) = Move::at_rest("redis-rs", false, 1);
+        it.who.1 = "ioredis";
+        let mut neighbour = it.open(NEW);
+        if has_a_spare {
+            it.keep_calling(&mut neighbour, 3000);
+        }
+        let mut own = it.open(OLD);
+        own.send(&[(&["INFO"], None)], it.now);
+        it.wait(10_000);
+        it.seal();
+        it.wait(10_000);
+        assert_eq!(own.socket.has_ended(), !has_a_spare);
+    }
+}
+
+/// The client's own gateway is the old one. Its first replies on each of these connections come from an earlier process.
+fn first_reply_after_an_upgrade(library: &'static str, earlier: &[&[&str]]) -> String {
+    let (mut it, _) = Move::at_rest(library, false, 1);
+    // It made them while that gateway was its own.
+    it.gateways[NEW].hear_of(NEW, it.now);
+    it.wait(4000);
+    let mut lines = Vec::<Line>::new();
+    for request in earlier {
+        let mut line = it.open(NEW);
+        line.send(&[(request, None)], it.now);
+        it.wait(1000);
+        it.read(&mut line);
+        lines.push(line);
+    }
+    it.gateways[NEW].hear_of(OLD, it.now);
+    it.wait(10_000);
+    it.gateways[NEW].upgrade(it.now);
+    it.wait(10_000);
+    lines[0].send(&[READ], it.now);
+    it.wait(1000);
+    lines[0].next_reply().unwrap()
+}
+
+#[test]
+fn an_inherited_connection_that_has_only_read_may_be_to_a_standby() {
+    let (read, write) = (&["GET", "other"][..], &["INCR", "other"][..]);
+    let is_redirected =
+        |library, earlier: &[_]| first_reply_after_an_upgrade(library, earlier).starts_with("-MOVED");
+    for library in ["node-redis", "ioredis", "redis-rs", "redis-py"] {
+        assert!(is_redirected(library, &[read]), "{library}");
+        assert!(!is_redirected(library, &[write]), "{library}");
+    }
+    assert!(is_redirected("node-redis", &[read, write]));
+    assert!(!is_redirected("redis-py", &[read, write]), "it would close its writer's connection");
+}
