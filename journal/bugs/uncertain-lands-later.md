@@ -17,7 +17,7 @@ that has run on its slot had arrived. Otherwise it is refused, and a gateway tha
 hot key, so a refusal also makes writes that arrive later wait for the next copy, for a second at most.
 
 **What still needs a running clock.** Only the order against later writes to *other* slots, which the lifetime gives. Another shard's primary hears nothing of the
-later write. `a_clock_that_stood_still_...`, in `crates/member/tests/stopped_clock.rs`, shows it and is expected to fail.
+later write. That is [outside the fault model](a-clock-that-stood-still.md).
 
 **The attempt with no clock, which caused an outage.** A late write can be seen to be late only by a request that ran on its own slot after it was given up. With none, it may as well have
 run before the later write. So reads were made to raise the fence too, and to wait at the member behind a refused write's claim, for 2 s at most. That passed the test, and 2,000 seeds with a check to match.

@@ -1,8 +1,9 @@
-//! A copy reaches the primary late: after a later write to another slot, or after a recovery.
+//! A copy reaches the primary late: after a later write to another slot, during a cut, or after a recovery.
 
 use bytes::Bytes;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
 use ebb_member::core::{Command, Core, Identity, Outputs};
+use ebb_protocol::backup::Hold;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::format::Features;
 use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Proposal, Replica, ShardRecord};
@@ -17,6 +18,7 @@ use ebb_storage::{MemoryDisk, MemoryStore};
 
 const BOOT: BootId = BootId(1);
 const EXPIRES: Time = Time::from_secs(4);
+const HOLD_LIMIT: Time = Time::from_millis(400);
 
 /// On the one key of its slot. The reply is the value before.
 struct Op {
@@ -114,6 +116,15 @@ impl Cluster {
         outputs.answers.into_iter().map(|(_, answer)| answer).collect()
     }
 
+    /// In ticks, so that nobody takes another for silent.
+    fn pass_time_until(&mut self, end: Time) {
+        while self.members[0].now() < end {
+            let now = end.min(self.members[0].now() + Time::from_millis(50));
+            self.members.iter_mut().for_each(|member| member.set_time(now));
+            self.run();
+        }
+    }
+
     /// As `ebb recover` does, when no replica can read the slot's receipts.
     fn give_up_receipts(&mut self, slot: u16) {
         let (shard, ranks) = (ShardId(0), first_rank(slot)..first_rank(slot + 1));
@@ -194,11 +205,60 @@ fn a_running_clock_keeps_the_order_across_slots() {
     deliver_a_given_up_write(EXPIRES);
 }
 
-/// An open bug.
+/// A pause that no clock shows can reorder writes to different slots, as the fault model says.
 #[test]
-#[should_panic(expected = "it took effect after the later write")]
-fn a_clock_that_stood_still_lets_it_land_after_a_later_write() {
-    deliver_a_given_up_write(Time::ZERO);
+fn a_clock_that_stood_still_keeps_the_order_within_a_slot() {
+    let mut cluster = Cluster::new();
+    cluster.write(9, 9);
+    let (_, held) = cluster.read(1, 1);
+    cluster.write(2, 1);
+    assert_eq!(cluster.ask(1, Op { slot: 1, writes: Some("given up") }, Some(held)).verdict, Verdict::Late);
+    assert_eq!(cluster.read(2, 1).0, found("later"));
+}
+
+/// Returns the turn of a write that its gateway may give up `left` after the hold began.
+fn hold_shortly_before_a_write_expires(left: Time) -> (Cluster, Turn) {
+    let mut cluster = Cluster::new();
+    cluster.write(9, 9);
+    let (_, turn) = cluster.read(1, 1);
+    cluster.pass_time_until(EXPIRES - left);
+    assert_eq!(cluster.members[0].hold(Hold { cut: 1, limit: HOLD_LIMIT, is_for_export: false }).len(), 1);
+    (cluster, turn)
+}
+
+/// Returns whether the cut stands.
+fn release(cluster: &mut Cluster) -> bool {
+    cluster.members[0].release(1);
+    cluster.run();
+    !cluster.members[0].take_confirmed(1).0.is_empty()
+}
+
+/// Its client could go on to a shard that is yet to be held, and the cut would have only that later write.
+#[test]
+fn a_held_shard_runs_no_write_that_may_be_given_up_before_the_cuts_instant() {
+    for (left, expected) in [(HOLD_LIMIT / 10, ""), (HOLD_LIMIT, ""), (2 * HOLD_LIMIT, "new")] {
+        let (mut cluster, turn) = hold_shortly_before_a_write_expires(left);
+        cluster.send((1, 1), write(1), Some(turn));
+        cluster.pass_time_until(EXPIRES - left + HOLD_LIMIT / 2);
+        assert!(release(&mut cluster));
+        assert_eq!(cluster.read(2, 1).0, found(expected), "with {left:?} left");
+    }
+}
+
+#[test]
+fn a_write_that_a_hold_refused_runs_after_the_release() {
+    let (mut cluster, turn) = hold_shortly_before_a_write_expires(HOLD_LIMIT / 2);
+    assert_eq!(cluster.ask(1, write(1), Some(turn)).verdict, Verdict::Late);
+    assert!(release(&mut cluster));
+    assert_eq!(cluster.ask(1, write(1), Some(turn)).verdict, found(""));
+}
+
+/// A write that the hold let run may have been given up by then.
+#[test]
+fn a_release_after_the_holds_limit_voids_the_cut_even_before_the_next_tick() {
+    let (mut cluster, _) = hold_shortly_before_a_write_expires(2 * HOLD_LIMIT);
+    cluster.members[0].set_time(EXPIRES);
+    assert!(!release(&mut cluster));
 }
 
 /// Request 1's first copy is held up, while its second copy runs and so does request 2, whose answer is lost.

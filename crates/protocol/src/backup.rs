@@ -1,13 +1,14 @@
 //! Cuts, which give all shards one instant without a clock, and what else a member's core has to do with backups.
 //!
 //! 1. Each primary *holds*: it names the end of its log, and commits nothing past it. No answer can then rest on a later
-//!    entry.
+//!    entry. Nor does it log a write that its gateway may give up before the hold ends.
 //! 2. Once every slot is held, the [`Cutter`] releases them all. That is the cut's instant.
 //! 3. Each primary *confirms* that it held until then, that its entry is committed, and, as for a read, that it still
 //!    leads. So no other primary can have answered before the instant.
 //!
-//! The cut then has every write that was acknowledged or read before its instant, and none that was sent after it. A hold
-//! that is not released in time ends, and its cut is void.
+//! The cut then has every write that was acknowledged or read before its instant, and none that was sent after it. It
+//! also has each that was given up as `UNCERTAIN` by then and takes effect. A hold that is not released in time ends, and
+//! its cut is void.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,11 +21,12 @@ use serde::{Deserialize, Serialize};
 use crate::expiry::{ClockRecord, Deadline};
 use crate::guard::Guard;
 use crate::log::{Effect, EntryId, receipt_rank};
+use crate::operation::HOLD;
 use crate::sharding::Sharding;
 use crate::slots::{SLOTS, slot_of_rank};
 use crate::token::Token;
 use crate::value::Value;
-use crate::{MemberId, ShardId};
+use crate::{MemberId, ShardId, Time};
 
 pub type Slots = Range<u16>;
 
@@ -174,6 +176,13 @@ pub struct Hold {
     /// The member also keeps each shard's rows as of its entry.
     #[serde(rename = "is_at_commit")]
     pub is_for_export: bool,
+}
+
+impl Hold {
+    /// Its cut is void unless it is released before then.
+    pub fn ends_at(self, began: Time) -> Time {
+        began + self.limit.min(HOLD)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

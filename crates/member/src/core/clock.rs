@@ -16,12 +16,25 @@ struct Reading {
     /// How long the process's clock is known to have stood still, as that of a paused virtual machine may.
     lost: Time,
     serial: u64,
+    /// The process's time by which every cut that holds the member has had its instant, or is void.
+    held_until: Time,
 }
 
 impl Clock {
     pub fn now(&self) -> Time {
         let Reading { process, lost, .. } = self.0.get();
         process.saturating_add(lost)
+    }
+
+    /// Only a copy that lives beyond this may run. A cut lacks what is logged during its hold, so no such write may be
+    /// given up before the cut's instant: its client could go on to a shard that is yet to be held.
+    pub fn horizon(&self) -> Time {
+        let Reading { process, lost, held_until, .. } = self.0.get();
+        process.max(held_until).saturating_add(lost)
+    }
+
+    pub fn hold_until(&self, held_until: Time) {
+        self.0.update(|reading| Reading { held_until, ..reading });
     }
 
     pub fn next_serial(&self) -> u64 {

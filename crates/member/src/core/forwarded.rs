@@ -162,7 +162,8 @@ impl<C: Command> Forwarded<C> {
             Recall::Unknown => return Ok(Verdict::Uncertain),
             Recall::Forgotten { newest } => return Ok(Verdict::Forgotten { newest }),
         }
-        if turn.is_some_and(|turn| turn.lifetime.expires <= self.clock.now()) && Guard::Lifetimes.holds() {
+        if turn.is_some_and(|turn| turn.lifetime.expires <= self.clock.horizon()) && Guard::Lifetimes.holds()
+        {
             return Ok(Verdict::Late);
         }
         // Not only writes: any late first copy would give its session a seat in a list that was restarted.

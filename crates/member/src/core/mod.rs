@@ -28,6 +28,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, Forward};
+use ebb_protocol::backup::{Hold, ShardCut};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::format::Features;
@@ -132,6 +133,8 @@ pub struct Core<S, C: Command> {
     pace: Pace,
     removal: Removal,
     sync_cycle: SyncCycle,
+    /// When each cut's hold ends at the latest.
+    holds: BTreeMap<u64, Time>,
 }
 
 impl<S: MemberStore, C: Command> Core<S, C> {
@@ -149,6 +152,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             pace: Pace::default(),
             removal,
             sync_cycle: SyncCycle::default(),
+            holds: BTreeMap::new(),
         }
     }
 
@@ -316,6 +320,24 @@ impl<S: MemberStore, C: Command> Core<S, C> {
 
     pub fn sync_cycle(&mut self) -> &mut SyncCycle {
         &mut self.sync_cycle
+    }
+
+    /// Holds every shard that it leads, and keeps out the writes that may be given up before the hold ends.
+    pub fn hold(&mut self, hold: Hold) -> Vec<ShardCut> {
+        self.holds.insert(hold.cut, hold.ends_at(self.node.now()));
+        self.note_holds();
+        self.node.hold(hold)
+    }
+
+    pub fn release(&mut self, cut: u64) {
+        self.holds.remove(&cut);
+        self.note_holds();
+        self.node.release(cut);
+    }
+
+    fn note_holds(&mut self) {
+        self.holds.retain(|_, end| self.node.now() < *end);
+        self.admission.clock.hold_until(self.holds.values().copied().max().unwrap_or_default());
     }
 
     /// Takes a gateway's request.

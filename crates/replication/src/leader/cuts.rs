@@ -40,7 +40,7 @@ impl Leader {
             entry: EntryId { position: log.position_at(index)?, checksum: self.checksums.at(index)? },
             time: LoggedTime::of(clock).after_jump(jump),
         };
-        let void_at = local.now + hold.limit.min(timing::HOLD);
+        let void_at = hold.ends_at(local.now);
         self.cuts.push(OpenCut { id: hold.cut, shard: shard.clone(), confirming_round: None, void_at });
         Some(shard)
     }
@@ -57,6 +57,7 @@ impl Leader {
     }
 
     pub fn release(&mut self, now: Time, id: u64) {
+        self.cuts.retain(|cut| now < cut.void_at);
         for cut in self.cuts.iter_mut().filter(|it| it.id == id && it.confirming_round.is_none()) {
             (cut.confirming_round, cut.void_at) = (Some(self.round + 1), now + timing::SILENCE);
             self.wants_round = true;
