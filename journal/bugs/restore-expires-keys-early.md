@@ -7,14 +7,28 @@
 **Cause.** Each failover loses a round trip of the shard's time. Its offset to Unix time, by which a backup dates keys, rises only once the lag passes a second.
 
 **Fix.** When a key gets a time to live, the shard's clock record notes the lag, if that has grown by over 10 ms. Backups and both kinds of export add it.
-It is stored as a negative `jumped_at`, which no earlier record has, so the record's layout in logs, manifests and copies stays. That waits for format 2.
+It is stored as a negative `jumped_at`, which no earlier record has, so the record's layout in logs, manifests and copies stays.
 
-**Set aside.** The first was drafted but never run, and the second only reasoned about.
+Measuring the lag at each cut was drafted and set aside. Two exports of the same keys would differ, and `export --from` has nothing to measure.
 
-- Measuring the lag at each cut. Two exports of the same keys would differ, and `export --from` has nothing to measure.
-- Moving the offset at 10 ms. `PEXPIRETIME` would then change with most failovers.
+## `PEXPIRETIME` was early too
 
-**Cost.** Other keys of such a shard leave it later than their `PEXPIRETIME`, by about a second at most. A key can still leave 10 ms early, and `PEXPIRETIME` itself still omits the lag.
-Keys that were written before the upgrade was finalized gain only once their shard has noted a lag.
+It left the noted lag out, and was 0.91 s early after five failovers over links of 100 ms.
 
-**Tests.** `a_life_that_began_while_the_shard_lagged_the_time_of_day_is_no_shorter_in_a_backup`, and the script of this name.
+| Option | Result |
+| --- | --- |
+| The offset always follows forward at 10 ms, as far as every clock agrees | 0.00 s. But a `PXAT` key's reported deadline moves with most failovers. On paper it can also move with none, when a shard's first readings are slow |
+| **The same, but only once a key gets a time to live** | 0.00 s. A shard that only gets Unix times reports them as they were given, until it lags by a second |
+
+Only a key that is dated during a lag gets a wrong answer, so only such a key moves the offset. What some clock denies of the lag is still noted for backups, and the offset makes it up once all agree.
+
+**Cost.** The `PEXPIRETIME` of the shard's other keys moves too, by what their lives really gained. A lagging shard keeps asking up to eight other members for the time, once a second, so that no write waits for them.
+`PEXPIRETIME` can still be early by 10 ms, or by the delay of the slowest answer.
+
+## Backups of format 1
+
+Their cuts have no note of a lag, and their snapshots have no digests. A restore adds 1.5 s, the most that is ever noted, to each deadline from such a snapshot.
+
+A key that format 1 dated, in a shard that has had no time to live since, has no note in a later backup either. It leaves with the deadline that its `PEXPIRETIME` gives, which can be a second early. Nothing in its record tells such a shard from one that has only had Unix times.
+
+**Tests.** `a_life_that_began_while_the_shard_lagged_is_no_shorter_in_unix_time`, `the_offset_makes_up_a_lifes_lag_once_every_clock_agrees`, `the_backups_and_exports_of_earlier_releases_load_whole`, and the scripts `restore_expires_keys_early` and `pexpiretime_is_early_after_failovers`.

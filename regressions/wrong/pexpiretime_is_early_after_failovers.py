@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`PEXPIRETIME` gives the time at which a key with `PX` goes, also once primaries have failed over on slow links.
 
 No clock is touched. With --control there are no faults.

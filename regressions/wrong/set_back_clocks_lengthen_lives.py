@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Setting a clock must not change the life of a key that was written with `EX` (docs/clients.md, Expiry).
 
 Keys get 30 s to live, and every clock is set back by ten minutes. After 25 s, every member is killed, and two of the five stay

@@ -54,7 +54,7 @@ pub fn from_folder(folder: &Path, pattern: Option<String>) -> Result<()> {
             && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it.as_bytes(), key))
     };
     ebb_storage::read_folder(&data_folder(folder)?, |Effect { key, value }, clock| {
-        // A record doesn't say how far the time of day had jumped, so then its keys' lives go on from now.
+        // A record may not say how far the time of day had jumped, so then its keys' lives go on from now.
         let jump = clock.filter(|it| it.jump_began().is_some());
         let jump = jump.map_or(0, |it| now - it.unix_offset_millis - it.time / 1000);
         let time = LoggedTime::of(clock).after_jump(jump);

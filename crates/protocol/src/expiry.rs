@@ -37,9 +37,45 @@ pub struct ClockRecord {
     pub confirmed: Micros,
     /// As in [`Now`], but leaving out a jump that is in doubt.
     pub unix_offset_millis: i64,
-    /// Holds [`Self::jump_began`], or since format 2 [`Self::lag_millis`], negated.
-    pub jumped_at: Option<Micros>,
+    #[serde(rename = "jumped_at")]
+    pub skew: Option<Skew>,
     pub uptimes: Vec<Uptime>,
+}
+
+/// How the replicas' time of day differs from a record's.
+///
+/// It is stored as one number, which keeps the record's layout in logs, manifests and copies. The low 64 bits are a jump's
+/// beginning or a negated lag. The high ones are the jump's size, which format 2 lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "i128", into = "i128")]
+pub enum Skew {
+    /// The most that it was ahead when a key was given a time to live.
+    Lag { millis: i64 },
+    /// A jump that is in doubt.
+    Jump {
+        /// The shard's time at which it was found, or 0 if some clock has denied it from the start.
+        began: Micros,
+        /// 0 if it isn't known.
+        millis: i64,
+    },
+}
+
+impl From<Skew> for i128 {
+    fn from(skew: Skew) -> Self {
+        match skew {
+            Skew::Lag { millis } => -Self::from(millis),
+            Skew::Jump { began, millis } => Self::from(began) + (Self::from(millis) << 64),
+        }
+    }
+}
+
+impl From<i128> for Skew {
+    fn from(stored: i128) -> Self {
+        match stored as i64 {
+            began @ 0.. => Self::Jump { began, millis: (stored >> 64) as i64 },
+            negated => Self::Lag { millis: negated.saturating_neg() },
+        }
+    }
 }
 
 /// The uptime at which one replica's machine vouches for the record's time.
@@ -64,14 +100,16 @@ impl ClockRecord {
         self.confirmed.max(0) as u64 / 1000
     }
 
-    /// The shard's time at which a jump in doubt was found, or 0 if it is what some clock denies of an outage.
     pub fn jump_began(&self) -> Option<Micros> {
-        self.jumped_at.filter(|it| *it >= 0)
+        if let Some(Skew::Jump { began, .. }) = self.skew { Some(began) } else { None }
     }
 
-    /// The most that the time of day was ahead of this offset when a key was given a time to live.
+    pub fn jump_millis(&self) -> i64 {
+        if let Some(Skew::Jump { millis, .. }) = self.skew { millis } else { 0 }
+    }
+
     pub fn lag_millis(&self) -> i64 {
-        self.jumped_at.map_or(0, |it| it.saturating_neg().max(0))
+        if let Some(Skew::Lag { millis }) = self.skew { millis } else { 0 }
     }
 
     pub fn row(&self) -> Effect {
@@ -106,12 +144,21 @@ impl Bounds {
 mod tests {
     use super::*;
 
+    /// All but the last are as format 2 has them.
     #[test]
     fn a_record_has_the_stored_form() {
-        let uptimes = vec![Uptime { member: MemberId(7), kernel_boot: 8, micros: 4 }];
-        let record =
-            ClockRecord { time: 1, confirmed: 0, unix_offset_millis: -1, jumped_at: Some(3), uptimes };
-        assert_eq!(record.row().value.unwrap().bytes, &b"\x01\x02\x00\x01\x01\x06\x01\x07\x08\x08"[..]);
-        assert_eq!(ClockRecord::from_row(&record.row()), Some(record));
+        let forms: [(_, &[u8]); 4] = [
+            (None, b"\x00"),
+            (Some(Skew::Lag { millis: 3 }), b"\x01\x05"),
+            (Some(Skew::Jump { began: 3, millis: 0 }), b"\x01\x06"),
+            (Some(Skew::Jump { began: 3, millis: -1 }), b"\x01\xf9\xff\xff\xff\xff\xff\xff\xff\xff\x03"),
+        ];
+        for (skew, bytes) in forms {
+            let uptimes = vec![Uptime { member: MemberId(7), kernel_boot: 8, micros: 4 }];
+            let record = ClockRecord { time: 1, confirmed: 0, unix_offset_millis: -1, skew, uptimes };
+            let stored = [b"\x01\x02\x00\x01", bytes, b"\x01\x07\x08\x08"].concat();
+            assert_eq!(record.row().value.unwrap().bytes, stored);
+            assert_eq!(ClockRecord::from_row(&record.row()), Some(record));
+        }
     }
 }

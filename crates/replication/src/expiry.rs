@@ -11,6 +11,10 @@
 //! The primary carries the others' readings forward on its own uptime, so a short jump of that seems shared by all. Hence a
 //! key goes only once two machines have themselves shown its time, and a record credits no other machine with such a jump.
 //!
+//! **The time never runs ahead.** Another machine's count is known only to within a round trip. A new primary takes the lower
+//! bound, and its first record pairs the others with their upper bounds, so the time can't catch up later. Each new deadline is
+//! logged with the time at which it was given, so no later primary shows a longer life than was set.
+//!
 //! The time of day only translates Unix times in commands, by an offset in the record. That follows the machines' clocks as
 //! [`time_of_day`] says, except through a large jump, which is reported. Until that has lasted for a day, or is undone, a
 //! Unix time is read by whichever of the two clocks gives the key longer.
@@ -33,7 +37,7 @@ use crate::local::{Local, Output};
 use crate::message::Message;
 
 const SECOND: Micros = 1_000_000;
-/// While keys expire or get deadlines, a record is logged this often. Stores give back room by it.
+/// While keys expire, a record is logged this often. Stores give back room by it.
 const BUSY_RECORD_GAP: Micros = SECOND;
 /// The same while any key has a deadline. A power cut adds this much to their lives at most, beyond its own length.
 const RECORD_GAP: Micros = 60 * SECOND;
@@ -81,7 +85,7 @@ impl RequestTime {
         self.confirmed as u64 / 1000
     }
 
-    /// A restore counts the rest of a key's life by the time of day, so the record must say how far the offset is behind that.
+    /// For a key that gets a time to live, whose end in Unix time would be early by as much as the offset lags.
     pub fn note_lag(&mut self) {
         if self.offset.note_lag() {
             self.follows_from_record = false;
@@ -132,11 +136,13 @@ impl ShardClock {
         let unix_times = Vec::from_iter(members().filter_map(|member| Some(readings.of(member, now)?.unix)));
         let unix = TimesOfDay { own: readings.of(local.me, now)?.unix.least, replicas: unix_times };
         let Some(record) = &self.record else {
+            let (time, offset) =
+                unix.start(other_clocks(local, replicas)?, local.readings.of_orchestrator(now));
             return Some(RequestTime {
-                time: unix.start(other_clocks(local, replicas)?).max(0),
+                time,
                 confirmed: 0,
                 lead: Bounds::default(),
-                offset: Offset::default(),
+                offset,
                 is_record_current: false,
                 follows_from_record: false,
             });
@@ -150,13 +156,19 @@ impl ShardClock {
         };
         let counts = || uptimes.iter().filter_map(counted_by);
         let own = uptimes.iter().find(|then| then.member == local.me).and_then(counted_by);
-        let by_time_of_day = unix.reached_by_two() - record.unix_offset_millis * 1000 - start;
-        let counted = agreed(own.map(|own| own.least), counts());
+        let by_time_of_day =
+            unix.reached_by_two() - (record.unix_offset_millis + record.jump_millis()) * 1000 - start;
+        let by_two = second_highest(counts());
+        // This machine's count alone is exact, so it goes as far toward that as two machines allow.
+        let counted = by_two.map(|Bounds { least, most }| match own {
+            Some(own) if !Guard::TwoClocksAgree.holds() => own.least,
+            Some(own) => own.least.clamp(least, most),
+            None => least,
+        });
         let elapsed = counted.or_else(|| Some(counts().next()?.least.min(by_time_of_day)));
         let elapsed = if Guard::ExpiryGoesByUptime.holds() { elapsed } else { Some(by_time_of_day) };
         let time = self.latest.max(start + elapsed.unwrap_or(0).max(0));
         self.latest = time;
-        let surely_counted = agreed(None, counts().map(|count| Bounds::exactly(count.least)));
         let lead_over =
             |count: Option<Micros>| count.map_or(0, |it| (time - start - it).min(2 * micros(LASTS)));
         let shown_by =
@@ -174,14 +186,12 @@ impl ShardClock {
                 .filter(|heard| !needs_all || is_nobody_silent(local, replicas, heard))
         })?;
         let offset = offset.checked_by(local.readings.of_orchestrator(now), time);
-        let is_record_current = has_same_machines && self.restart.is_none() && offset.is_in(record);
-        // A new primary's guess may be a round trip ahead, and its own machine must not vouch for that.
-        let is_guess = !self.has_recorded && own.map(|own| own.least) < counted;
-        let vouched = if is_guess { surely_counted } else { counted };
+        let is_record_current =
+            has_same_machines && self.restart.is_none() && offset.is_in(record, &local.features);
         let instant = RequestTime {
             time,
             confirmed: record.confirmed.max(shown),
-            lead: Bounds { least: lead_over(vouched), most: lead_over(surely_counted) },
+            lead: Bounds { least: lead_over(counted), most: lead_over(by_two.map(|it| it.least)) },
             offset,
             is_record_current,
             follows_from_record: is_record_current && own == Some(Bounds::exactly(time - start)),
@@ -193,9 +203,9 @@ impl ShardClock {
         Some(instant)
     }
 
-    /// Whether an entry that gives a key a deadline must follow a new record.
+    /// Whether an entry that gives a key a deadline must have a new record. One is enough for each millisecond.
     pub fn is_record_due(&self, instant: RequestTime) -> bool {
-        self.is_older_than(BUSY_RECORD_GAP, instant)
+        !self.has_recorded || self.is_older_than(instant.time % 1000 + 1, instant)
     }
 
     fn is_older_than(&self, gap: Micros, instant: RequestTime) -> bool {
@@ -214,7 +224,7 @@ impl ShardClock {
             time,
             confirmed: instant.confirmed,
             unix_offset_millis: instant.offset.millis,
-            jumped_at: instant.offset.jump_or_lag(),
+            skew: instant.offset.skew(&local.features),
             uptimes: self.uptimes_at(time, local, replicas, instant.lead),
         };
         (self.index, self.restart, self.has_recorded) = (local.log(shard).last().index + 1, None, true);
@@ -330,13 +340,18 @@ fn oldest_reading<S, R>(local: &Local<S, R>, replicas: &[Replica]) -> Option<Tim
 
 /// A time that two clocks may have reached: this machine's if that will do, since it alone is exact. `None` with fewer than two.
 fn agreed(own: Option<Micros>, clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Micros> {
-    let second_highest = |bound: fn(Bounds) -> Micros| {
+    let Bounds { least, most } = second_highest(clocks)?;
+    Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(most))
+}
+
+/// The bounds of the time that two clocks have reached.
+fn second_highest(clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Bounds> {
+    let second = |bound: fn(Bounds) -> Micros| {
         let top_two =
             |(first, second): (Option<_>, Option<_>), new| (first.max(new), second.max(first.min(new)));
         clocks.clone().map(bound).map(Some).fold((None, None), top_two).1
     };
-    let (least, most) = (second_highest(|it| it.least)?, second_highest(|it| it.most)?);
-    Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(most))
+    Some(Bounds { least: second(|it| it.least)?, most: second(|it| it.most)? })
 }
 
 #[cfg(test)]

@@ -317,13 +317,14 @@ impl Leader {
             return None;
         }
         let has_scanned = view.has_scanned;
-        let (effects, receipts, observed, record) = view.finish();
-        let observed = record.map_or(observed, |record| self.append(local, Vec::new(), None, &[record]));
+        let (effects, mut receipts, observed, record) = view.finish();
         assert!(effects.is_empty() || self.epoch.takes_writes(), "no write runs on too few replicas");
         let (index, round) = if effects.is_empty() && receipts.is_empty() {
+            let observed = record.map_or(observed, |record| self.append(local, Vec::new(), None, &[record]));
             self.wants_round = true;
             (if Guard::CommittedReplies.holds() { observed } else { 0 }, self.round + 1)
         } else {
+            receipts.extend(record);
             (self.append(local, effects, None, &receipts), 0)
         };
         waiters.push(

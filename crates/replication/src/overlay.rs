@@ -93,6 +93,8 @@ pub(crate) struct View<'a, S, R> {
     /// Each key is looked up, but counts as absent, so that the operation goes on to its others. Nothing of it is kept.
     pub is_rehearsal: bool,
     instant: Option<RequestTime>,
+    /// That of the last key that it looked up with one. A write that only keeps it gives no new one.
+    found_deadline: Option<Deadline>,
     needs_record: bool,
     has_met_fence: bool,
     /// Why the operation failed, if that was for want of the time, and not for damage.
@@ -122,6 +124,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             has_scanned: false,
             is_rehearsal: false,
             instant: None,
+            found_deadline: None,
             needs_record: false,
             has_met_fence: false,
             lacks_the_time: None,
@@ -131,7 +134,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
     }
 
     /// The operation's effects and receipts, the last uncommitted entry that it saw (0 for none), and a record of the clock
-    /// if one must be logged ahead of it.
+    /// if one must be logged with it.
     pub fn finish(mut self) -> (Vec<Effect>, Vec<Effect>, u64, Option<Effect>) {
         self.local.value_bytes_read += self.bytes_read;
         self.writes.keys().for_each(|key| self.local.watches.note_write(key));
@@ -182,6 +185,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
     }
 
     fn has_passed(&mut self, deadline: Deadline) -> Result<bool, ReadError> {
+        self.found_deadline = Some(deadline);
         if deadline.get() < self.overlay.clock.logged_millis() {
             self.observed = self.observed.max(self.overlay.clock.index);
             return Ok(true);
@@ -226,8 +230,7 @@ impl<S: Store, R> operation::Receipts for View<'_, S, R> {
     }
 
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError> {
-        // A record of the clock is logged ahead of it.
-        let entry = (self.shard, self.last_index() + 1 + u64::from(self.needs_record));
+        let entry = (self.shard, self.last_index() + 1);
         self.receipts = self.overlay.receipts.keep(&mut self.local.store, entry, (*stamp, turn), receipt)?;
         self.overlay.made.push_back((entry.1, self.local.now));
         Ok(())
@@ -265,7 +268,10 @@ impl<S: Store, R> Keys for View<'_, S, R> {
     }
 
     fn put(&mut self, key: Bytes, value: Option<Value>) {
-        self.needs_record |= self.instant.is_some_and(|instant| self.overlay.clock.is_record_due(instant));
+        let deadline = value.as_ref().and_then(|value| value.header.deadline);
+        if deadline.is_some() && deadline != self.found_deadline {
+            self.needs_record |= self.instant.is_some_and(|it| self.overlay.clock.is_record_due(it));
+        }
         self.writes.insert(key, value);
     }
 
@@ -275,9 +281,9 @@ impl<S: Store, R> Keys for View<'_, S, R> {
     }
 
     fn start_of_life(&mut self) -> Result<Now, ReadError> {
-        let now = self.now();
+        self.now()?;
         self.instant.iter_mut().for_each(RequestTime::note_lag);
-        now
+        self.now()
     }
 
     fn watch(&mut self, key: &[u8]) -> u64 {
@@ -335,6 +341,7 @@ impl<S: Store, R> Keys for View<'_, S, R> {
 
 #[cfg(test)]
 mod tests {
+    use ebb_protocol::expiry::ClockRecord;
     use ebb_protocol::log::{Entry, Position};
     use ebb_protocol::operation::{Receipts as _, Session};
     use ebb_protocol::{BootId, DiskId, MemberId};
@@ -375,7 +382,7 @@ mod tests {
     }
 
     #[test]
-    fn a_resend_gets_its_own_reply_while_only_the_clock_record_before_it_is_committed() {
+    fn a_resend_gets_its_own_reply_before_and_after_the_commit_of_an_entry_with_a_clock_record() {
         let (epoch, mut local, mut overlay) = with_uncommitted(&[]);
         for (number, reply) in [(1, "another client's"), (2, "its own")] {
             let turn = Turn { number, oldest_open: number, ..Turn::default() };
@@ -385,11 +392,10 @@ mod tests {
             let mut view = View::new(ShardId(0), &epoch, &mut local, &mut overlay);
             view.needs_record = true;
             view.keep(&stamp, turn, Some(&receipt)).unwrap();
-            for (index, rows) in [(2 * number - 1, Vec::new()), (2 * number, view.finish().1)] {
-                let entry = Entry::with_receipts(Position { epoch: 1, index }, &[], None, &rows);
-                local.store.append(ShardId(0), &[entry]);
-            }
-            for committed in [2 * number - 1, 2 * number] {
+            let rows = [view.finish().1, vec![ClockRecord::default().row()]].concat();
+            let entry = Entry::with_receipts(Position { epoch: 1, index: number }, &[], None, &rows);
+            local.store.append(ShardId(0), &[entry]);
+            for committed in [number - 1, number] {
                 local.store.commit(ShardId(0), committed);
                 let recall = View::new(ShardId(0), &epoch, &mut local, &mut overlay).recall(&stamp);
                 assert_eq!(recall, Ok(Recall::Ran(receipt.clone())));

@@ -4,6 +4,7 @@ mod slow_readings;
 
 use ebb_protocol::backup::LoggedTime;
 use ebb_protocol::expiry::Deadline;
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, Time};
@@ -78,6 +79,17 @@ impl Primary {
         summary(instant)
     }
 
+    /// As a `SET` with `PX` does.
+    fn start_a_life(&mut self) -> Now {
+        let (Self(local, clock), replicas) = (self, replicas(&[0, 1, 2]));
+        let mut instant = clock.read(local, &replicas).unwrap();
+        instant.note_lag();
+        if clock.is_record_due(instant) {
+            clock.record(local, (ShardId(0), &replicas), instant);
+        }
+        instant.now()
+    }
+
     fn log_at(&mut self, now: u64, booted: [u64; 3], ahead: i64) -> (u64, i64, bool) {
         self.log(now, &booted.map(|booted| (booted, ahead)))
     }
@@ -120,18 +132,82 @@ fn the_orchestrators_clock_counts_when_all_machines_boot_fast_even_if_it_is_hear
     }
 }
 
-/// An open bug. Every clock shows what it would after a longer outage.
+/// Every clock shows what it would after a longer outage, so new Unix times go by them.
 #[test]
-#[should_panic(expected = "new deadlines come early")]
-fn fast_clocks_are_doubted_though_no_right_one_can_be_heard() {
-    assert_eq!(Primary::new().log(100, &[(90, 7200); 5]).1, 100, "new deadlines come early");
+fn clocks_that_all_boot_fast_age_no_key_and_count_only_until_they_are_set() {
+    let mut primary = Primary::new();
+    assert_eq!(primary.log(100, &[(90, 7200); 5]), (0, 7300, false));
+    assert_eq!(primary.log(110, &[(90, 0); 5]), (10, 100, true));
 }
 
 #[test]
-fn a_first_deadline_goes_by_most_of_the_cluster() {
-    for errors in [[7200, 7200, 0, 0, 0], [-7200, 0, 0, 0, 0], [0, 0, 0, -7200, -7200]] {
-        assert_eq!(Primary::blank().log(0, &errors.map(|ahead| (0, ahead))), (0, 0, false));
+fn a_first_deadline_goes_by_the_earliest_clock_until_all_agree() {
+    for (fast, ahead) in (0..0b11111).flat_map(|fast| [(fast, 5), (fast, 7200)]) {
+        let cluster = [0, 1, 2, 3, 4].map(|id| (0, ahead * (fast >> id & 1)));
+        let is_doubted = ahead > 10 && (fast & 0b111_i64).count_ones() > 1;
+        let mut primary = Primary::blank();
+        for now in [0, 10, 2 * DAY] {
+            assert_eq!(primary.log(now, &cluster), (now, 0, is_doubted), "{fast:b} by {ahead} s");
+        }
+        assert_eq!(primary.log(2 * DAY + 10, &[(0, 0); 5]), (2 * DAY + 10, 0, false));
     }
+}
+
+#[test]
+fn a_clock_that_is_slow_at_a_first_deadline_counts_only_until_it_is_set() {
+    let mut primary = Primary::blank();
+    assert_eq!(primary.log(100, &[0, 0, 0, 0, -60].map(|ahead| (0, ahead))), (40, 0, true));
+    assert_eq!(primary.log(110, &[(0, 0); 5]), (50, 60, false));
+}
+
+#[test]
+fn a_first_deadline_goes_by_no_clock_that_was_never_set() {
+    let cluster = [0, 0, -(START as i64), 0, 0].map(|ahead| (0, ahead));
+    assert_eq!(Primary::blank().log(10, &cluster), (10, 0, false));
+}
+
+#[test]
+fn a_first_deadline_goes_by_the_orchestrators_clock_if_every_members_is_fast() {
+    let mut primary = Primary::blank();
+    primary.0.readings.booted_at = Some(Time::from_secs(START));
+    assert_eq!(primary.log(0, &[(0, 7200); 5]), (0, 0, true));
+    assert_eq!(primary.log(10, &[(0, 7200); 5]), (10, 0, false));
+    primary.1.tick(&mut primary.0, &replicas(&[0, 1, 2]));
+    assert_eq!(primary.1.jump, Some(7_200_000), "`status` warns");
+}
+
+#[test]
+fn a_lone_uptime_counts_though_the_clocks_were_set_back() {
+    for steps in [&[-600][..], &[-600, -1200], &[600]] {
+        let mut primary = Primary::new();
+        for (now, &ahead) in [10, 20].into_iter().zip(steps) {
+            let instant = primary.read(now, &[0, 1, 2], &[(0, ahead); 3]);
+            assert!(!instant.is_record_current, "each step is logged at once");
+            primary.1.record(&primary.0, (ShardId(0), &replicas(&[0, 1, 2])), instant);
+        }
+        assert_eq!(primary.log_at(50, [0, 40, 40], steps[steps.len() - 1]).0, 50, "{steps:?}");
+    }
+}
+
+#[test]
+fn a_lone_uptime_that_has_jumped_ages_no_key_though_the_clocks_were_set_forward() {
+    let mut primary = Primary::new();
+    primary.log_at(10, [0; 3], 600);
+    // At 50 s, the primary's clocks are 100 s ahead, and the other two machines have restarted.
+    assert_eq!(primary.log(150, &[(0, 600), (140, 500), (140, 500)]).0, 50);
+}
+
+#[test]
+fn a_jumps_size_is_logged_only_once_the_upgrade_is_finalized() {
+    let (mut primary, features) = (Primary::new(), Features::unfinalized());
+    primary.0.features = features.clone();
+    primary.log_at(10, [0; 3], -600);
+    assert_eq!(primary.1.last_record().unwrap().jump_millis(), 0);
+    assert!(primary.read(20, &[0, 1, 2], &[(0, -600); 3]).is_record_current);
+    features.commit(Feature::FORMAT);
+    assert!(!primary.read(30, &[0, 1, 2], &[(0, -600); 3]).is_record_current);
+    primary.log_at(40, [0; 3], -600);
+    assert_eq!(primary.1.last_record().unwrap().jump_millis(), -600_000);
 }
 
 #[test]
@@ -157,22 +233,36 @@ fn two_clocks_take_the_time_of_day_back_but_only_all_take_it_forward() {
     assert_eq!(primary.log_at(30, [0; 3], 8), (30, 8, false));
 }
 
+/// The shard lags the time of day by a second, as after slow failovers, but for the clocks that deny it.
 #[test]
-fn a_life_that_began_while_the_shard_lagged_the_time_of_day_is_no_shorter_in_a_backup() {
-    for (ahead, has_begun, added) in [([1, 1, 1], true, 1001), ([1, 1, 1], false, 0), ([1, 0, 0], true, 0)] {
+fn a_life_that_began_while_the_shard_lagged_is_no_shorter_in_unix_time() {
+    let cases = [
+        ([1, 1, 1], true, 1000, 1000),
+        ([1, 1, 1], false, 0, 0),
+        ([1, 1, 0], true, 0, 1001),
+        ([1, 0, 0], true, 0, 0),
+    ];
+    for (ahead, has_begun, reported, added) in cases {
         let (mut primary, cluster) = (Primary::new(), ahead.map(|it| (0, it)));
         primary.log(10, &cluster);
         if has_begun {
-            let mut instant = primary.1.read(&mut primary.0, &replicas(&[0, 1, 2])).unwrap();
-            instant.note_lag();
-            assert_eq!(primary.1.is_record_due(instant), added > 0);
-            primary.1.record(&primary.0, (ShardId(0), &replicas(&[0, 1, 2])), instant);
+            assert_eq!(primary.start_a_life().unix_offset_millis, reported, "{ahead:?}");
         }
-        assert_eq!(primary.log(20, &cluster), (20, 0, false), "`EXPIRETIME` stays as it was");
+        assert_eq!(primary.log(20, &cluster), (20, reported / 1000, false), "{ahead:?}");
         let backed_up = LoggedTime::of(primary.1.last_record())
             .in_unix_time(Value::new("v".into(), Deadline::new(1 << 50)));
-        assert_eq!(backed_up.unwrap().header.deadline, Deadline::new((1 << 50) + added));
+        assert_eq!(backed_up.unwrap().header.deadline, Deadline::new((1 << 50) + added), "{ahead:?}");
     }
+}
+
+#[test]
+fn the_offset_makes_up_a_lifes_lag_once_every_clock_agrees() {
+    let mut primary = Primary::new();
+    primary.log(10, &[1, 1, 1, 0].map(|ahead| (0, ahead)));
+    assert_eq!(primary.start_a_life().unix_offset_millis, 0);
+    primary.log(20, &[(0, 1); 4]);
+    let record = primary.1.last_record().unwrap();
+    assert!(record.unix_offset_millis.abs_diff(1000) <= 1 && record.skew.is_none(), "{record:?}");
 }
 
 #[test]

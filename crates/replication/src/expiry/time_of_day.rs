@@ -2,15 +2,22 @@
 //!
 //! Too early a time only lengthens lives, and too late a time ends them. So any two replicas take it back, but it goes forward
 //! only as far as every clock that could be right, also on members beyond the shard. Machines that boot together may all be
-//! wrong alike, so the orchestrator's clock counts too. That may be heard late or never, so it changes no record.
+//! wrong alike, so the orchestrator's clock counts too. That may be heard late or never, so it changes no record but a
+//! shard's first.
 
-use ebb_protocol::expiry::{Bounds, ClockRecord, Micros};
+use ebb_protocol::expiry::{Bounds, ClockRecord, Micros, Skew};
+use ebb_protocol::format::{Feature, Features};
 
 use super::{SECOND, agreed};
 
-/// The offset stays as it is within these, so that `EXPIRETIME` gives back what `EXPIREAT` was given.
-const DRIFT: Micros = SECOND;
+/// The offset stays as it is within this, so that `PEXPIRETIME` gives back what `PEXPIREAT` was given.
 const JITTER: Micros = SECOND / 100;
+/// It may lag by this much, until a key gets a time to live.
+const DRIFT: Micros = SECOND;
+/// Much more than `DRIFT` is the error of some clocks, or the offset would have followed.
+const MOST_LAG: Micros = DRIFT * 3 / 2;
+/// January 2024. A clock that shows less was never set, and would give keys decades.
+const EARLIEST: Micros = 1_704_067_200 * SECOND;
 const LARGE_JUMP: Micros = 10 * SECOND;
 const JUMP_IS_DOUBTED_FOR: Micros = 24 * 3600 * SECOND;
 
@@ -22,7 +29,9 @@ pub(super) struct Offset {
     pub jump: Option<(Micros, i64)>,
     /// How far those clocks are ahead of it otherwise, as after failovers, which each lose a round trip of the shard's time.
     lag: Micros,
-    /// As in [`ClockRecord::lag_millis`].
+    /// The part of that which no clock denies.
+    agreed_lag: Micros,
+    /// As in [`Skew::Lag`].
     noted_lag_millis: i64,
     /// How many of `millis` the orchestrator's clock denies.
     pub denied: Option<i64>,
@@ -48,21 +57,41 @@ impl Offset {
         Self { denied: denied.filter(|it| *it > LARGE_JUMP / 1000), ..self }
     }
 
-    /// Returns whether the lag has grown.
+    /// Makes up as much of the lag as every clock allows, and notes the rest for backups. Returns whether either changed.
     pub fn note_lag(&mut self) -> bool {
-        let has_grown = self.jump.is_none() && self.lag > 1000 * self.noted_lag_millis + JITTER;
-        if has_grown {
-            self.noted_lag_millis = self.lag / 1000 + 1;
+        if self.jump.is_some() {
+            return false;
         }
-        has_grown
+        let step = std::mem::take(&mut self.agreed_lag);
+        self.step(step);
+        let lag = self.lag.min(MOST_LAG);
+        let has_grown = lag > 1000 * self.noted_lag_millis + JITTER;
+        if has_grown {
+            self.noted_lag_millis = lag / 1000 + 1;
+        }
+        has_grown || step != 0
     }
 
-    pub fn jump_or_lag(self) -> Option<i64> {
-        self.jump.map(|(since, _)| since).or((self.noted_lag_millis > 0).then_some(-self.noted_lag_millis))
+    fn step(&mut self, step: Micros) {
+        self.millis += step.div_euclid(1000);
+        self.lag -= step;
+        let still_noted = self.noted_lag_millis - step / 1000;
+        self.noted_lag_millis = if step >= 0 && still_noted > JITTER / 1000 { still_noted } else { 0 };
     }
 
-    pub fn is_in(self, record: &ClockRecord) -> bool {
-        self.millis == record.unix_offset_millis && self.jump.is_some() == record.jump_began().is_some()
+    pub fn skew(self, features: &Features) -> Option<Skew> {
+        let jump = self.jump.map(|(began, millis)| Skew::Jump {
+            began,
+            millis: if features.has(Feature::ClockJumps) { millis } else { 0 },
+        });
+        jump.or((self.noted_lag_millis > 0).then_some(Skew::Lag { millis: self.noted_lag_millis }))
+    }
+
+    pub fn is_in(self, record: &ClockRecord, features: &Features) -> bool {
+        let has_its_size = |(_, millis): (_, i64)| (millis - record.jump_millis()).abs() <= DRIFT / 1000;
+        self.millis == record.unix_offset_millis
+            && self.jump.is_some() == record.jump_began().is_some()
+            && (!features.has(Feature::ClockJumps) || self.jump.is_none_or(has_its_size))
     }
 }
 
@@ -71,12 +100,14 @@ impl TimesOfDay {
         agreed(Some(self.own), self.replicas.iter().copied()).unwrap_or(self.own)
     }
 
-    /// Where a shard's time begins: no later than most of the cluster's clocks.
-    pub fn start(&self, others: Vec<Bounds>) -> Micros {
-        let mut all = Vec::from_iter(self.replicas.iter().copied().chain(others).map(|it| it.most));
-        all.sort_unstable();
-        let (middle, replicas) = (all.get(all.len().saturating_sub(1) / 2), self.reached_by_two());
-        middle.copied().filter(|middle| *middle < replicas - JITTER).unwrap_or(replicas)
+    /// Where a shard's time begins: at the earliest clock that could be right. What that denies counts once all agree.
+    pub fn start(&self, others: Vec<Bounds>, orchestrator: Option<Micros>) -> (Micros, Offset) {
+        let reached = self.reached_by_two();
+        let members = self.replicas.iter().copied().chain(others).filter(|it| it.most < reached - JITTER);
+        let behind = members.map(|it| it.least).chain(orchestrator.filter(|it| *it < reached - LARGE_JUMP));
+        let time = behind.filter(|it| *it >= EARLIEST).min().unwrap_or(reached).max(0);
+        let jump = (reached - time > LARGE_JUMP).then_some((0, (reached - time) / 1000));
+        (time, Offset { jump, ..Offset::default() })
     }
 
     /// The offset at the shard's `time`, which may have missed an outage. `others` gives the clocks beyond the shard, or
@@ -97,27 +128,36 @@ impl TimesOfDay {
         let skew = self.skew(expected);
         let least_step = |others: Vec<Bounds>| {
             let steps = self.replicas.iter().copied().chain(others).map(|it| it.plus(-expected));
-            steps.filter(|step| step.most >= -DRIFT).map(|step| step.least).min().filter(|step| *step > DRIFT)
+            steps
+                .filter(|step| step.most >= -DRIFT)
+                .map(|step| step.least)
+                .min()
+                .filter(|step| *step > JITTER)
         };
         let step = if skew < 0 {
             Some(skew).filter(is_believed)
         } else if is_explained {
             least_step(others(false)?)
-        } else if skew > DRIFT {
+        } else if skew > JITTER {
             // The silent one may be the one that denied it.
             others(since == 0).and_then(least_step).filter(is_believed)
         } else {
             None
         };
-        let step = step.unwrap_or(0);
+        // A small step forward waits for a key with a time to live that needs it.
+        let (step, agreed_lag) = match step.unwrap_or(0) {
+            small @ 0..=DRIFT if record.lag_millis() == 0 => (0, small),
+            step => (step, 0),
+        };
         let mut offset = Offset {
-            millis: record.unix_offset_millis + step.div_euclid(1000),
+            millis: record.unix_offset_millis,
             denied: None,
             jump: ((skew - step).abs() > LARGE_JUMP && skew != 0).then_some((since, (skew - step) / 1000)),
-            // Much more than `DRIFT` is the error of some clocks, or the offset would have followed.
-            lag: (skew.min(self.surely_reached() - expected) - step).min(DRIFT * 3 / 2),
-            noted_lag_millis: if step == 0 { record.lag_millis() } else { 0 },
+            lag: skew.min(self.surely_reached() - expected),
+            agreed_lag,
+            noted_lag_millis: record.lag_millis(),
         };
+        offset.step(step);
         // The record had no room for both.
         if record.jump_began().is_some() {
             offset.note_lag();

@@ -30,7 +30,7 @@ impl Leader {
         let (id, log) = (self.term.shard, local.log(self.term.shard));
         // An uncommitted entry may be a write that got `UNCERTAIN`, whose client has since written to another shard.
         let (index, clock) = (log.last().index, self.overlay.clock.last_record());
-        // A record doesn't say how far the time of day has jumped. The next heartbeat measures that.
+        // A record may not say how far the time of day has jumped. The next heartbeat measures that.
         let is_in_doubt = self.overlay.clock.last_record().is_some_and(|it| it.jump_began().is_some());
         let jump = self.overlay.clock.jump.or((!is_in_doubt).then_some(0))?;
         let shard = ShardCut {

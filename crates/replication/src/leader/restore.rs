@@ -67,8 +67,7 @@ impl Leader {
             // As with a `SET` whose time has passed. The log may take a second to say so, and an export goes by that.
             effects.iter_mut().for_each(|it| _ = it.value.take_if(|it| it.has_expired(instant.now().millis)));
             if self.overlay.clock.is_record_due(instant) {
-                let record = self.overlay.clock.record(local, (shard, &self.epoch.replicas), instant);
-                self.append(local, Vec::new(), None, &[record]);
+                hidden.push(self.overlay.clock.record(local, (shard, &self.epoch.replicas), instant));
             }
         }
         let note = Bytes::from(postcard::to_stdvec(&(VERSION, reached)).expect("memory takes any note"));

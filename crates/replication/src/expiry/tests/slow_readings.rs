@@ -1,7 +1,10 @@
 //! A primary that the last record doesn't name knows the time only to within a round trip. Every clock here is right, and
 //! all times are in milliseconds since the shard's first record. See `journal/bugs/new-primary-runs-ahead.md`.
 
+use ebb_protocol::operation::Keys;
+
 use super::*;
+use crate::overlay::{Overlay, View};
 
 const QUICK: u64 = 0;
 const SLOW: u64 = 400;
@@ -84,10 +87,28 @@ fn a_remaining_life_is_no_longer_than_the_last_primary_just_made_it() {
         let mut old = Primary::new();
         old.log_at(9, [0; 3], 0);
         old.0.now = Time::from_millis(9_980);
-        let set = old.1.read(&mut old.0, &replicas(&[0, 1, 2])).unwrap();
-        assert!(!old.1.is_record_due(set));
+        let set = old.start_a_life();
         let read = old.hand_over(3).hear(10_000, &[3, 0, 1], &[0, 1, 2].map(|id| (id, there, back)));
-        assert_eq!(set.now().millis.saturating_sub(read.now().millis), 0, "a remaining life is too long");
+        assert_eq!(set.millis.saturating_sub(read.now().millis), 0, "a remaining life is too long");
+    }
+}
+
+#[test]
+fn a_write_logs_the_time_if_it_gives_a_deadline_but_not_if_it_keeps_one() {
+    let (Primary(mut local, clock), mut overlay) = (Primary::new(), Overlay::default());
+    overlay.clock = clock;
+    let epoch = Epoch { number: 1, primary: MemberId(0), replicas: replicas(&[0, 1, 2]) };
+    for (now, life, is_logged) in
+        [(1, Some(900), true), (1, Some(800), false), (2, None, false), (3, Some(900), true)]
+    {
+        local.now = Time::from_millis(now);
+        let mut view = View::new(ShardId(0), &epoch, &mut local, &mut overlay);
+        let kept = view.value(b"k").unwrap().and_then(|it| it.header.deadline);
+        let given = life.and_then(|life| Deadline::new(view.start_of_life().unwrap().millis + life));
+        view.put("k".into(), Some(Value::new("v".into(), given.or(kept))));
+        let (effects, _, _, record) = view.finish();
+        assert_eq!(record.is_some(), is_logged, "{life:?} at {now}");
+        overlay.add(1, effects);
     }
 }
 
@@ -108,11 +129,36 @@ fn one_change_of_primary_ends_no_stored_key_early() {
     }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "a remaining life is too short")]
 fn slow_questions_shorten_no_remaining_life() {
     check_remaining_life(SLOW, QUICK);
+}
+
+/// A key is dated by one new primary, and read at it or at a second. Each of the rounds is quick or slow, either way.
+#[test]
+fn no_remaining_life_is_above_what_was_set_or_below_what_is_left() {
+    const WAYS: [(u64, u64); 4] = [(QUICK, QUICK), (QUICK, SLOW), (SLOW, QUICK), (SLOW, SLOW)];
+    for code in 0..4_usize.pow(6) {
+        let way = |digit: usize| WAYS[code >> (2 * digit) & 3];
+        let (mut primary, mut members) = (stand_in(way(0).0, way(0).1).0, [3, 0, 1]);
+        let mut dated = Vec::new();
+        for (round, now) in (1..6).zip([12_000, 14_000, 14_020, 16_000, 18_000]) {
+            if round == 3 {
+                members = [0, 3, 1];
+                primary = primary.hand_over(0);
+            }
+            let (there, back) = way(round);
+            // The second follower is quick in every other round.
+            let second = if round % 2 == 0 { (QUICK, QUICK) } else { (there, back) };
+            let answers = [(members[1], there, back), (members[2], second.0, second.1)];
+            let time = primary.hear(now, &members, &answers).now().millis;
+            for &(then, set) in &dated {
+                assert!(time >= set, "{code:o}: too long at {now}");
+                assert!(time - set <= now - then, "{code:o}: a life from {then} is too short at {now}");
+            }
+            dated.push((now, time));
+        }
+    }
 }
 
 /// If each new primary recorded its own machine as ahead, two would agree.
