@@ -8,7 +8,7 @@
 
 **Fix.** While passwords overlap, the agent tells its members when the machine booted, by the orchestrator's clock. They add the uptime. A plain offset between the two clocks was rejected: a member begins to count at its first client, and its clock may have been corrected by then.
 
-**What is left.** A machine that reboots with no orchestrator has only its own clock, as its gateway does.
+A machine that reboots with no orchestrator [refuses old passwords](restarted-gateway-keeps-an-ended-password.md).
 
 **Cost.** One optional field in the members' directory, which 0.4.0 ignores.
 

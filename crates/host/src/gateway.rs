@@ -4,6 +4,7 @@
 //! serves on, and starts again on the same ports, while the orchestrator is down.
 
 mod channel;
+mod clock;
 pub(crate) mod folder;
 pub(crate) mod logins;
 pub(crate) mod maintenance;
@@ -17,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
+use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched, Watch};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
 use ebb_protocol::traffic::Inquiry;
 use tokio::signal::unix::{SignalKind, signal};
@@ -242,7 +243,7 @@ impl Front {
         let clusters = remembered(&folder);
         let role = if host.is_some() { Role::Host } else { Role::Endpoint };
         let keyring = client.keyring().context("this machine has no identity yet")?;
-        let (logins, meters) = (Logins::default(), watch::Sender::<BTreeMap<String, Meter>>::default());
+        let (logins, meters) = (Logins::new(&folder), watch::Sender::<BTreeMap<String, Meter>>::default());
         let (name, held, reports) =
             (host.map(|it| it.name.clone()).unwrap_or_default(), logins.held.clone(), meters.clone());
         held.send_replace(held_in(&clusters, &name));
@@ -303,7 +304,7 @@ impl Front {
                 never = sealer.keep_reporting(client, (home.clone(), &host, ip), meters.clone(), &logins), if self.host.is_some() => never,
                 () = maintenance::follow_hosts(is_closed, home.clone(), client, meters.clone()), if self.host.is_none() => {}
                 never = self.follow_objects(client) => never,
-                never = logins.end_overlaps(client, crate::host_dir::HostDir(home.hosts_dir().join(&host)), meters.clone()) => never,
+                never = logins.end_overlaps(client, meters.clone()) => never,
                 never = logins.keep_certificate(&home) => never,
                 never = keep_reporting(client, name.clone(), &logins, meters.clone(), closed) => never,
             }
@@ -314,8 +315,12 @@ impl Front {
         }
     }
 
+    fn watch(&self, client: &Client) -> Watch {
+        client.watch(self.host.clone().map_or(Filter::Endpoints, Filter::Host))
+    }
+
     async fn follow_objects(&mut self, client: &Client) -> ! {
-        let mut watch = client.watch(self.host.clone().map_or(Filter::Endpoints, Filter::Host));
+        let mut watch = self.watch(client);
         let (mut last_error, mut pause) = (String::new(), FIRST_RETRY);
         loop {
             let opened = self.open_ports();
@@ -323,6 +328,7 @@ impl Front {
                 self.drop_destroyed(client, watch.objects()).await?;
                 self.publish_endpoints(client, watch.objects()).await?;
                 let touched = if opened.is_ok() { watch.next().await? } else { watch.refresh().await? };
+                self.logins.hear(client);
                 self.has_peers = !client.known_controllers().is_empty();
                 self.learn(watch.objects(), &touched);
                 self.news.tell(&watch);
@@ -462,7 +468,11 @@ impl Front {
         info!("serving {cluster} at {}", address);
         (served.port, served.has_side_ports) = (Some(address.port()), Some(listeners.len() > 1));
         let entrance = Entrance { address, listeners, is_sealed: self.sealer.has_a_seal() };
-        let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
+        // The port must not take an ended password even for a moment, but must know it in case it overlaps after all.
+        let users = served.members.users.clone().without(&self.logins.ended(cluster, &served.members.users));
+        let service =
+            self.gateway.serve(served.access.clone(), entrance, Members { users, ..served.members.clone() });
+        service.set_members(served.members.clone());
         self.meters.send_modify(|meters| {
             meters.retain(|name, _| self.services.contains_key(name));
             meters.insert(cluster.into(), service.meter());

@@ -1,19 +1,18 @@
 //! Redis clients that come to the member's own port. Their gateway starts with the first of them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::Duration;
 
 use ebb_coordinator::DirectoryFile;
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
-use ebb_protocol::countdowns::Countdowns;
+use ebb_net::Stopwatch;
+use ebb_protocol::countdowns::Overlaps;
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::traffic::{ClientInfo, Inquiry};
-use ebb_protocol::users::Verifier;
 use ebb_tls::Keyring;
 use procfs::sys::kernel::random::boot_id;
-use procfs::{Current, Uptime};
 use tokio::net::TcpStream;
 
 const USERS_POLL: Duration = Duration::from_millis(500);
@@ -22,7 +21,9 @@ pub struct Clients {
     service: Service,
     members: Members,
     directory: RefCell<DirectoryFile>,
-    overlaps: RefCell<(Countdowns<Verifier>, Instant)>,
+    /// When the machine booted, by the orchestrator's clock. The agent notes that while passwords overlap.
+    booted: Cell<Option<Duration>>,
+    overlaps: RefCell<Overlaps>,
 }
 
 impl Clients {
@@ -36,9 +37,14 @@ impl Clients {
         let mut gateway =
             Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume, keyring)?;
         let service = gateway.serve(access, Entrance::adopting(launch.address), members.clone());
-        let overlaps = RefCell::new((Countdowns::default(), Instant::now()));
-        let clients =
-            Rc::new(Clients { service, members, overlaps, directory: DirectoryFile::new(launch).into() });
+        let (booted, overlaps) = Default::default();
+        let clients = Rc::new(Clients {
+            service,
+            members,
+            booted,
+            overlaps,
+            directory: DirectoryFile::new(launch).into(),
+        });
         tokio::task::spawn_local(clients.clone().follow_users());
         Ok(clients)
     }
@@ -66,17 +72,15 @@ impl Clients {
     }
 
     fn read_users(&self) {
-        // A countdown begins only as the file is read.
-        let mut wall = UNIX_EPOCH.elapsed().unwrap_or_default();
         if let Some(directory) = self.directory.borrow_mut().read_if_changed() {
-            wall = directory.booted.and_then(orchestrators_time).unwrap_or(wall);
+            let of_this_boot = directory.booted.filter(|(boot, _)| boot_id().is_ok_and(|own| own == *boot));
+            self.booted.set(of_this_boot.map(|(_, booted)| booted));
             self.service.set_members(Members { users: directory.users, ..self.members.clone() });
         }
-        let (meter, (countdowns, began)) = (self.service.meter(), &mut *self.overlaps.borrow_mut());
-        meter.end_passwords(|users| countdowns.passwords_due([users], wall, began.elapsed()));
+        let uptime = Stopwatch::start().started_at();
+        let wall = self.booted.get().map(|booted| booted.saturating_add(uptime));
+        self.service
+            .meter()
+            .end_passwords(|users| self.overlaps.borrow_mut().ended(users, wall, uptime, true));
     }
-}
-
-fn orchestrators_time((boot, booted): (String, Duration)) -> Option<Duration> {
-    (boot == boot_id().ok()?).then_some(booted.checked_add(Uptime::current().ok()?.uptime_duration())?)
 }

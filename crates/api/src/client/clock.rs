@@ -14,8 +14,8 @@ impl Clock {
         *self.0.lock().expect("nothing panics under it") = Some((now, Instant::now()));
     }
 
-    pub fn now(&self) -> Timestamp {
+    pub fn now(&self) -> Option<Timestamp> {
         let reading = *self.0.lock().expect("nothing panics under it");
-        reading.map_or_else(Timestamp::now, |(then, arrived)| then + arrived.elapsed())
+        reading.map(|(then, arrived)| then + arrived.elapsed())
     }
 }

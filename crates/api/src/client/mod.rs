@@ -85,6 +85,11 @@ impl Client {
     /// The time by the orchestrator's clock, once a watch has shown it. Every time in an object is by that clock, so
     /// that no two machines' clocks are ever compared.
     pub fn now(&self) -> jiff::Timestamp {
+        self.shown_time().unwrap_or_else(jiff::Timestamp::now)
+    }
+
+    /// The same, but never by this machine's clock.
+    pub fn shown_time(&self) -> Option<jiff::Timestamp> {
         self.clock.now()
     }
 

@@ -108,6 +108,24 @@ fn an_overlap_ends_at_every_port_without_the_orchestrator() {
 }
 
 #[test]
+fn a_restarted_endpoint_takes_an_old_password_only_while_it_knows_the_orchestrators_time() {
+    let ebb = Ebb::with_three_members(4);
+    let (port, old) = (ports(&ebb)[0], ebb.endpoint("db"));
+    let (new, note) = (ebb.ok("user rotate db default"), ebb.home().join("endpoint/booted.json"));
+    eventually("the endpoint's note", || note.exists().then_some(()));
+    ebb.ok("chaos kill orchestrator");
+    ebb.ok("chaos kill endpoint");
+    assert!(log_in(port, "default", &old).is_some());
+
+    // A reboot voids it.
+    fs::remove_file(note).unwrap();
+    ebb.ok("chaos kill endpoint");
+    assert!(log_in(port, "default", &old).is_none() && log_in(port, "default", &new).is_some());
+    ebb.ok("up");
+    eventually("the old password to work again", || log_in(port, "default", &old));
+}
+
+#[test]
 fn users_outlast_an_old_or_lost_store_though_no_file_has_a_password() {
     let ebb = Ebb::with_three_members(4);
     let (first, leaver) = (ebb.endpoint("db"), ebb.ok("user add db leaver"));

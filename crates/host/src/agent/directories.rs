@@ -52,15 +52,6 @@ fn booted(now: Timestamp) -> Option<(String, Duration)> {
     Some((boot_id().ok()?, now.checked_sub(Uptime::current().ok()?.uptime_duration())?))
 }
 
-/// By what the host's agent has noted since the machine booted, if passwords overlap.
-pub(crate) fn orchestrators_time(host: &HostDir) -> Option<Timestamp> {
-    let now = Timestamp::now();
-    let (boot, by_own_clock) = booted(now)?;
-    let noted = children(&host.clusters()).filter_map(|path| read(path)?.1.booted);
-    let (_, by_theirs) = noted.filter(|(it, _)| *it == boot).max()?;
-    now.checked_sub(by_own_clock).ok()?.checked_add(by_theirs).ok()
-}
-
 impl Directories {
     pub fn start(agent: Arc<Agent>) -> Result<Directories> {
         let (host, memory) = (agent.dir.clone(), agent.ports.memory.clone());

@@ -4,7 +4,7 @@
 //! their last instructions while the orchestrator is away.
 
 mod checksummed;
-pub(crate) mod directories;
+mod directories;
 mod disk;
 mod host;
 mod identity;

@@ -1,18 +1,19 @@
 //! What a gateway has saved of its clusters' users, and what it does about logins without the orchestrator.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 use ebb_api::{Client, Held, Home};
 use ebb_gateway::server::Meter;
 use ebb_protocol::countdowns::Overlaps;
+use ebb_protocol::users::{Users, Verifier};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::clock::{OrchestratorClock, uptime};
 use super::folder::Served;
-use crate::agent::directories::orchestrators_time;
-use crate::host_dir::HostDir;
 use crate::runtime::off_thread;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -21,12 +22,14 @@ const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(5);
 
 type Meters = watch::Receiver<BTreeMap<String, Meter>>;
 
-#[derive(Default)]
 pub(crate) struct Logins {
     pub(super) held: watch::Sender<BTreeMap<String, Held>>,
     /// When the orchestrator last took a report.
     pub(super) reported_at: Cell<Option<Instant>>,
     pub(super) certificate_problem: RefCell<Option<String>>,
+    clock: RefCell<OrchestratorClock>,
+    has_heard: Cell<bool>,
+    overlaps: RefCell<BTreeMap<String, Overlaps>>,
 }
 
 pub(super) fn held_in(clusters: &BTreeMap<String, Served>, host: &str) -> BTreeMap<String, Held> {
@@ -39,23 +42,48 @@ pub(super) fn held_in(clusters: &BTreeMap<String, Served>, host: &str) -> BTreeM
 }
 
 impl Logins {
+    pub(super) fn new(folder: &Path) -> Self {
+        let (held, reported_at, certificate_problem, has_heard, overlaps) = Default::default();
+        let clock = OrchestratorClock::open(folder).into();
+        Self { held, reported_at, certificate_problem, clock, has_heard, overlaps }
+    }
+
     pub fn held(&self) -> BTreeMap<String, Held> {
         self.held.borrow().clone()
     }
 
+    /// Takes the time that the orchestrator has just shown.
+    pub(super) fn hear(&self, client: &Client) {
+        let Some(now) = client.shown_time() else { return };
+        self.clock.borrow_mut().set(now);
+        // Counts that began by the note begin again.
+        if !self.has_heard.replace(true) {
+            self.overlaps.take();
+        }
+    }
+
+    pub(super) fn knows_the_time(&self) -> bool {
+        self.clock.borrow().now().is_some()
+    }
+
+    fn is_alone(&self) -> bool {
+        self.reported_at.get().is_none_or(|at| at.elapsed() > OUT_OF_TOUCH_AFTER)
+    }
+
     /// Only in memory, since the orchestrator knows better whether a clock has jumped.
-    pub(super) async fn end_overlaps(&self, client: &Client, host: HostDir, mut meters: Meters) -> ! {
-        let noted = off_thread(move || Ok(orchestrators_time(&host))).await.ok().flatten();
-        let (mut overlaps, began) = (BTreeMap::<_, Overlaps>::new(), Instant::now());
+    pub(super) fn ended(&self, cluster: &str, users: &Users) -> BTreeSet<Verifier> {
+        let (mut overlaps, wall) = (self.overlaps.borrow_mut(), self.clock.borrow().now());
+        overlaps.entry(cluster.into()).or_default().ended(users, wall, uptime(), self.is_alone())
+    }
+
+    pub(super) async fn end_overlaps(&self, client: &Client, mut meters: Meters) -> ! {
         loop {
-            let reported_at = self.reported_at.get();
-            let is_alone = reported_at.is_none_or(|at| at.elapsed() > OUT_OF_TOUCH_AFTER);
+            // A late answer makes for a slow clock, until the next one, which may bring no change.
+            if !self.is_alone() {
+                self.hear(client);
+            }
             for (name, meter) in meters.borrow_and_update().iter() {
-                // Until its first report it has only its agent's note, or else its own clock.
-                let overlaps = overlaps.entry((name.clone(), reported_at.is_some())).or_default();
-                let noted = noted.filter(|_| reported_at.is_none()).map(|it| it + began.elapsed());
-                let wall = noted.unwrap_or(client.now()).as_duration().unsigned_abs();
-                meter.end_passwords(|users| overlaps.ended(users, wall, began.elapsed(), is_alone));
+                meter.end_passwords(|users| self.ended(name, users));
             }
             let _ = timeout(LOOK_EVERY, meters.changed()).await;
         }

@@ -15,7 +15,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use ebb_api::{Client, Filter};
+use ebb_api::Client;
 use ebb_gateway::server::{Meter, Passed, Service};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
@@ -42,6 +42,7 @@ const POLL: Duration = Duration::from_millis(10);
 const MAPS_WITHIN: Duration = Duration::from_secs(2);
 /// Latecomers could draw another gateway's hand-over out for ever.
 const MOVES_END_WITHIN: Duration = Duration::from_secs(30);
+const TIME_WITHIN: Duration = Duration::from_secs(3);
 const READY_WITHIN: Duration = Duration::from_secs(10);
 /// Longer than any request stays under way. The connections that are left by then are closed.
 const PASSED_WITHIN: Duration = Duration::from_secs(60);
@@ -115,6 +116,11 @@ impl Front {
     pub(super) async fn succeed(&mut self, predecessor: Predecessor, client: &Client) -> Result<()> {
         let Predecessor { channel, opening } = predecessor;
         self.clusters = opening.served.clusters;
+        // Release 0.5.0 leaves no note of the time, and the connections with old passwords must stay open.
+        if !self.logins.knows_the_time() {
+            let _ = timeout(TIME_WITHIN, self.watch(client).refresh()).await;
+            self.logins.hear(client);
+        }
         self.gateway.number_connections_from(opening.first_connection);
         let mut listeners = BTreeMap::<_, (Vec<_>, _)>::new();
         for _ in 0..opening.listeners {
@@ -183,7 +189,7 @@ impl Front {
     }
 
     async fn follow_members(&self, client: &Client) -> ! {
-        let mut watch = client.watch(self.host.clone().map_or(Filter::Endpoints, Filter::Host));
+        let mut watch = self.watch(client);
         loop {
             sleep(if watch.next().await.is_ok() { Duration::ZERO } else { 10 * POLL }).await;
             for (name, service) in &self.services {
