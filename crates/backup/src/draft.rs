@@ -14,7 +14,7 @@ use crate::{Archive, Digest, Packer};
 
 pub struct Draft {
     archive: Archive,
-    digest: Option<Digest>,
+    digest: Digest,
     order: Upload,
     packer: Packer,
     /// By their checksums.
@@ -24,11 +24,9 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub async fn begin(archive: Archive, order: Upload, digest: Option<Digest>) -> Result<Self> {
-        let (usable, packer) = (
-            usable_tables(&archive, &order, digest.is_some()).await?,
-            Packer::new(&archive, Kind::Tables, order.step),
-        );
+    pub async fn begin(archive: Archive, order: Upload, digest: Digest) -> Result<Self> {
+        let (usable, packer) =
+            (usable_tables(&archive, &order).await?, Packer::new(&archive, Kind::Tables, order.step));
         Ok(Self { archive, digest, order, packer, usable, tables: Vec::new(), own_bytes: 0 })
     }
 
@@ -50,10 +48,7 @@ impl Draft {
     pub async fn finish(self, member: MemberId, position: Position) -> Result<Piece> {
         let Self { order: Upload { slots, step, rereads, .. }, mut packer, tables, own_bytes, .. } = self;
         let bytes: u64 = tables.iter().flat_map(|table| &table.chunks).map(|chunk| chunk.bytes).sum();
-        let tables = match self.digest {
-            Some(digest) => packer.add_value(&(tables, digest)).await?,
-            None => packer.add_value(&tables).await?,
-        };
+        let tables = packer.add_value(&(tables, self.digest)).await?;
         packer.finish().await?;
         let piece =
             Piece { slots, member, position, step, tables, shared_bytes: bytes - own_bytes, own_bytes };
@@ -67,12 +62,11 @@ impl Draft {
 async fn usable_tables(
     archive: &Archive,
     Upload { earlier, slots, .. }: &Upload,
-    has_digest: bool,
 ) -> Result<HashMap<u128, Table>> {
     let mut usable = HashMap::new();
     let Some(earlier) = earlier else { return Ok(usable) };
     // Release 0.4.0 left some keys out of its tables, so they may not give the digest.
-    let earlier = unless_bad(archive.tables(earlier).await)?.ok().filter(|it| it.1.is_some() || !has_digest);
+    let earlier = unless_bad(archive.tables(earlier).await)?.ok().filter(|it| it.1.is_some());
     for mut table in earlier.unwrap_or_default().0 {
         let Some(checksum) = table.checksum else { continue };
         table.chunks.retain(|chunk| overlap(&chunk.slots, slots));

@@ -9,7 +9,7 @@
 //! | `holds/STEP-RANDOM` | Nothing. That step's cut is being restored |
 //! | `holes/STEP` | Nothing. That step, its log or the snapshot that it finished was once found bad |
 //!
-//! Release 0.4.0 wrote no notes, digests or holes, and ignores them.
+//! Release 0.4.0 wrote no notes, digests or holes.
 
 use std::fmt;
 use std::time::Duration;

@@ -1,5 +1,7 @@
 //! What a restore must load.
 
+use std::collections::BTreeSet;
+
 use ebb_protocol::backup::{LoggedTime, Restored, Row, Slots, cover_all, overlap};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::token::Token;
@@ -12,12 +14,17 @@ use crate::format::{self, Chunk, Moment, Piece, STEPS, Snapshot, Step};
 use crate::wire::Source;
 use crate::{Archive, Prefetch};
 
+/// A cut of format 1 doesn't say how far its shards' clocks lagged the time of day, which was by this much at most.
+const UNNOTED_LAG_MILLIS: i64 = 1500;
+
 /// What to load for some of a new cluster's shards.
 pub struct Recipe {
     archive: Archive,
     pieces: Vec<Piece>,
     log: Vec<(u64, usize, Chunk)>,
     clocks: Vec<(Slots, LoggedTime)>,
+    /// The places of the wanted pieces that have no digest, as in format 1.
+    undigested: BTreeSet<usize>,
 }
 
 impl Recipe {
@@ -47,13 +54,17 @@ impl Recipe {
         drop(steps);
         let mut pieces = pieces;
         pieces.sort_by_key(|piece| piece.slots.start);
-        Ok(Self { archive, pieces, log, clocks })
+        let mut undigested = BTreeSet::new();
+        for (place, piece) in pieces.iter().enumerate().filter(|(_, piece)| is_wanted(&piece.slots)) {
+            undigested.extend(archive.tables(&piece.tables).await?.1.is_none().then_some(place));
+        }
+        Ok(Self { archive, pieces, log, clocks, undigested })
     }
 
     /// That the tables have the rows that their replicas had.
     pub async fn check(&self, slots: &Slots) -> Result<()> {
-        for piece in &self.pieces {
-            if overlap(&piece.slots, slots) && self.archive.tables(&piece.tables).await?.1.is_some() {
+        for (place, piece) in self.pieces.iter().enumerate() {
+            if overlap(&piece.slots, slots) && !self.undigested.contains(&place) {
                 self.archive.check_piece(piece, slots, |_, _| ()).await?;
             }
         }
@@ -88,11 +99,12 @@ impl Recipe {
                 Some(slot_of(&row.key))
             };
             let Some(slot) = slot.filter(|slot| slots.contains(slot)) else { return false };
-            if let Some(value) = row.value.take_if(|value| value.header.deadline.is_some()) {
-                row.value =
-                    self.clocks[self.clocks.partition_point(|(it, _)| it.end <= slot)].1.in_unix_time(value);
-            }
             let owner = self.pieces.partition_point(|it| it.slots.end <= slot);
+            if let Some(value) = row.value.take_if(|value| value.header.deadline.is_some()) {
+                let (_, clock) = self.clocks[self.clocks.partition_point(|(it, _)| it.end <= slot)];
+                let lag = if self.undigested.contains(&owner) { UNNOTED_LAG_MILLIS } else { 0 };
+                row.value = clock.after_jump(lag).in_unix_time(value);
+            }
             match place {
                 // A gap may lie between a piece and the log before it.
                 Restored::Log { step, .. } => step > self.pieces[owner].step,

@@ -27,6 +27,7 @@ pub enum Ask {
         step: u64,
         logs: Vec<Shipment>,
     },
+    /// No longer asked. It only keeps the places of the rest.
     Upload(Upload),
     /// Starts or goes on, in the background.
     Restore(Source),
@@ -34,7 +35,6 @@ pub enum Ask {
     Rows {
         pattern: Option<Bytes>,
     },
-    /// This and the rest are of format 2.
     Pin(Pin),
     UploadPinned(Pinned, Upload),
     /// Of a pinned tree, and of the log after it up to this entry.

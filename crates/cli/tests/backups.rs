@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ebb_check::{Connection, Value};
@@ -294,5 +295,42 @@ fn an_export_is_one_instant_of_all_shards() {
         let mut turns = Vec::from_iter(export.values().map(|words| words[0].parse::<u64>().unwrap()));
         turns.sort_unstable();
         assert!(turns.iter().copied().eq(turns[0]..turns[0] + 64), "{turns:?}");
+    }
+}
+
+/// `released_backups/make-backup` packed them. Never pack one again with a later build.
+#[test]
+fn the_backups_and_exports_of_earlier_releases_load_whole() {
+    const DEADLINE: u64 = 4_102_444_800_000;
+    let expected = |deadline: u64| {
+        let round = |is_second| if is_second { "second" } else { "first" };
+        let plain = (0..100).filter(|key| key % 3 != 1);
+        let plain = plain.map(|key| (format!("key{key}"), vec![format!("{}{key}", round(key % 3 == 0))]));
+        let lasting = (0..20).map(|key| {
+            let words = vec![format!("{}{key}", round(key >= 10)), "PXAT".into(), deadline.to_string()];
+            (format!("lasting{key}"), words)
+        });
+        BTreeMap::from_iter(plain.chain(lasting).chain([("count".into(), vec!["1".into()])]))
+    };
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    // A cut of format 1 doesn't say how far its shards' clocks lagged.
+    for (release, added) in [("200e88c9", 1500), ("7852ecfe-unfinalized", 1500), ("7852ecfe", 0)] {
+        let (folder, url) = place();
+        let archive = format!("{}/tests/released_backups/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let mut unpack = Command::new("tar");
+        unpack.args(["--extract", "--gzip", "--file", &archive]).current_dir(folder.path());
+        assert!(unpack.status().unwrap().success());
+        let name = format!("of-{release}");
+        ebb.ok(&format!("backup verify {url}/backup"));
+        restore(&ebb, &name, &format!("{url}/backup"));
+        assert_eq!(export(&ebb, &name), expected(DEADLINE + added), "the backup of {release}");
+        let mut restored = client(&ebb, &name);
+        assert_eq!(restored.call(&["ONCE", "count", "paid", "INCR", "count"]).unwrap(), Value::Integer(1));
+
+        expected(DEADLINE).keys().for_each(|key| _ = restored.call(&["DEL", key]).unwrap());
+        assert!(export(&ebb, &name).is_empty());
+        ebb.ok(&format!("import {name} -f {}/export", folder.path().display()));
+        assert_eq!(export(&ebb, &name), expected(DEADLINE), "the export of {release}");
+        ebb.ok(&format!("delete cluster {name} --destroy-data {name}"));
     }
 }

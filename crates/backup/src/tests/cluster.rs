@@ -211,7 +211,7 @@ impl Cluster {
         let (shard, replica, digest) = self.unpin(member, pinned);
         let delay = Duration::from_millis(self.state().random.random_range(0..1500));
         sleep(delay).await;
-        let mut draft = Draft::begin(self.archive.clone(), order, Some(digest)).await?;
+        let mut draft = Draft::begin(self.archive.clone(), order, digest).await?;
         let is_new = draft.list(replica.tables.iter().map(|it| Some(it.0)).chain([None]));
         let tables = replica.tables.into_iter().map(|it| it.1).chain([rows(&shard.log[replica.flushed..])]);
         for (table, mut rows) in Vec::from_iter(tables.enumerate().filter(|(table, _)| is_new[*table])) {

@@ -81,11 +81,9 @@ impl Session {
             Ask::Hold(hold) => self.hold(hold)?,
             Ask::Release => self.confirm().await,
             Ask::Ship { to, step, logs } => Answer::Shipped(upload::logs(member, &to, step, logs).await?),
-            Ask::Upload(order) => Answer::Uploaded(upload::piece(member, order, None).await?),
+            Ask::Upload(_) => return Err(failed("it uploads only tables that are pinned")),
             Ask::Pin(pin) => trees::pin(member, pin).await?,
-            Ask::UploadPinned(pinned, order) => {
-                Answer::Uploaded(upload::piece(member, order, Some(pinned)).await?)
-            }
+            Ask::UploadPinned(pinned, order) => Answer::Uploaded(upload::piece(member, order, pinned).await?),
             Ask::Digest(pinned, entry) => Answer::Digest(trees::digest_through(member, pinned, entry).await?),
             Ask::Clock => Answer::Clock(member.machine_clock(member.now()).unix),
             Ask::PauseRestore => {

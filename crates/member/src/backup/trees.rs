@@ -26,7 +26,7 @@ const STEP_BYTES: usize = 4 << 20;
 pub type Tree = std::sync::Arc<Export>;
 
 /// The tree as it is, which must cover `end`.
-pub async fn take(member: &Member, shard: ShardId, slots: &Slots, end: EntryId) -> Result<Tree> {
+async fn take(member: &Member, shard: ShardId, slots: &Slots, end: EntryId) -> Result<Tree> {
     await_commit(member, shard, end.position.index).await;
     let mut core = member.feed();
     let has_end = core.store().state(shard).log.base > end.position || core.has_entry(shard, end);

@@ -130,16 +130,10 @@ pub async fn next_entries(
     }
 }
 
-/// Only a piece of a pinned tree has a digest.
-pub async fn piece(member: &Member, order: Upload, pinned: Option<Pinned>) -> Result<Piece> {
+pub async fn piece(member: &Member, order: Upload, Pinned { id, millis }: Pinned) -> Result<Piece> {
     let slots = order.slots.clone();
-    let (tree, digest) = match pinned {
-        Some(Pinned { id, millis }) => {
-            let (_, tree) = trees::unpin(member, id)?;
-            (tree.clone(), Some(trees::digest(tree, Vec::new(), slots.clone(), millis).await?))
-        }
-        None => (trees::take(member, order.shard, &slots, order.end).await?, None),
-    };
+    let (_, tree) = trees::unpin(member, id)?;
+    let digest = trees::digest(tree.clone(), Vec::new(), slots.clone(), millis).await?;
     let mut draft = in_background(Draft::begin(archive(member, &order.to).await?, order, digest)).await?;
     let (position, member, is_new) = (tree.position(), member.launch.member, draft.list(tree.checksums()));
     let mut batches = read_on_a_thread(move |sink| {
