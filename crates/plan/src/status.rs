@@ -163,8 +163,9 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     warnings.extend(crate::canary::warning(world));
     warnings.extend(world.observation.and_then(|seen| seen.clock_jump).map(|millis| {
         format!(
-            "the time of day has jumped by {:+} s on several hosts; no key expires early for it, but check their time \
-             server, as EXAT and EXPIREAT go by the new time once it has lasted for a day",
+            "the time of day has jumped by {:+} s on several hosts, or another host's clock differs from theirs by that; \
+             no key expires early for it, but check the time servers, as EXAT and EXPIREAT go by the earlier time until \
+             all clocks agree, and for a day after a jump",
             millis / 1000
         )
     }));
