@@ -42,7 +42,7 @@ fn a_bad_length_or_version_is_refused_before_the_body_arrives() {
     assert_eq!(decode::<u8>(&(too_long as u32).to_le_bytes()), Err(FrameError::Length(too_long)));
     assert_eq!(decode::<u8>(&[0, 0, 0, 0]), Err(FrameError::Length(0)));
     assert_eq!(decode::<u8>(&[200, 0, 0, 0, 9]), Err(FrameError::Version(9)));
-    assert_eq!(decode::<u8>(&[3, 0, 0, 0, 1, 7, 7]), Err(FrameError::TrailingBytes));
+    assert_eq!(decode::<u8>(&[3, 0, 0, 0, 2, 7, 7]), Err(FrameError::TrailingBytes));
 }
 
 #[tokio::test]
