@@ -8,7 +8,7 @@ use ebb_protocol::MemberId;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::world::{MEMBERS, World, ids, millis};
+use super::world::{MEMBERS, World, ids, millis};
 
 const ROUNDS: usize = 4;
 const STEPS: usize = 60;
