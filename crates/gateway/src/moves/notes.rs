@@ -8,6 +8,8 @@
 
 mod closed;
 mod holders;
+mod inquiry;
+mod spreading;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +24,11 @@ use ebb_resp::KeyState;
 use serde::{Deserialize, Serialize};
 
 use self::closed::{ClosedWatches, LeftKeys};
-use self::holders::{Quorum, Rankings, holders};
+use self::holders::{Quorum, Rankings};
+pub(super) use self::inquiry::Findings;
+pub use self::inquiry::Inquired;
+use self::spreading::Unspread;
 use super::letter::Caller;
-use super::retries::{Attempt, Suspect};
 use super::watches::{REMEMBERED_FOR, WatchReport, Watches};
 use crate::ranking::Ranking;
 
@@ -114,27 +118,6 @@ pub struct Loss {
 #[derive(Clone, Default)]
 pub struct NotedSlot(Arc<AtomicU8>);
 
-/// What the inquiries for one transaction have shown.
-#[derive(Default)]
-pub(super) struct Findings {
-    pub suspects: Vec<Suspect>,
-    /// Of the lost watches that it can take over, and that are therefore no suspects.
-    pub states: BTreeSet<KeyState>,
-    /// Too few holders have answered since then, so any watch may have been lost.
-    pub unanswered_since: Option<Time>,
-}
-
-/// What a connection has found out.
-#[derive(Default)]
-pub struct Inquired {
-    /// With the slot that it is about.
-    round: Option<(u64, Option<u16>)>,
-    /// The number of the ranking under which it last asked.
-    ranking: Option<u64>,
-    /// The notes of silent authors that a transaction has since made void.
-    void: BTreeSet<(Author, u64)>,
-}
-
 #[derive(Default)]
 struct Own {
     slots: Vec<(u16, Weak<AtomicU8>)>,
@@ -162,13 +145,6 @@ struct Round {
     answered: BTreeSet<Author>,
     losses: Vec<Loss>,
     left_keys: LeftKeys,
-}
-
-/// A caller's watches that wait for its note to be spread.
-struct Unspread {
-    caller: Caller,
-    quorum: Quorum,
-    slots: Vec<NotedSlot>,
 }
 
 /// A [`NoteMessage::Keep`] that waits for the disk.
@@ -200,17 +176,6 @@ pub struct Notes {
     outbox: Vec<(SocketAddr, NoteMessage)>,
     repeat_at: Time,
     pub(super) due: Option<Time>,
-}
-
-impl Inquired {
-    pub fn has_asked(&self) -> bool {
-        self.ranking.is_some()
-    }
-
-    /// For a connection that comes from the gateway's predecessor.
-    pub fn inherited(has_asked: bool) -> Self {
-        Self { ranking: has_asked.then_some(0), ..Self::default() }
-    }
 }
 
 impl NotedSlot {
@@ -268,13 +233,6 @@ impl Ending {
 
     fn is_behind_exec(self) -> bool {
         matches!(self, Self::Cut { is_behind_exec: true } | Self::Answered(_))
-    }
-
-    fn concerns(self, attempt: &Attempt) -> bool {
-        match self {
-            Self::Cut { .. } | Self::Closed => true,
-            Self::Answered(digest) => !attempt.is_watched && attempt.digest == digest,
-        }
     }
 }
 
@@ -437,121 +395,6 @@ impl Notes {
         self.rounds.get(&round)?.asked.values().copied().max().filter(|until| now < *until)
     }
 
-    fn spreading_waits_until(&self, now: Time) -> Option<Time> {
-        let (number, unspread) = self.spreading.as_ref()?;
-        let round = self.rounds.get(number)?;
-        let for_quorums = || unspread.iter().find_map(|it| round.awaits(&it.quorum, self.me, now));
-        self.waits_until(*number, now).or_else(for_quorums)
-    }
-
-    /// Those that a connection's first inquiry under a ranking lacks. Its later ones only follow up notes.
-    fn unmet_quorums(&self, caller: Caller, inquired: &Inquired, round: &Round) -> Vec<Quorum> {
-        if inquired.ranking == Some(self.ranking_number) {
-            return Vec::new();
-        }
-        self.rankings.to_ask(caller.source).filter(|quorum| !round.meets(quorum, self.me)).collect()
-    }
-
-    /// Due before each transaction, until it returns true.
-    pub(super) fn has_inquired(
-        &mut self,
-        (caller, slot): (Caller, Option<u16>),
-        inquired: &mut Inquired,
-        ranking: &Ranking,
-        now: Time,
-    ) -> bool {
-        // A connection that replaces one from another address is new.
-        if caller.is_anywhere() && inquired.ranking.is_some() {
-            return true;
-        }
-        self.rankings.follow(ranking, now);
-        let notes = self.kept_for(caller).map(|kept| &kept.note);
-        let notes = Vec::from_iter(notes.filter(|it| !inquired.void.contains(&(it.author, it.version))));
-        let round = inquired.round.filter(|(round, about)| self.rounds.contains_key(round) && *about == slot);
-        let is_due =
-            inquired.ranking != Some(self.ranking_number) || notes.iter().any(|it| it.concerns(slot));
-        if inquired.round.is_none() && !is_due {
-            return true;
-        }
-        let mut gateways = holders(ranking, caller.source);
-        let concerned = slot.filter(|_| caller.is_anywhere());
-        gateways.extend(notes.iter().filter(|it| it.concerns(concerned)).map(|it| it.author.gateway));
-        gateways.remove(&self.me.gateway);
-        let (number, _) = *inquired.round.insert(round.unwrap_or_else(|| (self.begin_round(now), slot)));
-        gateways
-            .into_iter()
-            .for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller, slot }, now));
-        if self.waits_until(number, now).is_some() {
-            return false;
-        }
-        // Former holders are asked only now, since the present ones mostly include one.
-        let unmet = self.unmet_quorums(caller, inquired, &self.rounds[&number]);
-        for &to in unmet.iter().flat_map(|quorum| &quorum.among) {
-            if to != self.me.gateway {
-                self.send(number, to, NoteMessage::Ask { number, caller, slot }, now);
-            }
-        }
-        unmet.iter().all(|quorum| self.rounds[&number].awaits(quorum, self.me, now).is_none())
-    }
-
-    /// Due as that transaction starts. Finds the watches that were lost, or are at a gateway that no longer answers.
-    pub(super) fn end_inquiry(
-        &mut self,
-        caller: Caller,
-        attempt: &Attempt,
-        inquired: &mut Inquired,
-        Findings { suspects, states, unanswered_since }: &mut Findings,
-        now: Time,
-    ) {
-        let Some((round, _)) = inquired.round.take() else { return };
-        let round = self.rounds.remove(&round).unwrap_or_default();
-        if !self.unmet_quorums(caller, inquired, &round).is_empty() {
-            *unanswered_since = Some(round.began).max(*unanswered_since);
-        }
-        inquired.ranking = Some(self.ranking_number);
-        let Round { asked, answered, mut losses, mut left_keys, .. } = round;
-        let suspect = |id, watches, may_have_run| Suspect {
-            id,
-            watches,
-            may_have_run,
-            is_of_its_address: !caller.is_anywhere(),
-            may_be_finished: false,
-        };
-        let own = self.losses(caller, attempt.slot);
-        left_keys.add(self.closed.of(&own));
-        losses.extend(own);
-        for kept in self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut) {
-            kept.prune(now);
-            let Kept { note, alive_at, .. } = kept;
-            let Author { gateway, .. } = note.author;
-            let came_since =
-                !(asked.is_empty() || asked.contains_key(&gateway) || gateway == self.me.gateway);
-            if answered.contains(&note.author) {
-                *alive_at = now;
-            } else if !came_since
-                && note.concerns(None)
-                && inquired.void.insert((note.author, note.version))
-                && note.concerns(attempt.slot)
-            {
-                let watches = attempt.slot.map_or_else(
-                    || note.slots.values().sum(),
-                    |slot| note.slots.get(&slot).copied().unwrap_or(0),
-                );
-                suspects.extend((watches > 0).then(|| suspect((note.version, *alive_at), watches, true)));
-                losses.extend(note.finished_on(attempt.slot));
-            }
-        }
-        // Only a shard can check a watch, and a transaction with no key goes to none.
-        if attempt.slot.is_some() {
-            losses.retain(|loss| !left_keys.losses.contains(&loss.number));
-            states.extend(left_keys.states);
-        }
-        suspects.extend(losses.iter().filter(|loss| loss.ending.concerns(attempt)).map(|loss| Suspect {
-            may_be_finished: !loss.ending.is_cut(),
-            ..suspect((loss.number, Time::ZERO), 1, loss.ending.is_behind_exec())
-        }));
-    }
-
     pub(super) fn receive(
         &mut self,
         from: SocketAddr,
@@ -654,66 +497,6 @@ impl Notes {
             ));
         }
         self.due = [self.due, Some(until), self.saving.map(|(_, until)| until)].into_iter().flatten().min();
-    }
-
-    /// A note that too few holders have is sent again, perhaps to others.
-    fn end_spreading(&mut self, now: Time) {
-        let Some((round, unspread)) = self.spreading.take() else { return };
-        let round = self.rounds.remove(&round).unwrap_or_default();
-        for Unspread { caller, quorum, slots } in unspread {
-            if round.meets(&quorum, self.me) {
-                slots.iter().for_each(|slot| _ = slot.0.fetch_or(NotedSlot::bit(caller), Relaxed));
-            } else {
-                self.change(caller, now);
-            }
-        }
-    }
-
-    /// Sends the notes that have changed, and now and then all.
-    fn spread(&mut self, ranking: &Ranking, now: Time) {
-        let (repeats, author) = (now >= self.repeat_at, self.me);
-        let mut letters = BTreeMap::<SocketAddr, Vec<Note>>::new();
-        let (mut unspread, mut saves) = (Vec::new(), false);
-        self.last_number += 1;
-        self.own.retain(|&caller, own| {
-            own.prune(now);
-            let has_changed = std::mem::take(&mut own.has_changed);
-            own.version = if has_changed { self.last_number } else { own.version };
-            if has_changed || repeats {
-                let note = own.note(caller, author);
-                let quorum = Quorum::to_keep(holders(ranking, caller.source));
-                own.holders.extend(&quorum.among);
-                own.holders.iter().for_each(|to| letters.entry(*to).or_default().push(note.clone()));
-                let open = own.slots.iter().filter_map(|(_, users)| users.upgrade());
-                let slots = Vec::from_iter(
-                    open.filter(|it| it.load(Relaxed) & NotedSlot::bit(caller) == 0).map(NotedSlot),
-                );
-                unspread.extend((!slots.is_empty()).then_some(Unspread { caller, quorum, slots }));
-                saves = true;
-            }
-            has_changed || !repeats || own.count() > 0
-        });
-        if repeats {
-            self.repeat_at = now + REPEAT_EVERY;
-            self.kept.retain(|caller, all| {
-                all.retain(|_, kept| now < kept.until);
-                all.values_mut().for_each(|kept| kept.prune(now));
-                for kept in all.values().filter(|kept| kept.note.concerns(None)) {
-                    let holders = holders(ranking, caller.source);
-                    holders.into_iter().for_each(|to| letters.entry(to).or_default().push(kept.at(now)));
-                }
-                !all.is_empty()
-            });
-        }
-        letters.remove(&author.gateway);
-        letters.extend(saves.then(|| (author.gateway, self.all(now))));
-        if !letters.is_empty() {
-            let number = self.begin_round(now);
-            letters
-                .into_iter()
-                .for_each(|(to, notes)| self.send(number, to, NoteMessage::Keep { number, notes }, now));
-            self.spreading = Some((number, unspread));
-        }
     }
 }
 

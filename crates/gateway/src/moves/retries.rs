@@ -85,8 +85,7 @@ impl Retries {
         }
         // The count includes refusals for watches that have since lapsed.
         (*count, *most) = (count.saturating_add(1), watches.max(*most));
-        // Workers that have each lost a watch may all send the same commands.
-        *count <= if attempt.is_watched { 1 } else { *most }
-            || attempt.connected_at < latest + RECONNECTED_WITHIN
+        // Workers that have each lost a watch may all send the same commands, or watch the same keys next.
+        *count <= *most || attempt.connected_at < latest + RECONNECTED_WITHIN
     }
 }

@@ -2,9 +2,10 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use ebb_protocol::MemberId;
 
+use super::holders::holders;
 use super::*;
 use crate::forward::LONGEST_LIFETIME;
-use crate::moves::{Cleared, Message, Moves, Refusal};
+use crate::moves::{Attempt, Cleared, Message, Moves, Refusal};
 use crate::ranking::Candidate;
 
 const CALLER: Caller = Caller { source: IpAddr::V4(Ipv4Addr::LOCALHOST), library: 1 };
@@ -275,7 +276,11 @@ fn a_transaction_takes_over_the_watches_of_connections_that_were_closed() {
         let left = [(); 2].map(|()| cluster.check(gateway, cluster.attempt(), &mut line));
         assert_eq!(left, [Ok([state("a"), state("b")].into()), Ok([].into())]);
     }
-    assert_eq!([None, Some(8)].map(|slot| cluster.refusals(slot)), [GATEWAYS, 0]);
+    for spared in
+        [Attempt { slot: Some(8), ..cluster.attempt() }, Attempt { may_write: false, ..cluster.attempt() }]
+    {
+        assert_eq!(cluster.check(1, spared, &mut Line::default()), Ok([].into()));
+    }
     cluster.close(0, &"long".repeat(1000));
     assert_eq!(cluster.refusals(Some(7)), GATEWAYS);
 }
@@ -431,11 +436,9 @@ fn an_end_that_may_be_no_fault_stops_what_may_follow_from_it_and_briefly() {
         let mut cluster = Cluster::new();
         cluster.lose(0, ending);
         let attempt = cluster.attempt();
-        for other in
-            [Attempt { is_watched: true, ..attempt }, Attempt { may_write: false, digest: 2, ..attempt }]
-        {
-            assert_eq!(cluster.stops(1, other, &mut Line::default()), ending == Ending::Closed);
-        }
+        let watched = Attempt { is_watched: true, ..attempt };
+        assert_eq!(cluster.stops(1, watched, &mut Line::default()), ending == Ending::Closed);
+        assert!(!cluster.stops(1, Attempt { may_write: false, digest: 2, ..attempt }, &mut Line::default()));
         cluster.wait(40);
         assert_eq!(cluster.refusals(Some(7)), 0);
     }
@@ -459,9 +462,18 @@ fn a_neighbours_retry_lets_no_transaction_through_that_has_only_some_of_its_watc
     for digest in [1, 2] {
         assert_eq!(
             cluster.tries(1, Attempt { is_watched: true, digest, ..cluster.attempt() }),
-            [true, false, false]
+            [true, true, false]
         );
     }
+}
+
+#[test]
+fn each_of_several_watchers_that_have_lost_the_first_of_two_watches_is_refused() {
+    let mut cluster = Cluster::new();
+    (0..3).for_each(|_| cluster.lose(0, CUT));
+    let [first, second, third, .., last] =
+        cluster.tries::<7>(1, Attempt { is_watched: true, ..cluster.attempt() });
+    assert!(first && second && third && !last);
 }
 
 #[test]

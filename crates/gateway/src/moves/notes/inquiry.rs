@@ -1,0 +1,164 @@
+//! What a gateway asks the holders and authors of notes before a transaction, and what it makes of their answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::Time;
+use ebb_resp::KeyState;
+
+use super::holders::{Quorum, holders};
+use super::{Author, Ending, Kept, NoteMessage, Notes, Round};
+use crate::moves::letter::Caller;
+use crate::moves::retries::{Attempt, Suspect};
+use crate::ranking::Ranking;
+
+/// What the inquiries for one transaction have shown.
+#[derive(Default)]
+pub(in crate::moves) struct Findings {
+    pub suspects: Vec<Suspect>,
+    /// Of the lost watches that it can take over, and that are therefore no suspects.
+    pub states: BTreeSet<KeyState>,
+    /// Too few holders have answered since then, so any watch may have been lost.
+    pub unanswered_since: Option<Time>,
+}
+
+/// What a connection has found out.
+#[derive(Default)]
+pub struct Inquired {
+    /// With the slot that it is about.
+    round: Option<(u64, Option<u16>)>,
+    /// The number of the ranking under which it last asked.
+    ranking: Option<u64>,
+    /// The notes of silent authors that a transaction has since made void.
+    void: BTreeSet<(Author, u64)>,
+}
+
+impl Inquired {
+    pub fn has_asked(&self) -> bool {
+        self.ranking.is_some()
+    }
+
+    /// For a connection that comes from the gateway's predecessor.
+    pub fn inherited(has_asked: bool) -> Self {
+        Self { ranking: has_asked.then_some(0), ..Self::default() }
+    }
+}
+
+impl Ending {
+    fn concerns(self, attempt: &Attempt) -> bool {
+        match self {
+            Self::Cut { .. } => true,
+            // This happens with no fault too, and a plain read overwrites nothing.
+            Self::Closed => attempt.is_watched || attempt.may_write,
+            Self::Answered(digest) => !attempt.is_watched && attempt.digest == digest,
+        }
+    }
+}
+
+impl Notes {
+    /// Those that a connection's first inquiry under a ranking lacks. Its later ones only follow up notes.
+    fn unmet_quorums(&self, caller: Caller, inquired: &Inquired, round: &Round) -> Vec<Quorum> {
+        if inquired.ranking == Some(self.ranking_number) {
+            return Vec::new();
+        }
+        self.rankings.to_ask(caller.source).filter(|quorum| !round.meets(quorum, self.me)).collect()
+    }
+
+    /// Due before each transaction, until it returns true.
+    pub(in crate::moves) fn has_inquired(
+        &mut self,
+        (caller, slot): (Caller, Option<u16>),
+        inquired: &mut Inquired,
+        ranking: &Ranking,
+        now: Time,
+    ) -> bool {
+        // A connection that replaces one from another address is new.
+        if caller.is_anywhere() && inquired.ranking.is_some() {
+            return true;
+        }
+        self.rankings.follow(ranking, now);
+        let notes = self.kept_for(caller).map(|kept| &kept.note);
+        let notes = Vec::from_iter(notes.filter(|it| !inquired.void.contains(&(it.author, it.version))));
+        let round = inquired.round.filter(|(round, about)| self.rounds.contains_key(round) && *about == slot);
+        let is_due =
+            inquired.ranking != Some(self.ranking_number) || notes.iter().any(|it| it.concerns(slot));
+        if inquired.round.is_none() && !is_due {
+            return true;
+        }
+        let mut gateways = holders(ranking, caller.source);
+        let concerned = slot.filter(|_| caller.is_anywhere());
+        gateways.extend(notes.iter().filter(|it| it.concerns(concerned)).map(|it| it.author.gateway));
+        gateways.remove(&self.me.gateway);
+        let (number, _) = *inquired.round.insert(round.unwrap_or_else(|| (self.begin_round(now), slot)));
+        gateways
+            .into_iter()
+            .for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller, slot }, now));
+        if self.waits_until(number, now).is_some() {
+            return false;
+        }
+        // Former holders are asked only now, since the present ones mostly include one.
+        let unmet = self.unmet_quorums(caller, inquired, &self.rounds[&number]);
+        for &to in unmet.iter().flat_map(|quorum| &quorum.among) {
+            if to != self.me.gateway {
+                self.send(number, to, NoteMessage::Ask { number, caller, slot }, now);
+            }
+        }
+        unmet.iter().all(|quorum| self.rounds[&number].awaits(quorum, self.me, now).is_none())
+    }
+
+    /// Due as that transaction starts. Finds the watches that were lost, or are at a gateway that no longer answers.
+    pub(in crate::moves) fn end_inquiry(
+        &mut self,
+        caller: Caller,
+        attempt: &Attempt,
+        inquired: &mut Inquired,
+        Findings { suspects, states, unanswered_since }: &mut Findings,
+        now: Time,
+    ) {
+        let Some((round, _)) = inquired.round.take() else { return };
+        let round = self.rounds.remove(&round).unwrap_or_default();
+        if !self.unmet_quorums(caller, inquired, &round).is_empty() {
+            *unanswered_since = Some(round.began).max(*unanswered_since);
+        }
+        inquired.ranking = Some(self.ranking_number);
+        let Round { asked, answered, mut losses, mut left_keys, .. } = round;
+        let suspect = |id, watches, may_have_run| Suspect {
+            id,
+            watches,
+            may_have_run,
+            is_of_its_address: !caller.is_anywhere(),
+            may_be_finished: false,
+        };
+        let own = self.losses(caller, attempt.slot);
+        left_keys.add(self.closed.of(&own));
+        losses.extend(own);
+        for kept in self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut) {
+            kept.prune(now);
+            let Kept { note, alive_at, .. } = kept;
+            let Author { gateway, .. } = note.author;
+            let came_since =
+                !(asked.is_empty() || asked.contains_key(&gateway) || gateway == self.me.gateway);
+            if answered.contains(&note.author) {
+                *alive_at = now;
+            } else if !came_since
+                && note.concerns(None)
+                && inquired.void.insert((note.author, note.version))
+                && note.concerns(attempt.slot)
+            {
+                let watches = attempt.slot.map_or_else(
+                    || note.slots.values().sum(),
+                    |slot| note.slots.get(&slot).copied().unwrap_or(0),
+                );
+                suspects.extend((watches > 0).then(|| suspect((note.version, *alive_at), watches, true)));
+                losses.extend(note.finished_on(attempt.slot));
+            }
+        }
+        if Ending::Closed.concerns(attempt) {
+            losses.retain(|loss| !left_keys.losses.contains(&loss.number));
+            states.extend(left_keys.states);
+        }
+        suspects.extend(losses.iter().filter(|loss| loss.ending.concerns(attempt)).map(|loss| Suspect {
+            may_be_finished: !loss.ending.is_cut(),
+            ..suspect((loss.number, Time::ZERO), 1, loss.ending.is_behind_exec())
+        }));
+    }
+}
