@@ -29,6 +29,6 @@ Each of a pool's writes is hashed and takes a lock, which wasn't timed. A resend
 
 ## What is left
 
-- The resend goes to another gateway, as after a death (`plain_gateway_dies`), or arrives before the end of the first connection does.
+- The resend goes to another gateway, as after a death (`gateway_dies --plain`), or arrives before the end of the first connection does.
 - A client stands still for its whole timeout with a prompt reply in its buffer. That looks like a program that writes, sleeps and exits, whose next run would be refused with no fault.
 - Other libraries' writes aren't remembered. A stream has no pipeline's end to forget them at, and Jedis closes every connection by a reset.

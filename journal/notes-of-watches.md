@@ -39,7 +39,7 @@ Behind a load balancer or a NAT, a client may return from another address.
 | Option | Verdict |
 | --- | --- |
 | Drop the address from notes | On paper. Every transaction on a key that several machines watch would ask other gateways |
-| Carry the lost watch's versions to the shard, and refuse only if a key has changed | On paper. Notes would hold up to 32 MiB of keys, and once a key has changed it gains nothing |
+| Carry the lost watch's versions to the shard, and refuse only if a key has changed | On paper. Notes would hold up to 32 MiB of keys, and once a key has changed it gains nothing. It was [built later](bugs/fifth-equal-watcher-runs-unwatched.md) for closes in good order |
 | **Note each watch a second time, for its library and user, and ask about that only for a connection's first transaction** | Kept. A connection from a new address is new |
 
 One person's `redis-cli` could then stop a slot's transactions on every machine for a day. So other addresses are spared from a minute after a lost watch's first refusal.
@@ -52,15 +52,37 @@ A program that connects for each try looks, each time, like the client that lost
 | --- | --- |
 | Spare all connections some time after the first refusal | What there was for watched transactions. It [lost the first of two watches](bugs/cut-between-two-watches.md), and redis-rs reconnects only at its next call |
 | Spare commands that have been refused once | On paper. Workers that lose their watches together send the same commands |
-| **Spare them once they have been refused as often as there are lost watches** | Kept, so a note counts its slot's watches. A watched transaction goes by its watched keys, and needs one refusal |
+| **Spare them once they have been refused as often as there are lost watches** | Kept, so a note counts its slot's watches. A watched transaction goes by its watched keys. Only watches that were cut spare anyone, since closes in good order never end |
+
+## Silence
+
+A gateway used to go on without any holder that was silent for half a second, since those of 0.4.0 never answer. `silent_holders_let_exec_run_unwatched` ran three of three transactions unwatched: with the holders frozen, once the maps had dropped them,
+and after a `WATCH` that had reached none.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse if no holder answers | On paper. One that answers may have missed the note |
+| Need every holder, for the note or for the inquiry | On paper. One frozen gateway would stop every `WATCH`, or every first transaction |
+| **Need two of three for both** | Kept. A `WATCH` that lacks them gets an error. Spoiling its watch wouldn't do, since the danger is on the next connection |
+| Also need two of the holders of each recent ranking | On paper. Switching two retired hosts off would cost a minute of errors |
+| **Also need one of them, for a minute** | Kept. The ranking drops dead holders within seconds, and their replacements would truly answer that they know nothing |
+
+The third holder is now in a third zone, so that two lost zones leave one. A gateway that has had no map knows no holders, and counts that as silence. Quorums are waited for up to 1.4 s, so that a busy machine isn't refused at 0.5 s.
+With a client's gateway and standby frozen for good, 20 of 20 first transactions ran once the maps had dropped them.
+
+A new letter needs a connection each way, so by the count of round trips a gateway that is about 300 ms from most holders refuses first transactions. That wasn't run.
 
 ## What is left
+
+Each of these has the bytes and times of an ordinary use, which refusing would stop for as long as the refusal lasted.
 
 | A lost watch | Looks the same as | Why Ebb can't stop both |
 | --- | --- | --- |
 | A proxy or the network drops the client, and the gateway's connection stays (`proxy_hides_a_lost_watch`) | One client watches, and another connects and writes the key in a transaction | That is what `WATCH` is for. A wait wouldn't end if the watcher waits for the writer. A proxy acknowledges TCP's probes, and the protocol has none that a client must answer |
-| A connection that shows no library closes in good order | A script that watches, finds nothing to do, and exits | It could. But scripts that connect for each request would then refuse each other all the time, with no fault |
-| A library's does, and the transaction only reads, has a watch, or comes after 30 s | The same, with a library | It could, at that cost for each program that exits so. Only the unwatched write was judged worth it |
-| The transaction has the very commands, or watched keys, of a neighbour's that was refused | That neighbour's retry | Refusing both stops the neighbour for a day |
+| A connection that shows no library closes in good order | A script that watches, finds nothing to do, and exits | Such scripts connect for each request and seldom retry, so they would fail each other on a healthy cluster |
+| A library's does, and the transaction only reads, or comes after 30 s | The same, with a library | Any limit has a client that returns after it. A reader of a busy key would never get through |
+| The transaction has the very commands, or watched keys, of a neighbour's that was refused once for each lost watch | That neighbour's retry | Refusing both stops the neighbour for a day |
+| The client returns from another address, a minute after the first refusal | Any other machine's first transaction | One client's fault would cost every machine errors for a day |
+| All three holders die with the author, and the client returns a minute later | Any first transaction beside long-dead hosts | It would be refused for good |
 
-A gateway also goes on without a holder that is silent for half a second. So a watch is missed if the asker reaches neither its author nor any holder that got the note. Refusing then would fail every transaction beside gateways of 0.4.0, which never answer.
+Two more need several faults within seconds, and were only reasoned. One holder misses a note, and is the only one to outlive the others before the note is repeated 10 s later. Or a pipeline has sent `EXEC` before its `WATCH` could fail, and is cut between the two replies as its gateway dies.

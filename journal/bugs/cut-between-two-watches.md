@@ -8,7 +8,9 @@
 
 **Fix.** One is spared only if a transaction that watched the same keys has been refused already.
 
-**Left.** A neighbour may have watched just the later keys. The client then sends the very bytes of that neighbour's retry.
+**Later.** One refusal spared every other client that had lost the first of the same two watches. Such transactions now need a refusal for each lost watch, as unwatched ones do.
+
+**Left.** A neighbour may have watched just the later keys, and been refused that often. The client then sends the very bytes of that neighbour's retry.
 
 **Cost.** For a day, each new set of watched keys in the slot aborts once on a new connection.
 

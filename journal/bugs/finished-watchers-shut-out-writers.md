@@ -12,4 +12,6 @@
 
 **Rejected on paper.** Never restarting the count: 30 closes would still cost 30 tries, and an old refusal would let a new watcher through.
 
-**Test.** The script of this name, and `watchers_that_keep_closing_stop_each_other_but_only_four_tries_of_a_writer`.
+**Later.** The fifth watcher [did run unwatched](fifth-equal-watcher-runs-unwatched.md), so the count is gone. The writer now takes the lost watches over, and runs if their keys haven't changed.
+
+**Test.** The script of this name, and `a_transaction_takes_over_the_watches_of_connections_that_were_closed`.

@@ -35,4 +35,4 @@ None was built. The fourth is the one to try. Even it would stop only the resend
 
 Until then it takes the client's help: the settings in `docs/clients.md`, or a write that is safe to resend.
 
-**Tests.** `crates/cli/tests/clients/dead_machine.rs` shows the resend, and that those settings stop it. `regressions/wrong/plain_gateway_dies.py` is expected to fail.
+**Tests.** `crates/cli/tests/clients/dead_machine.rs` shows the resend, and that those settings stop it. `gateway_dies` and `once_through_deaths` check that a token stops it too, and show the resend with `--plain`.

@@ -8,7 +8,7 @@
 
 **Fix.** A transaction that writes and has no watch gets plain `UNCERTAIN`, unless the watch's gateway says that no `EXEC` had started.
 
-**Left.** This reply doesn't wait for a first try that is still on its way to the shard.
+**Later.** This reply [didn't wait](resent-exec-lands-later.md) for a first try that was still on its way to the shard.
 
 **Cost.** After a gateway's death nobody knows, so the caller must look before it starts again.
 

@@ -20,7 +20,9 @@ with Lab() as lab:
     streams = Streams(lab)
     lab.url, client = streams.url, Client(streams.url, 10)
     if "--control" not in sys.argv:
-        lab.ebb("chaos", "freeze", streams.host, streams.standby, f"{streams.host}/gateway", f"{streams.standby}/gateway")
+        lab.ebb(
+            "chaos", "freeze", streams.host, streams.standby, f"{streams.host}/gateway", f"{streams.standby}/gateway"
+        )
         assert lab.until(lambda: len(streams.ask("GATEWAYS")) == 3, 30)
     assert lab.until(lambda: connect().call("SET", "count", 0) == "OK", 30)
     ran = sum(runs(connect(), "INCR", "count") for _ in range(20))

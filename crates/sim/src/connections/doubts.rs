@@ -62,7 +62,7 @@ impl Pair {
                 self.post.extend(gateway.run_errands(now));
                 gateway.step(&mut self.store, false, now);
             }
-            if let Some(work) = self.hand_over.as_mut().filter(|_| now.as_millis() % 10 == 0) {
+            if let Some(work) = self.hand_over.as_mut().filter(|_| now.as_millis().is_multiple_of(10)) {
                 let old = &mut self.gateways[OLD];
                 work.note_acknowledgements(&mut old.moves.borrow_mut());
                 let letters =
