@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """As dbsize_counts_old_receipts, but in a shard that is too large to be read whole."""
 
 import runpy

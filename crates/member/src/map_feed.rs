@@ -1,7 +1,7 @@
 //! Tells gateways the map, and tells the cluster whether this host's gateway is alive.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,17 +14,15 @@ use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::control::Report;
 use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
-use ebb_protocol::slots::slot_of_rank;
-use ebb_protocol::store::{ReadError, Store};
+use ebb_protocol::old_receipts::is_old_receipt;
+use ebb_protocol::store::Store;
 use ebb_protocol::waits::SlowPart;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_replication::Routing;
-use ebb_resp::{is_old_receipt, old_receipt_key};
 use ebb_storage::Recounted;
 use tokio::sync::{Notify, watch};
-use tokio::task::coop::consume_budget;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::member::Member;
 
@@ -35,9 +33,6 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const LATENESS: Duration = Duration::from_secs(1);
 /// Every gateway asks far more often, so this one's machine has gone.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
-/// A lane whose writes never ran has no receipt, so the search for more goes on this far.
-const UNUSED_LANES: u32 = 64;
-
 /// The shards that aren't recounted by then go by their totals.
 const RECOUNT_FOR: Duration = Duration::from_millis(200);
 
@@ -56,9 +51,6 @@ pub struct MapFeed {
     own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
     is_gateway_leaving: Cell<bool>,
     checked_in: Notify,
-    /// The lanes of the first release's receipts that were found in each shard. Nothing deletes them, and a split
-    /// leaves them where they are.
-    old_receipts: RefCell<BTreeMap<ShardId, BTreeSet<u32>>>,
 }
 
 impl MapFeed {
@@ -132,22 +124,19 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
                 member.map_feed.checked_in.notify_one();
                 let is_slow =
                     member.node.borrow().sidelined().is_some_and(|it| it.slowness.part == SlowPart::Answers);
-                writer.send(&Welcome { keys: sum_of_led_keys(member, &Recounts::new()), is_slow }).await?;
+                writer
+                    .send(&Welcome {
+                        keys: led_keys(member, &Recounts::new()).into_iter().map(|shard| shard.count).sum(),
+                        is_slow,
+                    })
+                    .await?;
             }
             Question::Unreachable(members) => {
                 member.control.report(Report::Unreachable(members));
                 writer.send(&()).await?;
             }
-            // A sum can't say which shards it leaves out.
-            Question::Keys if !serves_all_that_it_leads(member) => return Ok(()),
-            Question::Keys => {
-                count_old_receipts(member).await;
-                writer.send(&sum_of_led_keys(member, &recount(member).await)).await?;
-            }
-            Question::KeysByShard => {
-                count_old_receipts(member).await;
-                writer.send(&led_keys(member, &recount(member).await)).await?;
-            }
+            Question::Keys => return Ok(()),
+            Question::KeysByShard => writer.send(&led_keys(member, &recount(member).await)).await?,
         }
     }
 }
@@ -172,32 +161,17 @@ fn view(member: &Member) -> Option<View> {
     })
 }
 
-fn serves_all_that_it_leads(member: &Member) -> bool {
-    let node = member.node.borrow();
-    let leads =
-        |shard: &ShardId| node.routing().primary(*shard).is_some_and(|peer| peer.id == member.launch.member);
-    (0..node.routing().sharding().count() as u16)
-        .map(ShardId)
-        .filter(leads)
-        .all(|shard| node.is_serving(shard))
-}
-
-fn sum_of_led_keys(member: &Member, recounts: &Recounts) -> KeyCount {
-    led_keys(member, recounts).into_iter().map(|shard| shard.count).sum()
-}
-
 fn led_keys(member: &Member, recounts: &Recounts) -> Vec<ShardCount> {
-    let (node, old_receipts) = (member.node.borrow(), member.map_feed.old_receipts.borrow());
+    let node = member.node.borrow();
     let led = node.store().shards().into_iter().filter(|&shard| node.is_serving(shard));
-    let hidden = |shard| old_receipts.get(&shard).map_or(0, |lanes| lanes.len() as u32);
     let count = |shard| {
         let usage = node.store().usage(shard);
         let (first_slot, last_slot) = node.routing().sharding().slots(shard).into_inner();
         let count = KeyCount {
             keys: match recounts.get(&(first_slot, last_slot)) {
                 Some(Recounted::Keys(keys)) => keys.iter().filter(|key| !is_old_receipt(key)).count() as u64,
-                Some(Recounted::About(keys)) => keys.saturating_sub(hidden(shard).into()),
-                None => usage.keys.saturating_sub(hidden(shard).into()),
+                Some(Recounted::About(keys)) => *keys,
+                None => usage.keys,
             },
             expiring: usage.expiring_keys,
             bytes: usage.bytes,
@@ -228,37 +202,4 @@ async fn recount(member: &Member) -> Recounts {
     };
     let _ = timeout(RECOUNT_FOR, all).await;
     recounts
-}
-
-/// Goes on from the last one found, so it usually takes one lookup for each shard.
-async fn count_old_receipts(member: &Member) {
-    let find_next = |shard, tried: &mut u32| {
-        let (mut node, mut found) = (member.node.borrow_mut(), member.map_feed.old_receipts.borrow_mut());
-        let slot = slot_of_rank(node.routing().sharding().ranks(shard).start)?;
-        let last = found.get(&shard).and_then(BTreeSet::last).copied().unwrap_or(0);
-        let lane = Some(last.max(*tried) + 1)
-            .filter(|lane| *lane == 1 || last > 0 && *lane <= last + UNUSED_LANES)?;
-        let value =
-            node.is_serving(shard).then(|| node.store_mut().get(shard, &old_receipt_key(slot, lane)))?;
-        if value != Err(ReadError::Pending) {
-            *tried = lane;
-            if value.ok()?.is_some() {
-                found.entry(shard).or_default().insert(lane);
-            }
-        }
-        Some(node.store_mut().take_pending_reads())
-    };
-    let shards = member.node.borrow().store().shards();
-    for shard in shards {
-        let (mut held, mut tried) = (Vec::new(), 0);
-        while let Some(reads) = find_next(shard, &mut tried) {
-            reads.iter().for_each(|read| read.clone().start(member.now()));
-            while !reads.iter().all(|read| read.is_done()) {
-                sleep(Duration::from_millis(1)).await;
-            }
-            held.extend(reads);
-            consume_budget().await;
-        }
-        consume_budget().await;
-    }
 }

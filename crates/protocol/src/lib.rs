@@ -23,6 +23,7 @@ pub mod log;
 pub mod map;
 pub mod metrics;
 pub mod neglect;
+pub mod old_receipts;
 pub mod operation;
 mod peers;
 pub mod read_back;

@@ -30,6 +30,7 @@ use crate::comparison::Comparison;
 use crate::expiry;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Answer, Ask, Testimony};
+use crate::old_receipts::Swept;
 use crate::overlay::{Overlay, View};
 use crate::progress::{Part, Progress};
 use crate::proof::Proof;
@@ -373,7 +374,17 @@ impl Leader {
         if !rows.is_empty() {
             self.append(local, Vec::new(), None, &rows);
         }
-        !rows.is_empty()
+        self.sweep_old_receipts(local, budget) || !rows.is_empty()
+    }
+
+    /// Returns whether it added an entry.
+    fn sweep_old_receipts<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) -> bool {
+        let Swept { deletions, note } = self.overlay.old_receipts.sweep(local, self.term.shard, budget);
+        let has_rows = !deletions.is_empty() || note.is_some();
+        if has_rows {
+            self.append(local, deletions, None, note.as_slice());
+        }
+        has_rows
     }
 
     pub fn resume_sweep<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) {
@@ -382,6 +393,7 @@ impl Leader {
             if !rows.is_empty() {
                 self.append(local, Vec::new(), None, &rows);
             }
+            self.sweep_old_receipts(local, budget);
         }
     }
 

@@ -38,6 +38,7 @@ mod mending;
 mod message;
 mod neighbours;
 mod node;
+mod old_receipts;
 mod overlay;
 mod progress;
 mod proof;

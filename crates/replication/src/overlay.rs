@@ -21,6 +21,7 @@ use self::fences::Fences;
 use crate::expiry::{self, RequestTime, ShardClock};
 use crate::local::Local;
 use crate::message::BATCH_BYTES;
+use crate::old_receipts::OldReceipts;
 use crate::receipts::Receipts;
 use crate::timing;
 use crate::tokens::Tokens;
@@ -33,6 +34,7 @@ pub(crate) struct Overlay {
     keys: Uncommitted,
     pub receipts: Receipts,
     pub tokens: Tokens,
+    pub old_receipts: OldReceipts,
     pub clock: ShardClock,
     /// How many versions of watched keys the member had given out before this primary's first.
     stale_versions: Option<u64>,

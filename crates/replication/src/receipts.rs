@@ -52,6 +52,8 @@ const SILENCE: Duration = Duration::from_secs(20);
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// About how many rows one sweep reads, in all shards together.
 const SWEPT_ROWS: usize = 256;
+/// This much of a page costs a sweep's budget as much as a small row that is read by itself.
+pub(crate) const BYTES_PER_READ: usize = 8 << 10;
 /// What a sweep pays for a seat's receipts, which may be large, in reads of small rows.
 const SWEPT_SEAT_COST: usize = 8;
 
@@ -83,6 +85,11 @@ impl<'a> Budget<'a> {
 
     pub fn is_left(&self) -> bool {
         self.rows > 0 && (self.has_time)()
+    }
+
+    /// For a page that nothing waits for. Such pages leave half of a sweep for the rest. Returns whether it allows this one.
+    pub fn spend_spare(&mut self, page_bytes: usize) -> bool {
+        self.rows > SWEPT_ROWS / 2 && self.spend(page_bytes.div_ceil(BYTES_PER_READ).max(1))
     }
 
     /// Returns whether it allows the reads.

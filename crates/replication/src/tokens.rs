@@ -29,7 +29,7 @@ use ebb_protocol::{ShardId, Time};
 
 use self::clock::ServingClock;
 use self::rows::{Kept, Pass, Sweep};
-use crate::receipts::Budget;
+use crate::receipts::{BYTES_PER_READ, Budget};
 use crate::uncommitted::Uncommitted;
 
 /// Tokens that wait for the sweep then take an eighth more room, on average.
@@ -40,8 +40,6 @@ const LONGEST_STEP: Duration = Duration::from_secs(5);
 /// A page runs on into the slot's keys, and most slots have few tokens.
 const FIRST_PAGE_BYTES: usize = 4 << 10;
 const PAGE_BYTES: usize = 64 << 10;
-/// This much of a page costs a sweep's budget as much as a small row that is read by itself.
-const BYTES_PER_READ: usize = 8 << 10;
 /// Half of a sweep's budget, so that a busy shard leaves some for the others.
 const MOST_SWEPT_BYTES: usize = 1 << 20;
 

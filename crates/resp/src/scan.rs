@@ -1,6 +1,7 @@
 //! `SCAN`, a page of one shard at a time. The server keeps nothing between pages: a cursor is a key's rank.
 
 use bytes::Bytes;
+use ebb_protocol::old_receipts::is_old_receipt;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::slots::{SLOTS, first_rank, hash_tag, rank_of, slot_of, slot_of_rank};
 use ebb_protocol::store::{KeyPage, ReadError};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR};
 use crate::table::is;
-use crate::{Server, discovery, glob, old_receipts};
+use crate::{Server, discovery, glob};
 
 /// A page is read while the member does nothing else, so `COUNT` is capped.
 const MAX_COUNT: i64 = 1000;
@@ -75,9 +76,7 @@ impl Page {
 
     pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
         let mut found = keys.scan(self.cursor, self.count)?;
-        found
-            .keys
-            .retain(|key| !old_receipts::is_old_receipt(key) && first_rank(slot_of(key)) < self.shard_end);
+        found.keys.retain(|key| !is_old_receipt(key) && first_rank(slot_of(key)) < self.shard_end);
         if let Some(pattern) = &self.pattern {
             end_within_steps(&mut found, pattern);
             found.keys.retain(|key| glob::matches(pattern, key));

@@ -6,6 +6,7 @@ mod cuts;
 mod damage;
 mod fragments;
 mod old_disks;
+mod old_receipts;
 mod stories;
 mod support;
 mod tokens;

@@ -1,10 +1,10 @@
 //! Reads the arguments of the commands on keys.
 
 use bytes::Bytes;
+use ebb_protocol::old_receipts::is_old_receipt;
 
 use super::expiry::{Expiry, OnlyIf, Unit, When};
 use super::{Command, Condition};
-use crate::old_receipts::is_old_receipt;
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::table::{Data, is};

@@ -82,7 +82,7 @@ impl Table {
     }
 
     fn last_rank(&self) -> Option<u64> {
-        Some((&self.open().ok()?.metadata.key_range.max()[..]).get_u64())
+        self.open().ok().and_then(|_| self.known_last_rank())
     }
 }
 

@@ -135,6 +135,7 @@ impl DiskStore {
         for shard in self.replicas.changed().to_vec() {
             self.drop_suspect_entries(shard);
             self.let_deletions_merge(shard);
+            self.clip_to_bounds(shard);
             let backed_up = self.backed_up(shard);
             if self.replicas.change(shard).trim(self.limits.held_log_bytes, backed_up) {
                 self.log_manifest(shard);
@@ -223,6 +224,7 @@ impl DiskStore {
             }
             Report::ReadBack(findings) => self.finish_reading_back(findings),
             Report::Upgraded(upgraded) => self.finish_upgrade(upgraded),
+            Report::Opened => self.replicas.mark_all_changed(),
             Report::Digested => {}
             Report::Damaged(bad) => self.suspect(&bad),
             Report::Rechecked(tables) => {

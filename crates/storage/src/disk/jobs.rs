@@ -42,6 +42,7 @@ pub enum Lane {
     TrimForCopy,
     Scrub,
     Recheck,
+    Open,
     Upgrade,
     LogScrub,
     ReadBack,
@@ -113,6 +114,7 @@ pub enum Report {
     /// With the ids of the runs that were merged.
     Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
     Scrubbed(Vec<BadTable>),
+    Opened,
     Digested,
     LogScrubbed(u64, std::io::Result<u64>),
     ReadBack(Findings),
@@ -286,6 +288,15 @@ impl Jobs {
             give_way();
             let hashed = snapshot.hash(|| writer.closing.load(Ordering::Relaxed));
             hashed.map_or_else(Report::Damaged, |()| Report::Digested)
+        });
+    }
+
+    /// Any that fails is left for a read or a scrub to find.
+    pub fn open(&mut self, tables: Vec<Weak<Table>>) {
+        self.start(Lane::Open, "ebb-open", move |writer| {
+            let tables = tables.iter().take_while(|_| !writer.closing.load(Ordering::Relaxed));
+            tables.filter_map(Weak::upgrade).for_each(|table| drop(table.open()));
+            Report::Opened
         });
     }
 

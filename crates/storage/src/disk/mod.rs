@@ -9,6 +9,7 @@ mod aside;
 mod backlog;
 mod backup;
 mod block;
+mod bounds;
 mod copy;
 mod copy_socket;
 mod digests;
@@ -144,6 +145,7 @@ impl DiskStore {
         let start = std::time::Instant::now();
         let (mut store, is_durable) = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables(is_durable).map_err(in_context(&options.dir))?;
+        store.find_ends_of_runs();
         store.summarize();
         let mut budget = 2 * limits.window_bytes;
         for shard in store.shards() {

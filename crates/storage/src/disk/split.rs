@@ -100,7 +100,7 @@ impl Run {
     }
 
     /// The part that a shard with the ranks `own` takes, from one whose ranks ended at `old_end`.
-    fn within(&self, own: &Range<u64>, old_end: u64) -> Option<Self> {
+    pub fn within(&self, own: &Range<u64>, old_end: u64) -> Option<Self> {
         let end = self.clip.as_ref().map_or(old_end, |clip| clip.end);
         let (tables, clip) = tables_within(&self.tables, |it| it.meta.first_rank, end, own)?;
         let mut run = Self::clipped(tables, Shadow::default(), clip, self.last_entry)?;

@@ -89,6 +89,7 @@ pub struct Table {
     names_in_log: AtomicU32,
     sample: OnceLock<Box<[u64]>>,
     is_outdated: OnceLock<bool>,
+    last_rank: OnceLock<u64>,
     /// Stands in for a damaged index.
     walked: Mutex<Option<Arc<Blocks>>>,
 }
@@ -132,6 +133,7 @@ impl Table {
             names_in_log: 0.into(),
             sample: OnceLock::new(),
             is_outdated: OnceLock::new(),
+            last_rank: OnceLock::new(),
             walked: Mutex::default(),
         }
     }
@@ -301,6 +303,11 @@ impl Table {
         self.is_outdated.get() != Some(&false)
     }
 
+    /// `None` until it has been opened.
+    pub fn known_last_rank(&self) -> Option<u64> {
+        self.last_rank.get().copied()
+    }
+
     fn open_file(&self) -> Result<OpenTable, BadTable> {
         let file = self.file_with_sound_tail()?;
         let checksum = Checksum::from_raw(self.meta.checksum);
@@ -308,6 +315,7 @@ impl Table {
         let table =
             lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, files, false, false)
                 .map_err(|error| self.bad(to_io(error)))?;
+        self.last_rank.get_or_init(|| bytes::Buf::get_u64(&mut &table.metadata.key_range.max()[..]));
         let mapping = Mapping::of(&file, self.meta.bytes).map(Arc::new);
         self.table_cache.files.insert_for_table(self.id(), Arc::new(file));
         Ok(OpenTable { table, mapping })

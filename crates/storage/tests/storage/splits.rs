@@ -292,6 +292,24 @@ fn rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen() {
 }
 
 #[test]
+fn a_table_with_rows_of_other_shards_is_trimmed_though_no_split_has_clipped_it() {
+    for shard in [FIRST, SECOND] {
+        let homes = [(); 2].map(|()| Home::in_memory());
+        // A store that knows of no split takes any key into any shard, as releases before 0.4.0 did after one.
+        let [mut source, mut running] = homes.each_ref().map(|home| home.open(Limits::default()));
+        source.write(shard, 1..=1000);
+        running.store.split(sharding(2));
+        let files = copy(&mut source, &mut running, shard);
+        running.store.install(shard, files);
+        let own = (1..=1000).filter(|&it| sharding(2).shard_of(slot_of(&row(it).key)) == Some(shard)).count();
+        running.sync();
+        running.flush(shard, 1000);
+        assert_eq!(running.store.usage(shard).keys, own as u64);
+        assert_has(&mut running, shard, 1000);
+    }
+}
+
+#[test]
 fn damage_to_a_shared_table_leaves_holes_in_both_halves() {
     let home = Home::in_memory();
     let limits = Limits { table_bytes: 1 << 20, ..TINY };

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::copy::CopyFailure;
+use ebb_protocol::format::Features;
 use ebb_protocol::log::EntryId;
 use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
@@ -30,6 +31,8 @@ pub enum Op {
     Named(u8),
     /// Writes this many bytes to another key, and leaves the counter alone.
     Bulk(usize),
+    /// Gives each of these keys a value, and replies with 0.
+    Set(Vec<Bytes>),
     /// Reads the shard's clock, as a command on a key with a deadline does, and replies with 0.
     Clock,
     /// Counts the keys instead.
@@ -89,6 +92,10 @@ impl Operation for Op {
         if let Op::Scan = self {
             return Ok(keys.scan(0, 100)?.keys.len() as u8);
         }
+        if let Op::Set(named) = self {
+            named.iter().for_each(|key| keys.set(key.clone(), Some(vec![0; 100].into())));
+            return Ok(0);
+        }
         if let Op::Bulk(bytes) = self {
             keys.set(Bytes::from_static(b"bulk"), Some(vec![0; *bytes].into()));
             return Ok(0);
@@ -109,6 +116,7 @@ pub fn address(member: u32) -> SocketAddr {
 pub struct Cluster {
     nodes: BTreeMap<u32, (BootId, Node<MemoryStore, Op>)>,
     record: ShardRecord,
+    features: Features,
     splits: usize,
     counter: u64,
     now: Time,
@@ -140,7 +148,11 @@ pub struct Cluster {
 impl Cluster {
     /// Members 1 to 6, with the shard on 1 (the primary), 2 and 3.
     pub fn new() -> Self {
-        let mut cluster = Self::default();
+        Self::with_features(Features::default())
+    }
+
+    pub fn with_features(features: Features) -> Self {
+        let mut cluster = Self { features, ..Self::default() };
         (1..=6).for_each(|member| cluster.restart_empty(member));
         assert!(cluster.change_epoch(&[1, 2, 3]));
         cluster
@@ -180,7 +192,7 @@ impl Cluster {
             MemberId(member),
             boot,
             MemoryStore::open(disk, mark, boot),
-            Default::default(),
+            self.features.clone(),
             self.now,
         );
         self.nodes.insert(member, (boot, node));

@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use ebb_protocol::slots::{SLOTS, slot_of};
+use crate::slots::{SLOTS, slot_of};
 
 const PREFIX: &[u8] = b"\0\xffebb-receipt\x01";
 
