@@ -105,6 +105,9 @@ impl Installation {
         for home in new {
             let ip = setup.listen.map_or(setup.ip, |listen| listen.ip());
             enlist(home, &client, (ip, 0).into(), setup).await?;
+            if options.convert {
+                self.begin_conversion()?;
+            }
             started.push(self.start_controller(home, setup, running, report, None)?);
         }
         report.warnings.extend(notes);

@@ -148,3 +148,16 @@ fn a_damaged_root_key_is_noticed_and_the_sound_one_gets_a_checksum() {
     assert!(ebb_files::checked::has_checksum(&fs::read(&path).unwrap()));
     ebb.check_is_whole(true);
 }
+
+#[test]
+fn several_controllers_convert_together() {
+    let ebb = Fixture::unpack("7852ecfe-rolled-back");
+    ebb.put_back_old_store();
+    let (_, confirm) = ebb.listed_by("up --convert --controllers 3");
+    ebb.kill_everything();
+    ebb.ok(&format!("up --convert {confirm}"));
+    ebb.ok("down");
+    ebb.ok("up");
+    assert_eq!(ebb.list("get controllers").len(), 3);
+    ebb.check_is_whole(true);
+}
