@@ -106,3 +106,9 @@ then to take in the copy. Behind a slow link the first is now left out. The gaps
 A sound cluster sends nothing new, and a write pays one comparison at its primary and one at its gateway. The leader makes one more pass over the timed links, eight times a second, which was not timed.
 A proof's time now stretches for a needed member whose every link is slow, as for a slow disk. That had been rejected, but without it no shrink ends there.
 It first did so from a round trip of a third of a second. An independent test narrowed that to a second or more, since shrinks had ended within the plain limit below that.
+
+## A leader behind a slow link
+
+A leader that was the only sidelined voter gave up the lead when its disk trailed, and a slow link leaves the disk quick. In the simulator, a shrink beside such a leader with a link of 0.8 s took 231 s, since each proof outlived its ticket.
+We first blamed the simulator alone. Its orchestrator used the operator's last observation, which a long proof outlasts, where the real one looks afresh. With that mended the run still took 134 s.
+Such a leader now offers the lead once in its term, as one that is about to be restarted does. The run then took 28 s.

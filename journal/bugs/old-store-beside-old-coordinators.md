@@ -16,7 +16,7 @@ A host with a silent member is given up with that member, as before. An orchestr
 In `dead_disk_after_a_power_cut_has_no_advice` nothing is old and every host is back, and the very command that `status` prints was refused. So would the command in the runbook of 0.4.0 be.
 A person would have had to vouch, with `--switched-off`, for machines that don't exist.
 
-**Still open.** The newer members' hosts may have joined after the snapshots, so that no disk in reach has heard of them. Ebb can't tell these two histories apart:
+**What is impossible.** The fault model leaves this out. The newer members' hosts may have joined after the snapshots, so that no disk in reach has heard of them. Ebb can't tell these two histories apart:
 
 1. The power fails at time T, and every machine boots.
 2. Every machine is snapshotted at T. New hosts join, and take all the members. The power fails, the first machines boot from the snapshots, and the new ones stay away.
@@ -25,4 +25,4 @@ It can't wait in both, since in the first there is nobody to wait for. To refuse
 Nor would it close the case, since with sound snapshots the cluster starts with no command at all, as it must after [a plain power cut](three-snapshots-of-the-last-moment.md).
 
 **Tests.** `a_host_that_has_yet_to_rejoin_is_awaited_though_most_coordinators_show_their_logs`, and the script `old_store_beside_old_coordinators`.
-`an_old_store_beside_old_coordinators_needs_unknown_members_given_up` has the open case, and is expected to fail.
+`with_every_known_host_back_a_recovery_needs_nobody_given_up_and_promises_nothing_of_old_disks` has the bytes of both histories. The command must go on, and must say that an old or lost disk may cost writes.

@@ -44,7 +44,8 @@ The plan was to wait for format 3. But the old rule is gone, so a power cut in a
 - The field is JSON that 0.5.0 drops, and a cluster without it counts as seated. An operator of 0.5.0 drops it with its first write.
 - Before the finalize, the call is made only if no member runs an earlier release. A seed of 0.5.0 goes by its own rule.
 - This release answers every sole voter of 0.5.0 that the group may have grown, since it no longer gathers the evidence that such a voter trusts.
-- After a rollback, 0.5.0 takes lineage 1 as it is. It drops messages of epochs below the lineage, so after two foundings its shards should need a further change of epoch. That is reasoned from its code.
+- After a rollback, 0.5.0 takes lineage 1 as it is. It drops messages of epochs below the lineage, so after several foundings a shard may need further changes of epoch.
+  On real processes, a live rollback after two and after five foundings kept every write and took new ones.
 
 A creation that 0.5.0 began, that still has one voter, and that meets a reboot under this release needs `ebb recover`. It has no data. Judging it by the store would bring back the old rule.
 
@@ -54,7 +55,11 @@ A creation that 0.5.0 began, that still has one voter, and that meets a reboot u
 - A new term first renumbered the record of every unfinished creation. That let an old store beside one old keeper outrank a saved `deletionProtection`, which a test caught. Only `seated` and a due founding are renumbered now.
 - The question whether the record is saved first counted as a write, and so made the operator's next one stale for ever.
 
+**Cost.** One save by the keepers. On a busy machine, 15 creations of 15 members took a median of 0.65 s, against 0.49 s for 0.5.0. This was a development build against a release build.
+From the seating to convergence the medians were 123 and 96 ms. One of these took 1.2 s, and two of 0.5.0's creations lost a second elsewhere. Neither was traced.
+
 **What is left.** If the store, most keepers and every member in reach go back to before the seating, Ebb finishes the creation. Those are the bytes of a power cut at that moment, as with [an old store beside old coordinators](old-store-beside-old-coordinators.md).
 
 **Tests.** `a_sole_voter_waits_for_the_last_intact_member_though_no_list_names_it` fails without the guard `SoleVoterWaits`. `crates/sim/tests/sim/creation.rs` cuts the power before and after each step of a creation,
 and puts the store and a zone back to its first moment, which founds a written cluster again without the guard `FoundingIsSavedFirst`.
+The scripts are `power_cut_during_creation` and `creation_in_an_upgrade_survives_power_cuts`.

@@ -1,6 +1,6 @@
 # Three snapshots that lack only the last moment
 
-**Narrowed, and still open. Found by** independent tests of old disks, by models.
+**Narrowed. The rest is outside the fault model. Found by** independent tests of old disks, by models.
 
 **What is impossible.** Ebb can't tell these two histories apart:
 
@@ -21,7 +21,7 @@ Any one commit after the snapshots exposes them. The shard then waits, and `stat
 **Cost.** Up to 20 more small messages a second from a member to each of four neighbours, once an upgrade from 0.4.0 is finalized. No write waits for them. We didn't time it.
 Two snapshots beside a dead third are now more often known to be old, and then need `ebb recover` where `ebb forget` went on.
 
-**What is left, and isn't impossible.** Each would take a change that we haven't built.
+**What is left.** Each of these changes would add one witness, whose disk can go back too. The two histories above would then be equal again, so none is built.
 
 | Case | It would take |
 |---|---|
@@ -30,7 +30,7 @@ Two snapshots beside a dead third are now more often known to be old, and then n
 | Only a gateway stays up, as in a cluster of three members | A position in each reply, which gateways would keep and hand back |
 
 **Tests.** `three_disks_that_lack_the_last_moments_write_are_noticed_by_a_member_that_stays_up`, and the script `three_snapshots_beside_a_member_that_stays_up`.
-`three_disks_that_lack_only_the_last_moments_write_are_noticed` has the rest, and is expected to fail.
+`three_disks_that_lack_only_the_last_moments_write_keep_all_before_it` has the second history, and demands what the first one does: the shard goes on unaided, with every earlier write.
 
 The model's tests of two old disks rested on nobody else knowing of the write. They now cut the links to outsiders while it is made, and demand what they did before.
 On real processes either reason for the wait may come. So `late_third.py`, `forgotten_third_loses_its_copy` and one test in `old_disks.rs` accept both, and disks that are known to be old must serve nothing until `ebb recover`.

@@ -120,6 +120,8 @@ pub(crate) enum Step {
         members: BTreeSet<MemberId>,
         holders: Vec<(ShardId, MemberId)>,
     },
+    /// The dispute is over in which a person chose against these members' rows. From format 3.
+    EndChoices(ShardId, BTreeSet<MemberId>),
 }
 
 /// A shard that goes on without witnesses.

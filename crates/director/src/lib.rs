@@ -71,11 +71,17 @@ pub struct Settings {
     pub repair_grace: Duration,
     /// With how many others a member of a new cluster shares its shards.
     pub scatter_width: usize,
+    pub features: ebb_protocol::format::Features,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(1200), repair_grace: Duration::from_secs(15), scatter_width: 4 }
+        Self {
+            silence: Duration::from_millis(1200),
+            repair_grace: Duration::from_secs(15),
+            scatter_width: 4,
+            features: Default::default(),
+        }
     }
 }
 

@@ -27,9 +27,20 @@ impl Situation<'_> {
         self.map.overruled.get(&member).is_some_and(|shards| shards.contains(&self.record.id))
     }
 
+    /// Whether a comparison with this verdict shows by itself who is right, where a person had to say it.
+    pub fn is_settled_by(&self, odd: &BTreeSet<MemberId>) -> bool {
+        // Copies of the chosen replica agree with it whether or not it is right.
+        let mut sound = self.full_replicas().filter(|it| !odd.contains(it));
+        sound.any(|it| !odd.is_empty() || self.is_overruled(it))
+    }
+
     pub fn doubt(&self, member: MemberId) -> Doubt {
+        // A learner is no party to a dispute, so it shares the fate of the rows that it took.
+        let is_party = self.replica(member).is_some() || self.record.former.contains(&member);
+        let is_overruled = self.is_overruled(member)
+            || !is_party && self.is_overruled(self.map.origin(self.record.id, member));
         match self.is_odd(member) {
-            _ if self.is_overruled(member) && self.has_odd_holders() => Doubt::Overruled,
+            _ if is_overruled && self.has_odd_holders() => Doubt::Overruled,
             true => Doubt::Odd,
             false => Doubt::None,
         }

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use ebb_api::words::{count, list};
-use ebb_api::{ComparisonStatus, Harm, Mismatch};
-use ebb_protocol::MemberId;
+use ebb_api::{ComparisonStatus, Harm, Mismatch, Requests};
 use ebb_protocol::admin::{Change, Hindrance, Observation, Standing};
+use ebb_protocol::comparison::{Choice, Choices};
+use ebb_protocol::{MemberId, ShardId};
 use jiff::Timestamp;
 
 use crate::wait::Wait;
@@ -23,21 +24,37 @@ pub fn due(world: &World, seen: &Observation) -> Option<Change> {
     (now.abs_diff(last) >= DAY_MILLIS && !seen.comparisons.is_under_way()).then_some(Change::Compare(now))
 }
 
-/// The members against whose rows a person chooses by replacing them now. No other way of leaving is such a choice.
-pub fn in_question(seen: &Observation) -> BTreeSet<MemberId> {
-    let disputes = seen.blocked.iter().filter(|it| it.kind == Hindrance::Disputed).map(|it| &it.members);
-    seen.comparisons.mismatches.values().chain(disputes).flatten().copied().collect()
+/// What a person chooses by replacing these members now. No other way of leaving is such a choice.
+pub fn choices_against(members: &BTreeSet<MemberId>, seen: &Observation) -> Choices {
+    let state = &seen.comparisons;
+    let choice = |member: &MemberId| {
+        let odd = state.mismatches.iter().filter(|(_, odd)| odd.contains(member)).map(|(shard, _)| *shard);
+        let shards =
+            odd.chain(disputes_of(*member, seen)).map(|shard| (shard, state.odd_in(shard))).collect();
+        Some((*member, Choice { round: state.finished, shards })).filter(|(_, it)| !it.shards.is_empty())
+    };
+    members.iter().filter_map(choice).collect()
 }
 
-/// Passes that choice on, if a shard waits for it. It goes whole, as it replaces the one before, which may be cancelled.
-pub fn ruling(world: &World) -> Option<Change> {
-    let is_awaited = |id: &MemberId| {
-        let view = world.members.get(id).and_then(|member| member.view);
-        view.is_some_and(|it| it.standing == Standing::Excluded)
-            && world.reported(Hindrance::Disputed, *id).is_some()
+/// The shards that wait for a choice, and may take one against this member.
+fn disputes_of(member: MemberId, seen: &Observation) -> impl Iterator<Item = ShardId> {
+    let disputes = seen.blocked.iter().filter(|it| it.kind == Hindrance::Disputed);
+    disputes.filter(move |it| it.members.contains(&member)).flat_map(|it| it.shards.iter().copied())
+}
+
+/// Passes the choices on, if a shard waits for one. They go whole, as they replace those before, which may be cancelled.
+pub fn ruling(world: &World, seen: &Observation) -> Option<Change> {
+    let awaiting = |id: MemberId| {
+        let is_excluded = world.members.get(&id).is_some_and(|it| it.standing == Some(Standing::Excluded));
+        disputes_of(id, seen).filter(move |_| is_excluded)
     };
-    let members = &world.cluster.requests.overruled;
-    members.iter().any(is_awaited).then(|| Change::Overrule(members.clone()))
+    let Requests { choices, overruled, .. } = &world.cluster.requests;
+    if choices.iter().any(|(id, choice)| awaiting(*id).any(|shard| choice.is_for(shard, &seen.comparisons))) {
+        return Some(Change::OverruleIn(choices.clone()));
+    }
+    // A choice of format 2 would count for any dispute, and would take back the later ones.
+    let is_due = choices.is_empty() && overruled.iter().any(|id| awaiting(*id).next().is_some());
+    is_due.then(|| Change::Overrule(overruled.clone()))
 }
 
 pub fn status(world: &World, seen: &Observation) -> ComparisonStatus {

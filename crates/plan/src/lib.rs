@@ -55,7 +55,7 @@ mod zones;
 
 pub use admission::{apply, check_hosts, check_room, go_back, rebalance, reconcile_origin, replace, scale};
 pub use capacity::has_outsized_shards;
-pub use comparisons::in_question;
+pub use comparisons::choices_against;
 pub use draft::{Orders, Step};
 pub use freeing::hosts_to_free;
 pub use guards::{check_keeps_scale, scaled_away_after};

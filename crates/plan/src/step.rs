@@ -387,7 +387,7 @@ fn orders(
     }
     changes.extend(crate::shards::next_split(world, seen));
     changes.extend(crate::comparisons::due(world, seen));
-    changes.extend(crate::comparisons::ruling(world));
+    changes.extend(crate::comparisons::ruling(world, seen));
     let strays = |keep: fn(&MemberView) -> bool| -> BTreeSet<MemberId> {
         world.strays.iter().filter(|stray| keep(stray)).map(|stray| stray.spec.id).collect()
     };

@@ -115,6 +115,8 @@ pub enum Change {
         seed: MemberSpec,
         lineage: Lineage,
     },
+    /// `Overrule`, but only in the disputes that each choice was made for. From format 3.
+    OverruleIn(crate::comparison::Choices),
 }
 
 /// What a member says of itself while a new cluster has no leader.

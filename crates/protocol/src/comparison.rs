@@ -27,6 +27,24 @@ pub enum Digest {
 /// For each shard, the replicas that agree with no other.
 pub type Mismatches = BTreeMap<ShardId, BTreeSet<MemberId>>;
 
+/// A person's choice against one member's rows, with the disputes that it is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choice {
+    /// The last round that had finished. Only the end of another can clear a mismatch, and so make way for a later one.
+    pub round: i64,
+    /// Each shard in which the member's rows were in question, with all who were known to differ there.
+    pub shards: Mismatches,
+}
+
+pub type Choices = BTreeMap<MemberId, Choice>;
+
+impl Choice {
+    /// Whether the shard's dispute is still the one that the person saw.
+    pub fn is_for(&self, shard: ShardId, now: &Comparisons) -> bool {
+        self.round == now.finished && self.shards.get(&shard) == Some(&now.odd_in(shard))
+    }
+}
+
 /// Rounds are named by the Unix millisecond at which they were asked for. Part of the stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Comparisons {
@@ -42,6 +60,10 @@ pub struct Comparisons {
 impl Comparisons {
     pub fn is_under_way(&self) -> bool {
         self.begun != self.finished
+    }
+
+    pub fn odd_in(&self, shard: ShardId) -> BTreeSet<MemberId> {
+        self.mismatches.get(&shard).cloned().unwrap_or_default()
     }
 
     pub fn begin(&mut self, round: i64) {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use ebb_protocol::capacity::Claims;
+use ebb_protocol::comparison::Choices;
 use ebb_protocol::{ClusterId, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -82,9 +83,12 @@ pub struct Requests {
     pub paused: bool,
     /// Members to replace. An entry goes when its volume does, or on a cancel.
     pub replace: BTreeSet<MemberId>,
-    /// Those of `replace` that a person named while their rows were in question.
+    /// `choices` as format 2 has them, with no shards.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub overruled: BTreeSet<MemberId>,
+    /// For those of `replace` that a person named while their rows were in question.
+    #[serde(skip_serializing_if = "Choices::is_empty")]
+    pub choices: Choices,
     /// Retiring hosts that it doesn't leave until a rollout comes to it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub stays_on: BTreeSet<String>,

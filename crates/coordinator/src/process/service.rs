@@ -108,9 +108,10 @@ fn run(
     disk.waits_for_room = true;
     let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
     found.is_copy |= taken_over.is_some();
-    let mut core =
-        Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())
-            .map_err(io::Error::other)?;
+    let mut settings = Settings::default();
+    settings.director.features = ebb_protocol::format::Features::of_process().clone();
+    let mut core = Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, settings)
+        .map_err(io::Error::other)?;
     core.hear_of(Duration::ZERO, shared.highest.get());
     if core.is_rejoining() {
         tracing::info!("this coordinator can't tell that its disk is current, so it asks the others");

@@ -22,6 +22,7 @@
 //! `shards` for what concerns a shard, `hearing` for a new leader's doubts, `notes` for members' notes of the map's version,
 //! and `recovery` for a person's decisions.
 
+mod choices;
 mod hearing;
 mod notes;
 mod recovery;
@@ -354,13 +355,11 @@ impl Director {
                 AdminReply::Refused(refusal)
             }
             AdminRequest::Change { fence, change: Change::Overrule(members) } => {
-                let mut holders = Vec::new();
-                for shard in map.records().map(|record| record.id) {
-                    let parties = self.facts.view(map).situation(shard).awaiting_a_choice();
-                    holders.extend(parties.intersection(&members).map(|member| (shard, *member)));
-                }
-                let step = Step::Overrule { fence, members, holders };
-                return self.proposer.push_for(id, step, AdminReply::Done);
+                return self.overrule(map, id, fence, members, |_, _| true);
+            }
+            AdminRequest::Change { fence, change: Change::OverruleIn(choices) } => {
+                let is_meant = |shard, member| choices[&member].is_for(shard, &map.comparisons);
+                return self.overrule(map, id, fence, choices.keys().copied().collect(), is_meant);
             }
             AdminRequest::Change { fence, change } => {
                 return self.proposer.push_for(id, Step::Change { fence, change }, AdminReply::Done);

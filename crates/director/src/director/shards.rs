@@ -223,11 +223,15 @@ impl Director {
                     let is_odd = |member| map.odd_holders(shard).any(|odd| odd == member);
                     if is_odd(from) && !is_odd(order.from) {
                         self.proposer.push(Step::Refilled(shard, from));
+                        self.end_choices(map, shard, |member| member == from);
                     }
                 }
             }
             ShardNews::Compared { round, odd } if active.is_some() => {
                 let odd = self.facts.view(map).situation(shard).doubted(odd);
+                if self.facts.view(map).situation(shard).is_settled_by(&odd) {
+                    self.end_choices(map, shard, |_| true);
+                }
                 self.proposer.push(Step::Compared { round, shard, odd });
             }
             ShardNews::Proved { nonce } => {

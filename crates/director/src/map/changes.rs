@@ -41,7 +41,9 @@ impl ClusterMap {
                 Ok(())
             }
             // The leader proposes `Step::Overrule` in its place.
-            Change::Overrule(_) => Err(Refusal::Invalid("the choice names no shard".into())),
+            Change::Overrule(_) | Change::OverruleIn(_) => {
+                Err(Refusal::Invalid("the choice names no shard".into()))
+            }
             Change::SetOnceWindow(window) => {
                 self.once_window = Some(window);
                 Ok(())
@@ -95,6 +97,15 @@ impl ClusterMap {
             self.overruled.entry(member).or_default().insert(shard);
         }
         Ok(())
+    }
+
+    pub(super) fn end_choices(&mut self, shard: ShardId, members: BTreeSet<MemberId>, outcome: &mut Outcome) {
+        for member in members {
+            if self.overruled.get_mut(&member).is_some_and(|shards| shards.remove(&shard)) {
+                outcome.members.insert(member);
+                outcome.records.insert(shard);
+            }
+        }
     }
 
     pub(crate) fn check_fence(&self, fence: u64) -> Result<(), Refusal> {

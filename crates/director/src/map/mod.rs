@@ -331,6 +331,7 @@ impl ClusterMap {
                 self.apply_change(fence, change, outcome)?
             }
             Step::Overrule { fence, members, holders } => self.overrule(fence, &members, holders, outcome)?,
+            Step::EndChoices(shard, members) => self.end_choices(shard, members, outcome),
             Step::SeatNoters(named_at) => self.seat_noters(named_at, outcome),
             Step::Disown => self.disown_shards(outcome),
             Step::HeardOf(count) => self.hear_of(count, outcome),

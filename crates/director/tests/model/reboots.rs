@@ -129,14 +129,17 @@ fn three_disks_that_lack_the_last_moments_write_are_noticed_by_a_member_that_sta
     cluster.assert_blocked_by("old disks");
 }
 
-/// Every disk then has the bytes that a power cut just before the write would have left.
+/// Every disk has the bytes that a power cut just before the write would have left, and the shard goes on as it must then.
+/// See journal/bugs/three-snapshots-of-the-last-moment.md.
 #[test]
-#[ignore = "an open bug: README.md"]
-fn three_disks_that_lack_only_the_last_moments_write_are_noticed() {
+fn three_disks_that_lack_only_the_last_moments_write_keep_all_before_it() {
     let (mut cluster, members, written) = power_cut_after(millis(30), 3, ORDERS[0]);
+    let kept = cluster.member(members[0]).disk.state(SHARD).log.last();
+    assert_eq!(kept.index + 1, written.index);
     members.into_iter().for_each(|member| cluster.start(member));
-    cluster.run_for(seconds(60));
-    assert!(!cluster.is_readable() || primary_has(&cluster, written));
+    cluster.run_until(Cluster::is_writable);
+    assert!(primary_has(&cluster, kept));
+    cluster.settle();
 }
 
 #[test]

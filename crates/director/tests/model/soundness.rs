@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use ebb_model::World;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Hindrance};
+use ebb_protocol::comparison::{Choice, Choices};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
@@ -77,7 +78,15 @@ fn a_repaired_copy_and_its_source_do_not_outvote_the_third() {
 /// As `ebb replace` does.
 fn overrule(cluster: &mut Cluster, members: BTreeSet<MemberId>) {
     cluster.exclude(&members);
-    cluster.change(Change::Overrule(members));
+    let choices = choices(cluster, &members);
+    cluster.change(Change::OverruleIn(choices));
+}
+
+/// Against these members, in every shard that has a mismatch now.
+fn choices(cluster: &mut Cluster, members: &BTreeSet<MemberId>) -> Choices {
+    let seen = cluster.observe().comparisons;
+    let choice = Choice { round: seen.finished, shards: seen.mismatches };
+    members.iter().map(|member| (*member, choice.clone())).collect()
 }
 
 fn spoil(cluster: &mut Cluster, member: MemberId, rank: u64) {
@@ -256,6 +265,65 @@ fn a_choice_ends_the_one_before_though_that_member_still_leaves() {
     assert!(compare(&mut cluster).is_empty() && cluster.answers_a_read());
     let primary = replicas(&cluster)[0];
     assert!(strays.iter().all(|key| cluster.store(primary).get(SHARD, key) == Ok(None)));
+}
+
+/// Members 1 and 2 are to leave, and their successors are away.
+fn with_two_leavers(cluster: &mut Cluster) -> [MemberId; 2] {
+    let leavers = [1, 2].map(MemberId);
+    cluster.grow(&[1; 2]).iter().for_each(|member| cluster.kill(*member));
+    cluster.exclude(&leavers.into());
+    leavers
+}
+
+fn disputed_shards(cluster: &mut Cluster) -> Vec<ShardId> {
+    cluster.run_for(seconds(5));
+    let disputes = cluster.observe().blocked.into_iter().filter(|it| it.kind == Hindrance::Disputed);
+    disputes.flat_map(|it| it.shards).collect()
+}
+
+#[test]
+fn a_choice_that_comes_late_counts_for_no_later_dispute() {
+    for later in [SHARD, ShardId(1)] {
+        let mut cluster = Cluster::new(&[1; 3], 2, MIB);
+        let strays = [1, 2].map(|member| make_odd(&mut cluster, MemberId(member), SHARD));
+        assert_eq!(compare(&mut cluster).len(), 3);
+        let late = choices(&mut cluster, &[1, 2].map(MemberId).into());
+        // The rows come to agree, and then those of the third member are wrong, and those of one other.
+        for (member, key) in (1..=3).flat_map(|member| strays.map(|key| (MemberId(member), key))) {
+            cluster.store(member).add_stray_row(SHARD, key);
+        }
+        assert!(compare(&mut cluster).is_empty());
+        let key = make_odd(&mut cluster, MemberId(3), later);
+        cluster
+            .store(MemberId(2))
+            .add_stray_row(later, format!("{{{}}}", str::from_utf8(key).unwrap()).leak().as_bytes());
+        assert_eq!(compare(&mut cluster).len(), 3);
+
+        let leavers = with_two_leavers(&mut cluster);
+        cluster.change(Change::OverruleIn(late));
+        assert_eq!(disputed_shards(&mut cluster), [later]);
+        overrule(&mut cluster, leavers.into());
+        assert_eq!(disputed_shards(&mut cluster), []);
+    }
+}
+
+#[test]
+fn a_choice_ends_once_those_chosen_against_are_found_to_be_right() {
+    let mut cluster = Cluster::new(&[1; 3], 1, MIB);
+    let strays = [1, 2].map(|member| make_odd(&mut cluster, MemberId(member), SHARD));
+    assert_eq!(compare(&mut cluster).len(), 3);
+    cluster.set_policy(ebb_protocol::admin::Policy { paused: true, ..Default::default() });
+    let leavers = with_two_leavers(&mut cluster);
+    overrule(&mut cluster, leavers.into());
+    assert_eq!(disputed_shards(&mut cluster), []);
+    for (member, key) in (1..=3).flat_map(|member| strays.map(|key| (MemberId(member), key))) {
+        cluster.store(member).add_stray_row(SHARD, key);
+    }
+    assert!(compare(&mut cluster).is_empty());
+    make_odd(&mut cluster, MemberId(3), SHARD);
+    cluster.store(MemberId(2)).add_stray_row(SHARD, STRAY);
+    assert_eq!(compare(&mut cluster).len(), 3);
+    assert_eq!(disputed_shards(&mut cluster), [SHARD]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod admission;
 mod advice;
+mod choices;
 mod config;
 mod coordinators;
 mod crashes;

@@ -7,7 +7,7 @@ use ebb_api::{
     Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Metadata, Preview, Resize,
     Result, Revision, Rollback, Secret, Snapshot, member_name,
 };
-use ebb_protocol::{ClusterId, MemberId, admin::Observation};
+use ebb_protocol::{ClusterId, MemberId, admin::Observation, format::Feature};
 use rand::{Rng, distr::SampleString};
 
 use super::Transaction;
@@ -132,11 +132,13 @@ impl Transaction<'_> {
         let members: BTreeSet<MemberId> = members.iter().map(find).collect::<Result<_>>()?;
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::replace(&snapshot, observed, &members, self.now.wall)?;
-        snapshot
-            .cluster
-            .requests
-            .overruled
-            .extend(&members & &observed.map(ebb_plan::in_question).unwrap_or_default());
+        let choices = observed.map(|seen| ebb_plan::choices_against(&members, seen)).unwrap_or_default();
+        let requests = &mut snapshot.cluster.requests;
+        if self.core.settings.features.has(Feature::ChoicesByShard) {
+            requests.choices.extend(choices);
+        } else {
+            requests.overruled.extend(choices.keys());
+        }
         let names: Vec<_> = members.iter().map(|&member| member_name(name, member)).collect();
         self.note_replaced(name, &members);
         Ok(self.accept(snapshot.cluster, admission, format!("replace {}", names.join(", ")), asker))
@@ -215,6 +217,7 @@ impl Transaction<'_> {
             cluster.metadata.generation += 1;
         }
         cluster.requests.overruled.retain(|member| replace.contains(member));
+        cluster.requests.choices.retain(|member, _| replace.contains(member));
         (cluster.spec, cluster.layout, cluster.requests.replace) = (spec, layout, replace);
         preview.changes.extend(relabelled);
         cluster.requests.deleted = false;

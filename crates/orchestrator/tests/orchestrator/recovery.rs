@@ -302,12 +302,15 @@ fn a_host_that_has_yet_to_rejoin_is_awaited_though_most_coordinators_show_their_
     Plan::new(&snapshot, &answers, None).having_heard(None).check(&GivenUp::default()).unwrap();
 }
 
-/// The store and these disks are all from before a move to hosts that none of them has heard of. See
+/// A plain power cut leaves this. So do snapshots from before a move to hosts that none of these disks has heard of. See
 /// journal/bugs/old-store-beside-old-coordinators.md.
 #[test]
-#[ignore = "expected to fail"]
-fn an_old_store_beside_old_coordinators_needs_unknown_members_given_up() {
+fn with_every_known_host_back_a_recovery_needs_nobody_given_up_and_promises_nothing_of_old_disks() {
     let (snapshot, answers) = after_a_move();
     let plan = Plan::new(&snapshot, &answers, None).having_heard(None);
-    assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "`--give-up unknown`");
+    plan.check(&GivenUp::default()).unwrap();
+    let rows = plan.rows();
+    assert_eq!(rows.len(), 1);
+    let warnings = ["unless a disk is an old copy", "may have later writes"];
+    assert!(warnings.iter().any(|words| rows[0].detail.contains(words)), "{}", rows[0].detail);
 }

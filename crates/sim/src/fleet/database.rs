@@ -31,6 +31,8 @@ pub struct ToyDatabase {
     pub seen: Observation,
     pub bootstrapped: BTreeSet<MemberId>,
     pub voter_changes: usize,
+    /// The choices among differing replicas that it was sent. None ends a dispute here.
+    pub rulings: Vec<Change>,
     /// Members that are up, but never sync the coordinators' log.
     pub hung: BTreeSet<MemberId>,
     /// One copy of all the data, in place of a fixed size for each replica.
@@ -64,6 +66,10 @@ impl ToyDatabase {
                 seen.blocked.push(Blockage { kind: Hindrance::NoRoom, text, shards, members });
             }
             None => {}
+        }
+        for (shard, odd) in seen.comparisons.mismatches.iter().filter(|(_, odd)| odd.len() == COPIES) {
+            let (text, shards, members) = (String::new(), vec![*shard], odd.clone());
+            seen.blocked.push(Blockage { kind: Hindrance::Disputed, text, shards, members });
         }
         Some(seen)
     }
@@ -159,7 +165,7 @@ impl ToyDatabase {
             Change::NoteRequest(number) => self.seen.request = self.seen.request.max(number),
             Change::SetPolicy(policy) => self.seen.policy = policy,
             Change::Compare(round) => self.seen.comparisons.begin(round),
-            Change::Overrule(_) => unreachable!("no replicas differ here"),
+            Change::Overrule(_) | Change::OverruleIn(_) => self.rulings.push(change),
             Change::SetOnceWindow(window) => self.seen.once_window = Some(window),
             Change::LimitRests(limits) => self.seen.rest_limits = limits,
             Change::AwaitWitnesses(members) => self.seen.awaited_witnesses = members,
@@ -215,7 +221,13 @@ impl ToyDatabase {
             self.seen.members.iter().filter(|view| view.replicas > 0 && view.standing == Standing::Active);
         let replicas: BTreeSet<_> = holders.map(|view| view.spec.id).collect();
         let leavers = members.iter().map(|&id| (id, self.seen.shards.total)).collect();
-        Ok(Proof { nonce: self.nonce, leavers, replicas, ..Proof::default() })
+        Ok(Proof {
+            nonce: self.nonce,
+            map_version: self.seen.quorum.lineage,
+            leavers,
+            replicas,
+            ..Proof::default()
+        })
     }
 
     /// Each member that must give up its replicas hands over one.

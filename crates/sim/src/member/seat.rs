@@ -90,10 +90,11 @@ impl World {
             found.is_copy = member.disk.quorum_log.is_copy;
             debug!("reads its coordinator's log: {:?}", found.integrity);
             found.unproved.iter().for_each(|bytes| member.disk.quorum_log.rewrite(bytes));
-            let lineage = member.disk.lineage;
+            let (lineage, host) = (member.disk.lineage, member.host);
             let (process, env) = self.running(id);
-            let settings =
+            let mut settings =
                 Settings { compact_after_bytes: env.conditions.compact_after_bytes, ..Settings::default() };
+            settings.director.features = env.finalize.features(Some(host));
             let core =
                 Coordinator::new(process.clock.read(env.now), id, env.random.random(), found, settings);
             let mut core = core.expect("its own log");
