@@ -1,5 +1,7 @@
 //! A run's keys and values. Both are computed from numbers, so none is ever kept in memory.
 
+use std::sync::Arc;
+
 use ebb_protocol::slots::{SLOTS, slot_of};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -22,6 +24,8 @@ pub(super) struct Key {
 pub(super) struct Keyspace {
     /// Random, so that every key starts absent whatever earlier runs left.
     run: u32,
+    /// Each group's hash tag, if only some slots may be used. Otherwise a group's tag is its number.
+    tags: Option<Arc<[u32]>>,
     pub groups: u32,
     /// Further groups, which only inserts write.
     pub new_groups: u32,
@@ -34,14 +38,20 @@ impl Keyspace {
     pub fn new(workload: &Workload) -> Self {
         let most = (MAX_GROUP_BYTES / workload.value_bytes).max(1) as u64;
         let group_size = (workload.keys / SLOTS as u64).clamp(4, 16).min(workload.keys).min(most);
-        Self {
+        let anywhere = Self {
             run: rand::random(),
+            tags: None,
             groups: workload.keys.div_ceil(group_size) as u32,
             new_groups: if workload.mix.inserts > 0 { (NEW_KEYS / group_size) as u32 } else { 0 },
             group_size: group_size as u8,
             counters: workload.counters as u32,
             value_bytes: workload.value_bytes,
-        }
+        };
+        let tags = workload.slots.as_ref().map(|slots| {
+            let fitting = (0..=u32::MAX).filter(|tag| slots.contains(&anywhere.slot_of_group(*tag)));
+            fitting.take(anywhere.all_groups() as usize).collect()
+        });
+        Self { tags, ..anywhere }
     }
 
     pub fn keys(&self) -> u64 {
@@ -66,7 +76,8 @@ impl Keyspace {
 
     pub fn key_name(&self, key: Key) -> [u8; 19] {
         let mut name = *b"{run.....group...}i";
-        write_hex(u64::from(self.run) << 32 | u64::from(key.group), &mut name[1..17]);
+        let tag = self.tags.as_ref().map_or(key.group, |tags| tags[key.group as usize]);
+        write_hex(u64::from(self.run) << 32 | u64::from(tag), &mut name[1..17]);
         write_hex(key.index.into(), &mut name[18..]);
         name
     }
@@ -116,5 +127,22 @@ impl Keyspace {
 fn write_hex(number: u64, digits: &mut [u8]) {
     for (place, digit) in digits.iter_mut().rev().enumerate() {
         *digit = b"0123456789abcdef"[(number >> (4 * place) & 15) as usize];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn keys_that_are_kept_in_some_slots_use_them_all_and_still_differ() {
+        let keyspace =
+            Keyspace::new(&Workload { keys: 4_000, slots: Some(512..=527), ..Workload::default() });
+        let keys = (0..keyspace.keys()).map(|popularity| keyspace.key_name(keyspace.key_at(popularity)));
+        let names = BTreeSet::from_iter(keys);
+        assert_eq!(names.len(), 4_000);
+        assert_eq!(BTreeSet::from_iter(names.iter().map(|name| slot_of(name))), (512..=527).collect());
     }
 }

@@ -1,18 +1,23 @@
 //! What load to send.
 
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use ebb_protocol::slots::MAX_VALUE_BYTES;
+use ebb_protocol::slots::{MAX_VALUE_BYTES, SLOTS};
 use serde::{Deserialize, Serialize};
 
 pub(super) const NEW_KEYS: u64 = 1 << 24;
+/// A run has about twice as many hash tags for each slot.
+const KEYS_IN_A_SLOT: u64 = (1 << 31) / SLOTS as u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Workload {
     /// Rounded up to whole groups of keys that share a slot.
     pub keys: u64,
+    /// Keeps the keys, but not the counters, in these slots, so that one shard can be made large.
+    pub slots: Option<RangeInclusive<u16>>,
     /// Further keys, for increments.
     pub counters: u64,
     pub value_bytes: usize,
@@ -55,6 +60,7 @@ impl Default for Workload {
     fn default() -> Self {
         Self {
             keys: 100_000,
+            slots: None,
             counters: 1_000,
             value_bytes: 256,
             zipf: 1.0,
@@ -88,6 +94,12 @@ impl Workload {
             self.keys,
             memory >> 20
         );
+        if let Some(slots) = &self.slots {
+            let new_keys = if self.mix.inserts > 0 { NEW_KEYS } else { 0 };
+            let count = slots.clone().filter(|slot| usize::from(*slot) < SLOTS).count() as u64;
+            let most = count * KEYS_IN_A_SLOT;
+            ensure!(self.keys + new_keys <= most, "the slots {slots:?} can take {most} keys at most");
+        }
         ensure!(self.counters <= 1_000_000, "there can be 1,000,000 counters at most");
         ensure!(self.counters > 0 || self.mix.increments == 0, "increments need at least one counter");
         ensure!((1..=MAX_VALUE_BYTES).contains(&self.value_bytes), "values must have from 1 B to 8 MiB");
