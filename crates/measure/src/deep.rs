@@ -1,9 +1,9 @@
 //! Members that hold far more than their memory. Each cluster has three, so that every member holds every key.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirEntry, File};
+use std::fs::{self, DirEntry};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -18,6 +18,7 @@ use crate::Figure;
 use crate::figure::median;
 use crate::memory_cap::Cap;
 use crate::run::Run;
+use crate::volumes::{self, files};
 use ebb::demo::NAME;
 use ebb::lab::load::Load;
 use ebb::lab::{Lab, PATIENCE, timed};
@@ -29,6 +30,7 @@ const ROW_BYTES: f64 = VALUE_BYTES as f64 + 19.0;
 /// A row takes about 164 bytes in a table.
 const KEYS_IN_A_GB: u64 = 6_100_000;
 const CHURN_PHASES: u32 = 10;
+const MEMORY_CAP_BYTES: u64 = 512 << 20;
 
 /// The same steps on members of two depths.
 pub async fn depths(run: &Run) -> Result<Vec<Figure>> {
@@ -131,7 +133,7 @@ struct Steps {
 
 impl Deep {
     async fn create(run: &Run, workload: Workload) -> Result<Deep> {
-        let cap = run.cgroup.as_deref().map(Cap::under).transpose()?;
+        let cap = run.cgroup.as_deref().map(|parent| Cap::under(parent, MEMORY_CAP_BYTES)).transpose()?;
         if cap.is_none() {
             note("Without --cgroup, the members may use all of this machine's page cache");
         }
@@ -147,9 +149,7 @@ impl Deep {
         // Long enough for the merges that the filling left, and that a death isn't taken for a crash loop.
         sleep(run.seconds(15, 1)).await;
         let (status, shards) = (lab.converge(NAME, |_| ()).await?, lab.client.shards(NAME).await?);
-        for file in self.data_files().await? {
-            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
-        }
+        volumes::uncache(&self.volumes().await?)?;
         let names: Vec<_> = status.members.iter().map(|member| member.name.as_str()).collect();
         lab.inject(Fault::Kill, &names).await?;
         let ((), restart_seconds) = timed(lab.write_to_every_shard(NAME, &shards)).await?;
@@ -205,9 +205,8 @@ impl Deep {
         Ok(peaks)
     }
 
-    async fn data_files(&self) -> Result<impl Iterator<Item = File>> {
-        let found = self.lab.client.volumes().await?.into_iter().flat_map(|it| files(&it.path.join("data")));
-        Ok(found.filter_map(|file| File::open(file.path()).ok()))
+    async fn volumes(&self) -> Result<Vec<PathBuf>> {
+        Ok(self.lab.client.volumes().await?.into_iter().map(|volume| volume.path).collect())
     }
 
     async fn bytes_written(&self) -> Result<u64> {
@@ -228,17 +227,11 @@ impl Deep {
         let started = Instant::now();
         self.load.stop();
         self.cap.iter().try_for_each(Cap::lift)?;
-        for file in self.data_files().await? {
-            std::io::copy(&mut &file, &mut std::io::sink())?;
-        }
+        volumes::cache(&self.volumes().await?)?;
         let report = self.load.passed().await?;
         note(&format!("Read back {} keys in {:.0?}", report.read_back.keys, started.elapsed()));
         Ok(report)
     }
-}
-
-fn files(folder: &Path) -> impl Iterator<Item = DirEntry> + use<> {
-    fs::read_dir(folder).into_iter().flatten().flatten()
 }
 
 /// With the files that the process has removed but still holds open.

@@ -17,6 +17,7 @@ mod shrinks;
 mod traffic;
 mod usage;
 mod valkey;
+mod volumes;
 
 use std::cell::OnceCell;
 use std::path::PathBuf;
@@ -53,7 +54,7 @@ struct Options {
     #[arg(long, conflicts_with = "names")]
     all: bool,
     /// Use sizes that fit a small machine; the targets are for the full sizes, and aren't judged
-    #[arg(long)]
+    #[arg(long, global = true)]
     quick: bool,
     /// Keep each shrink's full report and its plot in this folder
     #[arg(long, value_name = "DIR")]
@@ -76,6 +77,8 @@ struct Options {
 enum Elsewhere {
     /// The main job on the hosts that have joined $EBB_HOME's orchestrator. Deletes every pod there
     Machines(machines::Options),
+    /// A shrink between machines that it makes on this one, each with a capped link and disk. Needs root
+    Rig(machines::rig::Options),
     /// Send load, or copy plain files, for `machines`
     Worker(machines::worker::Options),
 }
@@ -185,6 +188,11 @@ async fn run(options: Options) -> Result<()> {
     if let Some(Elsewhere::Machines(options)) = &elsewhere {
         let figures = until_interrupted(machines::run(&executable, options)).await?;
         return format.print(&Outcome { name: "machines".into(), quick, figures, error: None }, text);
+    }
+    if let Some(Elsewhere::Rig(options)) = &elsewhere {
+        let Some(enclosure) = &options.inside else { return machines::rig::run_enclosed().await };
+        let figures = machines::rig::run(&executable, options, enclosure, quick).await?;
+        return format.print(&Outcome { name: options.name(), quick, figures, error: None }, text);
     }
     if names.is_empty() {
         names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));

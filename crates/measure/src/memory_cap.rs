@@ -7,22 +7,21 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-/// Each member's, page cache included.
-const MEMORY_CAP_BYTES: u64 = 512 << 20;
-
 pub struct Cap {
     parent: PathBuf,
+    /// Each member's, page cache included.
+    bytes: u64,
     /// The file that holds the limit, and what it holds for none.
     limit: (&'static str, &'static str),
     groups: RefCell<BTreeSet<PathBuf>>,
 }
 
 impl Cap {
-    pub fn under(parent: &Path) -> Result<Cap> {
+    pub fn under(parent: &Path, bytes: u64) -> Result<Cap> {
         ensure!(parent.join("cgroup.procs").exists(), "{} is not a cgroup", parent.display());
         let is_first_version = parent.join("memory.limit_in_bytes").exists();
         let limit = if is_first_version { ("memory.limit_in_bytes", "-1") } else { ("memory.max", "max") };
-        Ok(Cap { parent: parent.into(), limit, groups: Default::default() })
+        Ok(Cap { parent: parent.into(), bytes, limit, groups: Default::default() })
     }
 
     pub fn hold(&self, member: &str, pid: u32) -> Result<()> {
@@ -30,7 +29,7 @@ impl Cap {
         let failed = || format!("cannot cap {}; it needs the memory controller", group.display());
         if self.groups.borrow_mut().insert(group.clone()) {
             fs::create_dir(&group).with_context(failed)?;
-            fs::write(group.join(self.limit.0), MEMORY_CAP_BYTES.to_string()).with_context(failed)?;
+            fs::write(group.join(self.limit.0), self.bytes.to_string()).with_context(failed)?;
         }
         let (processes, pid) = (group.join("cgroup.procs"), pid.to_string());
         if fs::read_to_string(&processes)?.lines().any(|held| held == pid) {

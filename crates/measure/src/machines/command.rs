@@ -1,6 +1,6 @@
 //! The `ebb` program under test, called as a script would call it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
@@ -44,6 +44,18 @@ pub struct Coordinators {
     pub leader: Option<String>,
 }
 
+#[derive(Deserialize, Serialize)]
+pub struct Shard {
+    /// The first and the last.
+    pub slots: [u16; 2],
+    pub replicas: Vec<Replica>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Replica {
+    pub member: String,
+}
+
 #[derive(Clone, Deserialize, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Drain {
@@ -55,12 +67,20 @@ pub struct Drain {
     pub pace_percent: Option<u8>,
 }
 
+impl Status {
+    pub fn host_of(&self, member: &str) -> Result<String> {
+        let found = self.members.iter().find(|it| it.name == member);
+        Ok(found.with_context(|| format!("{member} is not a member"))?.host.clone())
+    }
+
+    pub fn leaders_host(&self) -> Result<String> {
+        self.host_of(self.coordinator_health.leader.as_ref().context("there is no leader")?)
+    }
+}
+
 impl Ebb {
-    /// `line` is split at spaces.
     pub async fn run(&self, line: &str) -> Result<String> {
-        let output = Command::new(&self.0).args(line.split(' ')).kill_on_drop(true).output().await?;
-        ensure!(output.status.success(), "`ebb {line}` failed: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(String::from_utf8(output.stdout)?)
+        output_of(&self.0, line).await
     }
 
     pub async fn json(&self, line: &str) -> Result<Value> {
@@ -69,6 +89,24 @@ impl Ebb {
 
     pub async fn status(&self) -> Result<Status> {
         self.parse(&format!("status {NAME}")).await
+    }
+
+    pub async fn shards(&self) -> Result<Vec<Shard>> {
+        self.parse(&format!("shards {NAME}")).await
+    }
+
+    pub async fn volumes(&self) -> Result<Vec<PathBuf>> {
+        #[derive(Deserialize)]
+        struct Volume {
+            path: PathBuf,
+        }
+        Ok(self.parse::<Vec<Volume>>("get volumes").await?.into_iter().map(|volume| volume.path).collect())
+    }
+
+    /// Writes `record` to `file`, with the events so far.
+    pub async fn record(&self, file: &Path, mut record: Value) -> Result<()> {
+        record["events"] = self.json("events").await?;
+        std::fs::write(file, record.to_string()).with_context(|| format!("cannot write {}", file.display()))
     }
 
     pub async fn endpoint(&self) -> Result<String> {
@@ -89,4 +127,13 @@ impl Ebb {
         let printed = self.run(&format!("{line} -o json")).await?;
         serde_json::from_str(&printed).with_context(|| format!("cannot read what `ebb {line}` printed"))
     }
+}
+
+/// Runs a program, which must succeed. `line` is split at spaces.
+pub async fn output_of(program: impl AsRef<Path>, line: &str) -> Result<String> {
+    let (program, name) = (program.as_ref(), program.as_ref().display());
+    let output = Command::new(program).args(line.split(' ')).kill_on_drop(true).output().await;
+    let output = output.with_context(|| format!("cannot run {name}"))?;
+    ensure!(output.status.success(), "`{name} {line}` failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
 }

@@ -15,12 +15,18 @@ const LEAST_WINDOW_SECONDS: f64 = 1.0;
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Window {
-    name: String,
-    seconds: f64,
-    writes_per_second: f64,
-    write_p50_ms: f64,
-    write_p99_ms: f64,
-    read_p99_ms: f64,
+    pub name: String,
+    pub seconds: f64,
+    pub writes_per_second: f64,
+    pub write_p50_ms: f64,
+    pub write_p99_ms: f64,
+    pub read_p99_ms: f64,
+}
+
+impl Window {
+    pub fn has_percentiles(&self) -> bool {
+        self.seconds >= LEAST_WINDOW_SECONDS
+    }
 }
 
 type Pick = fn(&Window) -> f64;
@@ -60,12 +66,15 @@ fn mb_into_each(resize: &Resize) -> f64 {
 }
 
 pub fn of_shrink(shrink: &Resize) -> Vec<Figure> {
-    let least = shrink.least_bytes as f64;
-    let moved = shrink.samples.iter().map(|sample| sample.drain.bytes_moved).max().unwrap_or(0) as f64;
-    let reached = |share: f64| {
-        let sample = shrink.samples.iter().find(|sample| sample.drain.bytes_moved as f64 >= share * moved);
-        sample.map_or(shrink.seconds, |sample| sample.at)
-    };
+    let mut figures = of_progress(shrink);
+    figures.push(Figure::new("into each survivor", mb_into_each(shrink), "MB/s").at_least(185.0));
+    figures
+}
+
+/// Those whose targets hold on any hardware.
+pub fn of_progress(shrink: &Resize) -> Vec<Figure> {
+    let (least, moved) = (shrink.least_bytes as f64, shrink.bytes_moved() as f64);
+    let reached = |share| shrink.reached(share);
     // Near the end, a small error in seconds is a large share of the time left.
     let judged = shrink.samples.iter().filter(|sample| (reached(0.1)..=reached(0.9)).contains(&sample.at));
     let error = |estimate: f64, truth: f64| (estimate / truth - 1.0).abs() * 100.0;
@@ -75,7 +84,6 @@ pub fn of_shrink(shrink: &Resize) -> Vec<Figure> {
     let mut figures = vec![
         Figure::new("shrink time", shrink.seconds, "s"),
         Figure::new("data to move", least / 1e9, "GB"),
-        Figure::new("into each survivor", mb_into_each(shrink), "MB/s").at_least(185.0),
         Figure::new("moved over the least", moved / least, "").at_most(1.02),
         Figure::new(
             "the last 1% of the bytes",
@@ -91,17 +99,22 @@ pub fn of_shrink(shrink: &Resize) -> Vec<Figure> {
         figures.push(Figure::new("time left, worst error", slowest(&errors), "%").at_most(20.0));
         figures.push(Figure::new("time left, median error", median(errors), "%"));
     }
-    let dry_run = shrink.dry_run_seconds.map(|estimate| error(estimate, shrink.seconds));
-    figures.extend(dry_run.map(|error| Figure::new("dry run's error", error, "%").at_most(35.0)));
+    figures.extend(shrink.deleted_at.map(|at| Figure::new("every pod was deleted after", at, "s")));
+    if let Some(estimate) = shrink.dry_run_seconds {
+        figures.push(Figure::new("dry run's estimate", estimate, "s"));
+        figures.push(Figure::new("dry run's error", error(estimate, shrink.seconds), "%").at_most(20.0));
+    }
     figures
 }
 
-pub fn of_clients(results: &[Results], windows: &[Window]) -> Vec<Figure> {
-    let worst = |name: &str, pick: Pick| {
-        let named =
-            windows.iter().filter(|window| window.name == name && window.seconds >= LEAST_WINDOW_SECONDS);
-        slowest(&named.map(pick).collect_vec())
-    };
+/// Among the windows of this name.
+pub fn worst(windows: &[Window], name: &str, pick: Pick) -> f64 {
+    let named = windows.iter().filter(|window| window.name == name && window.has_percentiles());
+    slowest(&named.map(pick).collect_vec())
+}
+
+pub fn of_latency(windows: &[Window]) -> Vec<Figure> {
+    let worst = |name, pick| worst(windows, name, pick);
     let mut figures = vec![Figure::new("writes before", worst("before", |it| it.writes_per_second), "/s")];
     let kinds: [(_, Pick); 2] = [("write", |it| it.write_p99_ms), ("read", |it| it.read_p99_ms)];
     for (kind, pick) in kinds {
@@ -112,20 +125,23 @@ pub fn of_clients(results: &[Results], windows: &[Window]) -> Vec<Figure> {
             Figure::new(format!("{kind} p99, worst over before"), during / before, "").at_most(1.5),
         ]);
     }
+    figures
+}
+
+pub fn of_answers(results: &[Results]) -> [Figure; 5] {
     let stalls = results.iter().map(|result| result.load.longest_write_stall_ms / 1e3).collect_vec();
     let sum = |pick: fn(&Results) -> u64| results.iter().map(pick).sum::<u64>() as f64;
-    figures.extend([
+    [
         Figure::new("longest stall of a slot", slowest(&stalls), "s").at_most(2.0),
         Figure::new("acknowledged writes", sum(|it| it.load.counts.writes), ""),
         Figure::new("writes of unknown fate", sum(|it| it.load.counts.uncertain), "").at_most(0.0),
         Figure::new("failed requests", sum(|it| it.load.counts.failed), "").at_most(0.0),
         Figure::new(
             "keys read back, all right",
-            sum(|it| it.load.read_back.keys + it.bulk.read_back.keys),
+            sum(|it| it.reports().map(|report| report.read_back.keys).sum()),
             "",
         ),
-    ]);
-    figures
+    ]
 }
 
 pub fn of_growth(growth: &Resize, shrink: &Resize) -> [Figure; 3] {

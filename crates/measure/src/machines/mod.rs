@@ -3,29 +3,27 @@
 //! The driver runs where `ebb` reaches the orchestrator, and uses only that program's commands and JSON, so it
 //! measures any release. Workers on other machines send the load, and time the plain copy that is the roofline.
 
+mod clients;
 mod command;
 mod figures;
 mod options;
 mod plain_copy;
 mod resize;
+pub mod rig;
 pub mod worker;
 mod workers;
 
 use std::path::Path;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use ebb::lab::timed;
 use ebb::output::note;
 use ebb_api::Size;
-use ebb_check::Workload;
 use serde_json::json;
-use tokio::time::sleep;
 
 use self::command::{Ebb, NAME};
 pub use self::options::Options;
-use self::resize::Resize;
-use self::worker::{Reply, Request};
+use self::resize::{Resize, Shrink};
 use self::workers::Workers;
 use crate::Figure;
 
@@ -34,44 +32,38 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
     let mut workers = Workers::gather(options.listen, options.clients).await?;
     ebb.create(&format!("members: {}, {}", options.members, options.spec)).await?;
 
-    note("Writing the data");
-    let (url, [bulk, load]) = (ebb.endpoint().await?, options.workloads()?);
-    let share = |seed| Request::Preload {
-        url: url.clone(),
-        workloads: Box::new([bulk.clone(), Workload { seed, ..load.clone() }]),
+    let [bulk, load] = options.workloads();
+    let ((), load_seconds) = timed(clients::write_data(&ebb, &mut workers, &[bulk], &load)).await?;
+    clients::start(&mut workers, options.before.0).await?;
+
+    let (retired, limit) = (ebb.status().await?.leaders_host()?, options.timeout.0);
+    let scale = format!("scale {NAME} --members {}", options.to);
+    // The pause makes the two requests one operation, in releases that have no `scale --retire` too.
+    let commands =
+        vec![format!("pause {NAME}"), format!("retire {retired}"), scale.clone(), format!("resume {NAME}")];
+    let request = Shrink { commands, scale, deletes_pods: !options.no_deletion, limit };
+    let shrink = Resize::shrink(&ebb, &mut workers, &request).await?;
+    ebb.run(&format!("retire --undo {retired}")).await?;
+    let growth = if options.grow {
+        Some(Resize::grow(&ebb, &mut workers, options.members, limit).await?)
+    } else {
+        None
     };
-    let (_, load_seconds) = timed(workers.ask_clients(share)).await?;
-    workers.tell_clients(Request::Start("connecting".into())).await?;
-    // A crowd's first logins would raise the latency that the shrink's is compared with.
-    sleep(Duration::from_secs(3)).await;
-    workers.tell_clients(Request::Phase("before".into())).await?;
-    sleep(options.before.0).await;
+    let repair = if options.repair { Some(Resize::repair(&ebb, &mut workers, limit).await?) } else { None };
 
-    let shrink = Resize::shrink(&ebb, &mut workers, options).await?;
-    ebb.run(&format!("retire --undo {}", shrink.retired_host)).await?;
-    let growth = if options.grow { Some(Resize::grow(&ebb, &mut workers, options).await?) } else { None };
-    let repair = if options.repair { Some(Resize::repair(&ebb, &mut workers, options).await?) } else { None };
-
-    note("Reading everything back");
-    let results = workers.ask_clients(|_| Request::Finish).await?.into_iter().map(|reply| match reply {
-        Reply::Finished(result) => Ok(*result),
-        _ => anyhow::bail!("a worker sent no report"),
-    });
-    let results = results.collect::<Result<Vec<_>>>()?;
+    let results = clients::finish(&mut workers).await?;
     let windows = figures::windows(&results);
     if let Some(file) = &options.record {
-        let record = json!({"shrink": shrink, "growth": growth, "repair": repair, "windows": windows, "events": ebb.json("events").await?});
-        std::fs::write(file, record.to_string())
-            .with_context(|| format!("cannot write {}", file.display()))?;
+        let record = json!({"shrink": shrink, "growth": growth, "repair": repair, "windows": windows});
+        ebb.record(file, record).await?;
     }
-    for report in results.iter().flat_map(|result| [&result.bulk, &result.load]) {
-        ensure!(report.passed(), "a check failed: {:?} {:?}", report.read_back, report.violations);
-    }
+    clients::check(&results)?;
     ebb.run(&format!("delete cluster {NAME} --destroy-data {NAME}")).await?;
 
     let mut figures = vec![Figure::new("writing the data", load_seconds, "s")];
     figures.extend(figures::of_shrink(&shrink));
-    figures.extend(figures::of_clients(&results, &windows));
+    figures.extend(figures::of_latency(&windows));
+    figures.extend(figures::of_answers(&results));
     figures.extend(growth.iter().flat_map(|growth| figures::of_growth(growth, &shrink)));
     figures.extend(repair.iter().flat_map(figures::of_repair));
     if let Some(Size(bytes)) = options.plain_copy {

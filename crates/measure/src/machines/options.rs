@@ -3,13 +3,12 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::Result;
 use clap::Args;
 use ebb_api::{Period, Size};
-use ebb_check::{Pace, Workload};
+use ebb_check::Workload;
 
-/// Five writes to a read.
-const MIX: &str = "insert=50,set=85,del=5,incr=10,get=30";
+use super::clients;
+
 const BULK_VALUE_BYTES: usize = 8 << 10;
 
 #[derive(Args)]
@@ -64,16 +63,13 @@ pub struct Options {
 
 impl Options {
     /// One worker's share of the bulk data, and of the load.
-    pub(super) fn workloads(&self) -> Result<[Workload; 2]> {
+    pub(super) fn workloads(&self) -> [Workload; 2] {
         let share = |Size(each)| each * u64::from(self.members) / 3 / u64::from(self.clients);
         let bulk = Workload { value_bytes: BULK_VALUE_BYTES, threads: Some(2), ..Workload::default() };
         let load = Workload {
-            mix: MIX.parse()?,
-            pace: Pace::Open { rate: (self.rate * 6 / 5 / u64::from(self.clients)).max(1) },
             connections: (self.connections > 0).then(|| self.connections.div_ceil(self.clients) as usize),
-            threads: Some(2),
-            ..Workload::default()
+            ..clients::share_of_load(self.rate, self.clients)
         };
-        Ok([bulk.with_data(share(self.data)), load.with_data(share(self.hot_data))])
+        [bulk.with_data(share(self.data)), load.with_data(share(self.hot_data))]
     }
 }

@@ -3,29 +3,38 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ebb::output::note;
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::command::{Drain, Ebb, Member, NAME, Status};
-use super::options::Options;
 use super::worker::Request;
 use super::workers::Workers;
 
 const WINDOW: Duration = Duration::from_secs(5);
 const SAMPLE_GAP: Duration = Duration::from_millis(200);
 
+pub struct Shrink {
+    pub commands: Vec<String>,
+    /// The one of them whose dry run gives the estimate.
+    pub scale: String,
+    /// At half the bytes.
+    pub deletes_pods: bool,
+    pub limit: Duration,
+}
+
 #[derive(Default, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Resize {
+    #[serde(skip)]
+    pub began: Option<Instant>,
     pub seconds: f64,
     pub dry_run_seconds: Option<f64>,
     /// What the leavers held at the start, or the joiners hold at the end.
     pub least_bytes: u64,
     pub deleted_at: Option<f64>,
-    pub retired_host: String,
     /// Hosts, one for each member.
     pub sources: Vec<String>,
     pub receivers: Vec<String>,
@@ -42,29 +51,22 @@ pub struct Sample {
 }
 
 impl Resize {
-    /// Also retires the host of the coordinators' leader. The pause makes the two requests one operation.
-    pub async fn shrink(ebb: &Ebb, workers: &mut Workers, options: &Options) -> Result<Resize> {
-        let before = ebb.status().await?;
-        let leads = |member: &&Member| before.coordinator_health.leader.as_ref() == Some(&member.name);
-        let retired_host = before.members.iter().find(leads).context("there is no leader")?.host.clone();
-        let scale = format!("scale {NAME} --members {}", options.to);
-        let dry_run_seconds =
+    pub async fn shrink(ebb: &Ebb, workers: &mut Workers, shrink: &Shrink) -> Result<Resize> {
+        let (before, mut resize) = (ebb.status().await?, Resize::default());
+        let Shrink { commands, scale, deletes_pods, limit } = shrink;
+        resize.dry_run_seconds =
             ebb.json(&format!("{scale} --dry-run")).await?["clusters"][0]["etaSeconds"].as_f64();
-        let commands =
-            [format!("pause {NAME}"), format!("retire {retired_host}"), scale, format!("resume {NAME}")];
-
-        let mut resize = Resize { dry_run_seconds, retired_host, ..Resize::default() };
-        let after = resize.follow(ebb, workers, "shrink", &commands, !options.no_deletion, options).await?;
+        let after = resize.follow(ebb, workers, "shrink", commands, *deletes_pods, *limit).await?;
         let (leavers, survivors) = split(&before, &after);
         resize.least_bytes = leavers.iter().map(|member| member.bytes).sum();
         (resize.sources, resize.receivers) = (hosts(&leavers), hosts(&survivors));
         Ok(resize)
     }
 
-    pub async fn grow(ebb: &Ebb, workers: &mut Workers, options: &Options) -> Result<Resize> {
+    pub async fn grow(ebb: &Ebb, workers: &mut Workers, to: u32, limit: Duration) -> Result<Resize> {
         let (before, mut resize) = (ebb.status().await?, Resize::default());
-        let scale = format!("scale {NAME} --members {}", options.members);
-        let after = resize.follow(ebb, workers, "growth", &[scale], false, options).await?;
+        let scale = format!("scale {NAME} --members {to}");
+        let after = resize.follow(ebb, workers, "growth", &[scale], false, limit).await?;
         let (joiners, others) = split(&after, &before);
         resize.least_bytes = joiners.iter().map(|member| member.bytes).sum();
         (resize.sources, resize.receivers) = (hosts(&others), hosts(&joiners));
@@ -72,7 +74,7 @@ impl Resize {
     }
 
     /// From the last `status` that showed every member up, until every shard has three full copies again.
-    pub async fn repair(ebb: &Ebb, workers: &mut Workers, options: &Options) -> Result<Resize> {
+    pub async fn repair(ebb: &Ebb, workers: &mut Workers, limit: Duration) -> Result<Resize> {
         note("Take the machines away now");
         let (before, mut started) = (ebb.status().await?, Instant::now());
         while ebb.status().await?.members.iter().all(|member| member.up) {
@@ -81,7 +83,7 @@ impl Resize {
         }
         workers.tell_clients(Request::Phase("repair".into())).await?;
         let after = loop {
-            ensure!(started.elapsed() < options.timeout.0, "not repaired");
+            ensure!(started.elapsed() < limit, "not repaired");
             sleep(SAMPLE_GAP).await;
             let status = ebb.status().await?;
             if status.database_up && status.shards.fully_replicated == status.shards.total {
@@ -96,6 +98,17 @@ impl Resize {
         Ok(Resize { seconds, least_bytes, receivers: hosts(&left), ..Resize::default() })
     }
 
+    pub fn bytes_moved(&self) -> u64 {
+        self.samples.iter().map(|sample| sample.drain.bytes_moved).max().unwrap_or(0)
+    }
+
+    /// When this share of the bytes had moved.
+    pub fn reached(&self, share: f64) -> f64 {
+        let bytes = share * self.bytes_moved() as f64;
+        let sample = self.samples.iter().find(|sample| sample.drain.bytes_moved as f64 >= bytes);
+        sample.map_or(self.seconds, |sample| sample.at)
+    }
+
     async fn follow(
         &mut self,
         ebb: &Ebb,
@@ -103,10 +116,10 @@ impl Resize {
         phase: &str,
         commands: &[String],
         delete_pods: bool,
-        options: &Options,
+        limit: Duration,
     ) -> Result<Status> {
         let deleting = Notify::new();
-        let converge = self.converge(ebb, commands, delete_pods.then_some(&deleting), options.timeout.0);
+        let converge = self.converge(ebb, commands, delete_pods.then_some(&deleting), limit);
         let status = tokio::select! {
             status = converge => status?,
             Err(error) = count_windows(workers, phase, &deleting) => return Err(error),
@@ -123,7 +136,7 @@ impl Resize {
         deleting: Option<&Notify>,
         limit: Duration,
     ) -> Result<Status> {
-        let started = Instant::now();
+        let started = *self.began.insert(Instant::now());
         for command in commands {
             note(&format!("ebb {command}"));
             ebb.run(command).await?;

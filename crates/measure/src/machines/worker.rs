@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::plain_copy::{self, Source};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 #[derive(Args)]
 pub struct Options {
@@ -40,7 +40,7 @@ pub struct Greeting {
 /// One line of JSON each. All but `Start` and `Phase` get a reply.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    Preload { url: String, workloads: Box<[Workload; 2]> },
+    Preload { url: String, bulk: Vec<Workload>, load: Box<Workload> },
     Start(String),
     Phase(String),
     Finish,
@@ -58,17 +58,24 @@ pub enum Reply {
 
 #[derive(Serialize, Deserialize)]
 pub struct Results {
-    pub bulk: Report,
+    pub bulk: Vec<Report>,
     pub load: Report,
     /// One for each of the load's phases.
     pub distributions: Vec<Distribution>,
+}
+
+impl Results {
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.bulk.iter().chain([&self.load])
+    }
 }
 
 /// What a worker keeps during one run.
 struct Run<'a> {
     options: &'a Options,
     own_address: SocketAddr,
-    benches: Option<[Bench; 2]>,
+    bulk: Vec<Bench>,
+    load: Option<Bench>,
     source: Option<Source>,
 }
 
@@ -86,7 +93,7 @@ pub fn run(options: &Options) -> ! {
 
 fn serve(options: &Options, mut stream: &TcpStream) -> Result<()> {
     let own_address = SocketAddr::new(stream.local_addr()?.ip(), options.port);
-    let mut run = Run { options, own_address, benches: None, source: None };
+    let mut run = Run { options, own_address, bulk: Vec::new(), load: None, source: None };
     writeln!(
         stream,
         "{}",
@@ -102,28 +109,30 @@ fn serve(options: &Options, mut stream: &TcpStream) -> Result<()> {
 
 impl Run<'_> {
     fn obey(&mut self, request: Request) -> Result<Option<Reply>> {
-        let benches = || self.benches.as_ref().context("nothing has been loaded");
+        let load = || self.load.as_ref().context("nothing has been loaded");
         Ok(match request {
-            Request::Preload { url, workloads } => {
-                let [bulk, load] = *workloads;
-                let benches = self.benches.insert([Bench::connect(&url, bulk)?, Bench::connect(&url, load)?]);
-                benches.iter().try_for_each(Bench::preload)?;
+            Request::Preload { url, bulk, load } => {
+                let preloaded = |workload| {
+                    let bench = Bench::connect(&url, workload)?;
+                    bench.preload().map(|()| bench)
+                };
+                self.bulk = bulk.into_iter().map(preloaded).collect::<Result<_>>()?;
+                self.load = Some(preloaded(*load)?);
                 Some(Reply::Loaded)
             }
             Request::Start(phase) => {
-                benches()?[1].start(&phase);
+                load()?.start(&phase);
                 None
             }
             Request::Phase(name) => {
-                benches()?[1].begin_phase(&name);
+                load()?.begin_phase(&name);
                 None
             }
             Request::Finish => {
-                let [bulk, load] = benches()?;
                 let results = Results {
-                    load: load.finish()?,
-                    distributions: load.distributions(),
-                    bulk: bulk.finish()?,
+                    load: load()?.finish()?,
+                    distributions: load()?.distributions(),
+                    bulk: self.bulk.iter().map(Bench::finish).collect::<Result<_>>()?,
                 };
                 Some(Reply::Finished(Box::new(results)))
             }
