@@ -10,7 +10,7 @@ pub struct Demand {
 }
 
 /// Each demand's rate. In each round, all that can still grow take an equal part of what their resources have left.
-pub fn share(mut spare: Vec<f64>, demands: &[Demand]) -> Vec<f64> {
+pub fn share(spare: &mut [f64], demands: &[Demand]) -> Vec<f64> {
     let mut rates = vec![0.0; demands.len()];
     for _ in 0..ROUNDS {
         let can_grow = |(demand, rate): &(&Demand, &mut f64)| {
@@ -43,7 +43,7 @@ mod tests {
         let demands =
             [demand(10.0, &[(0, 1.0)]), demand(1e9, &[(0, 1.0), (1, 1.0)]), demand(1e9, &[(0, 0.5)])];
         let rates: Vec<u64> =
-            share(vec![100.0, 20.0], &demands).iter().map(|rate| rate.round() as u64).collect();
+            share(&mut [100.0, 20.0], &demands).iter().map(|rate| rate.round() as u64).collect();
         assert_eq!(rates, [10, 20, 140]);
     }
 }

@@ -1,18 +1,20 @@
 //! What is asked of the cluster, what goes wrong meanwhile, and what is measured.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::time::Duration;
 
 use clap::Parser;
 use ebb_director::Settings;
-use ebb_protocol::admin::{Change, MemberSpec, Policy};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
 use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 use rand::Rng;
 
 use crate::gauges;
-use crate::machines::{Machines, SENDING_COST};
+use crate::machines::Machines;
+use crate::outcome::Outcome;
+use crate::reading::Reading;
+use crate::resources::Resources;
 
 type World = ebb_model::World<Machines>;
 
@@ -20,12 +22,13 @@ const ZONES: u32 = 5;
 const DISK_BYTES: u64 = 4 << 40;
 const RESTART_SECONDS: std::ops::Range<f64> = 0.5..2.5;
 const ELECTION: Duration = Duration::from_millis(1200);
-const MB: f64 = 1e6;
+pub const MB: f64 = 1e6;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(1600);
 const CALM: Duration = Duration::from_secs(10);
-/// The slowest and the quickest machine, in parts of the median, as a drain on cloud machines found them.
-const SPEEDS: std::ops::Range<f64> = 0.35..1.65;
+const LARGE_SHARD_BYTES: f64 = 2.9e9;
+/// How many of a large shard's replicas are on leavers, as on the rig.
+const LARGE_MOVES: usize = 2;
 
 #[derive(Clone, Copy, Debug, Parser)]
 pub struct Job {
@@ -42,9 +45,36 @@ pub struct Job {
     pub gigabytes: f64,
     #[arg(long, default_value_t = 2048)]
     pub shards: u32,
+    /// Give this many shards 2.9 GB more, each with two replicas on leavers
+    #[arg(long, default_value_t = 0)]
+    pub large_shards: usize,
     /// What the median machine can receive, in MB/s
     #[arg(long, default_value_t = 240.0)]
     pub speed: f64,
+    /// By what share of that the slowest and the quickest differ. The default is what a drain on cloud machines found
+    #[arg(long, default_value_t = 0.65)]
+    pub spread: f64,
+    /// What any two machines carry between them, in MB/s [default: from 50 to 230]
+    #[arg(long)]
+    pub pair: Option<f64>,
+    /// Cap each machine's link at this many MB/s, each way
+    #[arg(long)]
+    pub link: Option<f64>,
+    /// Cap each machine's disk at this many MB/s, for reads and writes together
+    #[arg(long)]
+    pub disk: Option<f64>,
+    /// Give reads and writes that cap each, as the rig does
+    #[arg(long, requires = "disk")]
+    pub separate_reads: bool,
+    /// How many MB/s of a replica a member compares, with its rests. A shard of 2.9 GB took 13 to 20 s
+    #[arg(long, default_value_t = 175.0)]
+    pub compare: f64,
+    /// The most that a member reads back, in MB/s
+    #[arg(long, default_value_t = 1000.0)]
+    pub read_back: f64,
+    /// Stop at the end of the drain
+    #[arg(long)]
+    pub no_proof: bool,
     /// Seconds between two pauses of a member. 0 is never
     #[arg(long, default_value_t = 60)]
     pub pause_every: u64,
@@ -83,80 +113,6 @@ impl Default for Job {
     }
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Outcome {
-    pub took: Duration,
-    /// If every receiver, or every machine, were busy from beginning to end.
-    pub shortest: Duration,
-    /// At the total rate of a plain copy between the same machines.
-    pub plain_copy: Duration,
-    pub last_percent: Duration,
-    /// From the first byte on, in bytes a second.
-    pub into_each: f64,
-    pub peers: f64,
-    /// The share of the bytes that receivers sent.
-    pub from_receivers: f64,
-    pub moved_bytes: u64,
-    /// What the receivers have gained.
-    pub least_bytes: u64,
-    /// The least and the most time left that was foreseen, in parts of the truth, from a tenth of the way to nine tenths.
-    pub foreseen: (f64, f64),
-    /// Summed over the shards.
-    pub short_of_copies: Duration,
-    pub p99_before: Duration,
-    pub p99_during: Duration,
-    /// The most that a member holds in the end, in parts of the mean.
-    pub imbalance: f64,
-}
-
-impl Outcome {
-    pub fn mean(all: &[Outcome]) -> Outcome {
-        let time = |of: fn(&Outcome) -> Duration| all.iter().map(of).sum::<Duration>() / all.len() as u32;
-        let number = |of: fn(&Outcome) -> f64| all.iter().map(of).sum::<f64>() / all.len() as f64;
-        Outcome {
-            took: time(|it| it.took),
-            shortest: time(|it| it.shortest),
-            plain_copy: time(|it| it.plain_copy),
-            last_percent: time(|it| it.last_percent),
-            from_receivers: number(|it| it.from_receivers),
-            peers: number(|it| it.peers),
-            into_each: number(|it| it.into_each),
-            moved_bytes: number(|it| it.moved_bytes as f64) as u64,
-            least_bytes: number(|it| it.least_bytes as f64) as u64,
-            foreseen: (number(|it| it.foreseen.0), number(|it| it.foreseen.1)),
-            short_of_copies: time(|it| it.short_of_copies),
-            p99_before: time(|it| it.p99_before),
-            p99_during: time(|it| it.p99_during),
-            imbalance: number(|it| it.imbalance),
-        }
-    }
-}
-
-impl fmt::Display for Outcome {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let took = self.took.as_secs_f64();
-        write!(
-            f,
-            "{took:.1} s ({:.2} of the shortest, {:.2} of a plain copy), {:.0} MB/s into each ({:.0}% from receivers), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
-             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, {:.1} peers, foreseen {:.2} to {:.2}",
-            took / self.shortest.as_secs_f64(),
-            self.took.div_duration_f64(self.plain_copy),
-            self.into_each / MB,
-            100.0 * self.from_receivers,
-            self.moved_bytes as f64 / 1e9,
-            self.moved_bytes as f64 / self.least_bytes as f64,
-            100.0 * self.last_percent.as_secs_f64() / took,
-            self.p99_before,
-            self.p99_during,
-            self.short_of_copies.as_secs_f64(),
-            self.imbalance,
-            self.peers,
-            self.foreseen.0,
-            self.foreseen.1,
-        )
-    }
-}
-
 impl Job {
     pub fn run(self) -> Outcome {
         let mut world = self.create();
@@ -170,10 +126,10 @@ impl Job {
             true => 1.0 / f64::from(ZONES),
             false => f64::from(self.from.abs_diff(self.to)) / f64::from(self.from.max(self.to)),
         };
-        let half = moved_before + (self.total_bytes() * share / 2.0) as u64;
-        let progress = self.watch(&mut world, half, &mut outcome);
+        let to_move = self.even_bytes() * share + self.large_bytes(LARGE_MOVES);
+        let progress = self.watch(&mut world, (to_move / 2.0) as u64, &mut outcome);
 
-        outcome.took = world.now - began;
+        outcome.drain = world.now - began;
         outcome.moved_bytes = world.totals.copied_bytes - moved_before;
         outcome.least_bytes = gauges::bytes_on(&world, &receivers) - held_before;
         let first_byte = progress.iter().rfind(|(_, moved)| *moved < moved_before + MB as u64);
@@ -188,22 +144,27 @@ impl Job {
         outcome.last_percent =
             world.now - progress.iter().find(|(_, moved)| *moved >= nearly_all).expect("it ended").0;
         outcome.p99_during = gauges::take_p99(&mut world);
-        let speed =
-            |members: &BTreeSet<MemberId>| members.iter().map(|id| world.machine(*id).speed).sum::<f64>();
-        let rate = speed(&receivers).min(speed(&(&receivers | &sources)) / (1.0 + SENDING_COST));
+        let rate = Resources::unhindered(&world).most_into(&receivers, &sources);
         outcome.shortest = Duration::from_secs_f64(outcome.least_bytes as f64 / rate);
         let staying = (1..=if self.lose_zone { self.from } else { self.to }).map(MemberId);
         let held = staying
             .map(|id| gauges::bytes_on(&world, &[id].into()))
             .filter(|bytes| *bytes > 0)
             .collect::<Vec<_>>();
-        outcome.imbalance =
-            held.iter().max().map_or(0.0, |most| *most as f64) * held.len() as f64 / self.total_bytes();
+        let mean = (self.even_bytes() + self.large_bytes(COPIES)) / held.len() as f64;
+        outcome.imbalance = held.iter().max().map_or(0.0, |most| *most as f64) / mean;
+        if self.to < self.from && !self.lose_zone && !self.no_proof {
+            prove(&mut world, sources, &mut outcome);
+        }
         outcome
     }
 
-    fn total_bytes(&self) -> f64 {
+    fn even_bytes(&self) -> f64 {
         self.gigabytes * 1e9 * f64::from(self.from.max(self.to))
+    }
+
+    fn large_bytes(&self, replicas: usize) -> f64 {
+        (self.large_shards * replicas) as f64 * LARGE_SHARD_BYTES
     }
 
     fn create(self) -> World {
@@ -213,10 +174,23 @@ impl Job {
         while !gauges::is_at_rest(&mut world) {
             world.run_for(LOOK_INTERVAL);
         }
-        let mean_bytes = self.total_bytes() / (COPIES as f64 * f64::from(self.shards));
-        for shard in 0..self.shards {
-            let bytes = mean_bytes * world.random.random_range(0.95..1.05);
-            world.pad(ShardId(shard as u16), bytes as u64);
+        let mean_bytes = self.even_bytes() / (COPIES as f64 * f64::from(self.shards));
+        let mut large_left = self.large_shards;
+        for shard in (0..self.shards).map(|shard| ShardId(shard as u16)) {
+            let mut bytes = mean_bytes * world.random.random_range(0.95..1.05);
+            let leavers = (self.to + 1..=self.from).map(|id| &world.members[&MemberId(id)]);
+            if large_left > 0 && leavers.filter(|leaver| leaver.is_full(shard)).count() == LARGE_MOVES {
+                (bytes, large_left) = (bytes + LARGE_SHARD_BYTES, large_left - 1);
+            }
+            world.pad(shard, bytes as u64);
+        }
+        assert_eq!(large_left, 0, "too few shards have two replicas on leavers; try another seed");
+        if self.large_shards > 0 {
+            // The leader hears of the sizes, and moves small shards away from the large ones.
+            world.run_for(CALM);
+            while !gauges::is_at_rest(&mut world) {
+                world.run_for(LOOK_INTERVAL);
+            }
         }
         world.hardware.start_clients(world.now);
         world
@@ -231,7 +205,8 @@ impl Job {
         };
         world.add_members(ids.clone().map(spec).collect());
         for id in ids {
-            world.hardware.add_machine(self.speed * MB * world.random.random_range(SPEEDS));
+            let factor = world.random.random_range(1.0 - self.spread..=1.0 + self.spread);
+            world.hardware.add_machine(self.speed * MB * factor);
             world.start(MemberId(id));
         }
         world.run_for(HEARTBEAT_INTERVAL);
@@ -274,16 +249,19 @@ impl Job {
         let (mut progress, mut is_deleted) = (Vec::new(), self.no_deletion);
         let mut victim = self.destroy_receiver.then_some(MemberId(self.to - 1));
         let mut forecasts: Vec<(Time, f64)> = Vec::new();
-        let mut first_byte = began;
+        let (mut first_byte, moved_before) = (began, world.totals.copied_bytes);
         let mut next_pause = began + gap.mul_f64(world.random.random());
         let longest = Duration::from_secs_f64(
-            60.0 + self.gigabytes * 1e3 / self.drain_rate.unwrap_or(10.0).min(10.0) * 2.0,
+            60.0 + (self.gigabytes * 1e3 + self.large_bytes(1) / MB)
+                / self.drain_rate.unwrap_or(10.0).min(10.0)
+                * 2.0,
         );
         loop {
             world.run_for(LOOK_INTERVAL);
             progress.push((world.now, world.totals.copied_bytes));
+            let moved = world.totals.copied_bytes - moved_before;
             outcome.short_of_copies += LOOK_INTERVAL * gauges::shards_short_of_copies(world) as u32;
-            if world.totals.copied_bytes < MB as u64 {
+            if moved < MB as u64 {
                 first_byte = world.now;
             }
             if gauges::is_at_rest(world) {
@@ -298,18 +276,18 @@ impl Job {
                 let member = MemberId(world.random.random_range(1..=self.from.max(self.to)));
                 world.pause(member, PAUSE);
             }
-            if (half / 5..half / 5 * 9).contains(&world.totals.copied_bytes) && progress.len() % 4 == 0 {
+            if (half / 5..half / 5 * 9).contains(&moved) && progress.len() % 4 == 0 {
                 let seen = world.observe();
-                let rate = (world.totals.copied_bytes as f64 / (world.now - first_byte).as_secs_f64()) as u64;
+                let rate = (moved as f64 / (world.now - first_byte).as_secs_f64()) as u64;
                 let seconds = seen
                     .in_flight
                     .map(|it| seen.bytes_left as f64 / rate as f64 + it.tail_seconds(seen.bytes_left, rate));
                 forecasts.extend(seconds.map(|seconds| (world.now, seconds)));
             }
-            if let Some(id) = victim.take_if(|_| world.totals.copied_bytes >= half / 3 * 2) {
+            if let Some(id) = victim.take_if(|_| moved >= half / 3 * 2) {
                 world.stop(id);
             }
-            if !is_deleted && world.totals.copied_bytes >= half {
+            if !is_deleted && moved >= half {
                 is_deleted = true;
                 delete_every_pod(world);
             }
@@ -326,6 +304,34 @@ impl Job {
             }
         }
     }
+}
+
+/// Asks as the operator would, but only when no member has anything left to read. Its store would answer too soon.
+fn prove(world: &mut World, mut leavers: BTreeSet<MemberId>, outcome: &mut Outcome) {
+    let began = world.now;
+    let mut busy_at = began;
+    while !leavers.is_empty() {
+        world.run_for(LOOK_INTERVAL);
+        let (compares, reads_back) = (world.reading.is_comparing(), Reading::is_reading_back(world));
+        if compares {
+            outcome.comparing = world.now - began;
+        }
+        if reads_back {
+            outcome.reading_back = world.now - began;
+        }
+        if compares || reads_back {
+            busy_at = world.now;
+            continue;
+        }
+        let request = AdminRequest::Prove { fence: world.observe().fence, leavers: leavers.clone() };
+        match world.request(request) {
+            AdminReply::Proved(proof) => {
+                proof.leavers.iter().for_each(|(leaver, _)| _ = leavers.remove(leaver))
+            }
+            refusal => assert!(world.now < busy_at + CALM, "the proof doesn't pass: {refusal:?}"),
+        }
+    }
+    outcome.proof = world.now - began;
 }
 
 /// The coordinators go too, so the leader's knowledge is lost.

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ebb_model::{Delays, Flow, Hardware, Stream, World};
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Report};
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberId, ShardId, Time, slots};
@@ -14,13 +14,11 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
-use crate::bandwidth::{Demand, share};
-use crate::job::Job;
+use crate::bandwidth::Demand;
+use crate::job::{Job, MB};
+use crate::reading::Reading;
+use crate::resources::Resources;
 
-/// What a byte that is sent takes of a machine, in parts of one that is received.
-pub const SENDING_COST: f64 = 0.7;
-/// The same for one that is read back from the disk and hashed.
-const CHECKING_COST: f64 = 0.15;
 /// What the streams between two machines carry together, in bytes a second. The slow pairs are the more common.
 const PAIR_SPEEDS: std::ops::Range<f64> = 50e6..230e6;
 /// A machine's speed wanders by about this share, and forgets where it was in this time.
@@ -29,11 +27,12 @@ const PLAIN_COPY_STREAMS: usize = 8;
 const SYNC: Duration = Duration::from_millis(3);
 const COMMIT: Duration = Duration::from_millis(20);
 /// Bandwidth is shared out this often.
-const STEP: Duration = Duration::from_millis(50);
+pub const STEP: Duration = Duration::from_millis(50);
 
 pub struct Machines {
-    job: Job,
-    all: Vec<Machine>,
+    pub job: Job,
+    pub reading: Reading,
+    pub all: Vec<Machine>,
     /// `None` until clients start.
     next_write: Option<Time>,
 }
@@ -43,10 +42,16 @@ pub struct Machine {
     /// In bytes a second.
     pub speed: f64,
     pub sent_bytes: u64,
-    /// The part of its speed that copies use.
+    /// The part of its busiest resource that copies and reading use.
     pub load: f64,
     pub copying: Copying,
     drift: f64,
+}
+
+impl Machine {
+    pub fn speed_now(&self) -> f64 {
+        self.speed * self.drift.exp()
+    }
 }
 
 /// What a process knows of its copies, outside its core.
@@ -54,7 +59,7 @@ pub struct Machine {
 pub struct Copying {
     pub pace_percent: u8,
     waiting: BTreeSet<CopyStream>,
-    cap: Option<u64>,
+    pub cap: Option<u64>,
     /// What an earlier process left of each copy, which this one has yet to read again.
     unchecked_bytes: BTreeMap<ShardId, f64>,
     bytes_since_heartbeat: f64,
@@ -67,7 +72,7 @@ fn ends(stream: &Stream) -> [(MemberId, CopyStream); 2] {
 
 impl Machines {
     pub fn new(job: Job) -> Self {
-        Self { job, all: Vec::new(), next_write: None }
+        Self { job, reading: Reading::default(), all: Vec::new(), next_write: None }
     }
 
     /// For the member with the next id.
@@ -88,6 +93,9 @@ impl Machines {
     }
 
     fn pair_speed(&self, from: MemberId, to: MemberId) -> f64 {
+        if let Some(speed) = self.job.pair {
+            return speed * MB;
+        }
         let mut pair = Random::seed_from_u64(self.job.seed << 40 | u64::from(from.0) << 20 | u64::from(to.0));
         pair.random_range(PAIR_SPEEDS.start.ln()..PAIR_SPEEDS.end.ln()).exp()
     }
@@ -99,14 +107,13 @@ impl Machines {
         sources: &BTreeSet<MemberId>,
         receivers: &BTreeSet<MemberId>,
     ) -> f64 {
-        let mut demands = Vec::new();
+        let (mut resources, mut demands) = (Resources::unhindered(self), Vec::new());
         for &to in receivers {
             for &from in sources.iter().choose_multiple(random, PLAIN_COPY_STREAMS) {
-                let uses = vec![(to.0 as usize - 1, 1.0), (from.0 as usize - 1, SENDING_COST)];
-                demands.push(Demand { most: self.pair_speed(from, to), uses });
+                demands.push(resources.to_copy(from, to, self.pair_speed(from, to)));
             }
         }
-        share(self.all.iter().map(|machine| machine.speed).collect(), &demands).iter().sum()
+        resources.take(&demands).iter().sum()
     }
 }
 
@@ -160,23 +167,30 @@ impl Hardware for Machines {
         heartbeat
     }
 
+    fn delay_report(world: &mut World<Self>, id: MemberId, report: Report) -> Option<Report> {
+        Reading::delay_report(world, id, report)
+    }
+
     fn step(world: &mut World<Self>) -> Vec<Flow> {
         send_writes(world);
         let pull = STEP.div_duration_f64(DRIFT.1);
         for machine in &mut world.hardware.all {
             machine.drift +=
                 DRIFT.0 * (6.0 * pull).sqrt() * world.random.random_range(-1.0..1.0) - machine.drift * pull;
-            machine.load = 0.0;
         }
-        let rates = rates(world);
+        // Readers pace themselves, and a thread gets its processor however many streams there are. So they come first.
+        let (mut resources, readers) = (Resources::of(world), Reading::readers(world));
+        let demands =
+            Vec::from_iter(readers.iter().map(|reader| resources.to_read(reader.member, reader.most)));
+        Reading::advance(world, &readers, &resources.take(&demands));
+        let rates = resources.take(&copy_demands(world, &resources));
+        world.hardware.all.iter_mut().zip(resources.loads()).for_each(|(machine, load)| machine.load = load);
+
         let streams = Vec::from_iter(world.streams().iter().map(|it| (it.to, it.request, it.missing_bytes)));
         let flow = |((to, request, missing_bytes), rates): ((MemberId, CopyRequest, u64), &[f64])| {
             let [shipped, checked] = [rates[0], rates[1]].map(|rate| (rate * STEP.as_secs_f64()).ceil());
-            let used = [(to, rates[0] + rates[1] * CHECKING_COST), (request.from, rates[0] * SENDING_COST)];
-            for (id, used) in used {
-                let machine = world.machine_mut(id);
-                machine.load += used / (machine.speed * machine.drift.exp());
-                machine.copying.bytes_since_heartbeat += shipped;
+            for id in [to, request.from] {
+                world.machine_mut(id).copying.bytes_since_heartbeat += shipped;
             }
             let bytes = missing_bytes.min(shipped as u64);
             world.machine_mut(request.from).sent_bytes += bytes;
@@ -198,16 +212,9 @@ fn send_writes(world: &mut World<Machines>) {
     }
 }
 
-/// For each stream, the bytes a second that it ships and that its receiver checks. Each machine has three resources:
-/// all of its bandwidth, what may come in, and what may go out.
-fn rates(world: &World<Machines>) -> Vec<f64> {
+/// Two for each stream: what it ships, and what its receiver checks.
+fn copy_demands(world: &World<Machines>, resources: &Resources) -> Vec<Demand> {
     let seconds = STEP.as_secs_f64();
-    let resource = |id: MemberId, kind: usize| 3 * (id.0 as usize - 1) + kind;
-    let capacities = world.members.values().zip(&world.all).flat_map(|(member, machine)| {
-        let [cap, received, sent] = [machine.copying.cap, member.slow_disk, member.slow_to_send]
-            .map(|limit| limit.map_or(f64::INFINITY, |rate| rate as f64));
-        if member.runs() { [machine.speed * machine.drift.exp(), received.min(cap), sent] } else { [0.0; 3] }
-    });
     let mut pairs = HashMap::new();
     world
         .streams()
@@ -218,10 +225,10 @@ fn rates(world: &World<Machines>) -> Vec<f64> {
         let waits = ends(stream).iter().any(|(id, end)| world.machine(*id).copying.waiting.contains(end));
         let most = if waits { 0.0 } else { world.pair_speed(from, to) / pairs[&(to, from)] };
         let unchecked = world.machine(to).copying.unchecked_bytes.get(&shard).copied().unwrap_or(0.0);
-        let uses = [(to, 0, 1.0), (to, 1, 1.0), (from, 0, SENDING_COST), (from, 2, 1.0)];
-        let uses = uses.map(|(id, kind, cost)| (resource(id, kind), cost)).into();
-        let check = Demand { most: unchecked / seconds, uses: vec![(resource(to, 0), CHECKING_COST)] };
-        [Demand { most: most.min(stream.missing_bytes as f64 / seconds), uses }, check]
+        [
+            resources.to_copy(from, to, most.min(stream.missing_bytes as f64 / seconds)),
+            resources.to_read(to, unchecked / seconds),
+        ]
     });
-    share(capacities.collect(), &demands.collect::<Vec<_>>())
+    demands.collect()
 }

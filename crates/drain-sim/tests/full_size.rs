@@ -4,14 +4,15 @@ use ebb_drain_sim::Job;
 
 #[test]
 fn the_main_job_moves_hardly_more_than_the_leavers_hold() {
-    let outcome = Job { writes: 200, ..Job::default() }.run();
+    let outcome = Job { writes: 200, no_proof: true, ..Job::default() }.run();
     assert!((7.0e12..7.4e12).contains(&(outcome.least_bytes as f64)), "{outcome}");
     assert!((1.0..1.02).contains(&(outcome.moved_bytes as f64 / outcome.least_bytes as f64)), "{outcome}");
 }
 
-/// The mean time of a few runs at 9 GB a member.
+/// The mean time of a few drains at 9 GB a member.
 fn seconds(job: Job) -> f64 {
-    let run = |seed| Job { seed, gigabytes: 9.0, writes: 100, ..job }.run().took.as_secs_f64();
+    let run =
+        |seed| Job { seed, gigabytes: 9.0, writes: 100, no_proof: true, ..job }.run().drain.as_secs_f64();
     (0..3).map(run).sum::<f64>() / 3.0
 }
 
@@ -24,4 +25,26 @@ fn one_slow_source_or_receiver_costs_little() {
         slow_source.max(slow_receiver) < 1.15 * sound,
         "{slow_source} and {slow_receiver} s, against {sound} s"
     );
+}
+
+/// 15 to 9 members of 1 GB, in shards of 39 MB.
+fn small(job: Job) -> Job {
+    Job { from: 15, to: 9, gigabytes: 1.0, shards: 128, writes: 20, ..job }
+}
+
+#[test]
+fn a_shrink_lasts_until_the_survivors_have_read_their_copies_back() {
+    let outcome = small(Job { read_back: 20.0, ..Job::default() }).run();
+    let least = outcome.least_bytes as f64 / 9.0 / 20e6;
+    assert!(outcome.drain.as_secs_f64() < least, "{outcome}");
+    assert!((outcome.drain + outcome.reading_back).as_secs_f64() > least, "{outcome}");
+    assert!(outcome.proof >= outcome.reading_back, "{outcome}");
+}
+
+#[test]
+fn a_shrink_lasts_until_the_copies_from_other_sources_than_a_slow_leaver_are_compared() {
+    let outcome = small(Job { slow_source: Some(10.0), compare: 1.0, ..Job::default() }).run();
+    assert!(outcome.drain.as_secs_f64() < 37.0, "{outcome}");
+    assert!((outcome.drain + outcome.comparing).as_secs_f64() > 37.0, "{outcome}");
+    assert!(outcome.proof >= outcome.comparing, "{outcome}");
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::control::Heartbeat;
+use ebb_protocol::control::{Heartbeat, Report};
 use ebb_protocol::{BootId, MemberId};
 use rand::{Rng, SeedableRng};
 
@@ -40,6 +40,11 @@ pub trait Hardware: Sized {
 
     /// What the member reports, starting from [`World::measure`].
     fn heartbeat(world: &mut World<Self>, id: MemberId) -> Heartbeat;
+
+    /// A store in memory does its work at once. To make some take time, keep its report and [send](World::report) it later.
+    fn delay_report(_: &mut World<Self>, _: MemberId, report: Report) -> Option<Report> {
+        Some(report)
+    }
 
     /// Returns what each of [`World::streams`] has carried since the last step.
     fn step(world: &mut World<Self>) -> Vec<Flow>;

@@ -12,6 +12,7 @@ use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Heartbeat, Or
 use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::format::Features;
 use ebb_protocol::log::Position;
+use ebb_protocol::read_back::ReadBackOrder;
 use ebb_protocol::store::{ReplicaState, Store, SyncId};
 use ebb_protocol::waits::{Load, Sidelined};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
@@ -80,6 +81,8 @@ pub struct Told {
     pub records: BTreeSet<ShardId>,
     pub pace: Option<u64>,
     pub sidelined: Option<Sidelined>,
+    pub read_back: ReadBackOrder,
+    pub drain_left: Option<Duration>,
 }
 
 impl Told {
@@ -92,6 +95,8 @@ impl Told {
             }
             Order::Pace(pace) => self.pace = pace.bytes_per_second,
             Order::Sidelined(sidelined) => self.sidelined = *sidelined,
+            Order::ReadBack(order) => self.read_back = order.clone(),
+            Order::DrainLeft(left) => self.drain_left = *left,
             _ => {}
         }
     }
@@ -349,7 +354,9 @@ impl<H: Hardware> World<H> {
                 Output::Send(to, message) => {
                     self.send_to_peer(id, to, H::DELAYS.latency, Input::Peer(id, boot, message));
                 }
-                Output::Report(report) => self.report(id, report),
+                Output::Report(report) => {
+                    H::delay_report(self, id, report).into_iter().for_each(|report| self.report(id, report));
+                }
                 Output::StartCopy(request) => {
                     let wanted = Input::Wanted(id, request, Duration::ZERO);
                     self.send_to_peer(id, request.from, H::DELAYS.copy_opens, wanted);

@@ -1,0 +1,109 @@
+//! What copies and reading take of a machine, and how much of that it has.
+
+use std::collections::BTreeSet;
+
+use ebb_model::World;
+use ebb_protocol::MemberId;
+
+use crate::bandwidth::{Demand, share};
+use crate::job::{Job, MB};
+use crate::machines::Machines;
+
+/// What a byte that is sent takes of a machine's speed, in parts of one that is received.
+const SENDING_COST: f64 = 0.7;
+/// The same for one that is read from the disk and hashed.
+const READING_COST: f64 = 0.15;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    /// All of its work shares this, as where the processors carry the network.
+    Speed,
+    LinkIn,
+    LinkOut,
+    DiskReads,
+    DiskWrites,
+    /// These two hold its copies back without making it busy.
+    CopiesIn,
+    CopiesOut,
+}
+
+const KINDS: usize = Kind::CopiesOut as usize + 1;
+
+/// Bytes a second, for each kind on each machine.
+pub struct Resources {
+    capacities: Vec<f64>,
+    spare: Vec<f64>,
+    /// What writes take, which on most disks is what reads take.
+    writes: Kind,
+}
+
+impl Resources {
+    /// As they are now.
+    pub fn of(world: &World<Machines>) -> Self {
+        let machines = world.members.values().zip(&world.all).map(|(member, machine)| {
+            let [cap, received, sent] = [machine.copying.cap, member.slow_disk, member.slow_to_send]
+                .map(|limit| limit.map_or(f64::INFINITY, |rate| rate as f64));
+            [if member.runs() { machine.speed_now() } else { 0.0 }, received.min(cap), sent]
+        });
+        Self::new(&world.job, machines)
+    }
+
+    /// With every machine at its usual speed, and no pace.
+    pub fn unhindered(machines: &Machines) -> Self {
+        Self::new(&machines.job, machines.all.iter().map(|it| [it.speed, f64::INFINITY, f64::INFINITY]))
+    }
+
+    fn new(job: &Job, machines: impl Iterator<Item = [f64; 3]>) -> Self {
+        let [link, disk] = [job.link, job.disk].map(|cap| cap.map_or(f64::INFINITY, |rate| rate * MB));
+        let kinds = |[speed, received, sent]: [f64; 3]| [speed, link, link, disk, disk, received, sent];
+        let writes = if job.separate_reads { Kind::DiskWrites } else { Kind::DiskReads };
+        let capacities = Vec::from_iter(machines.flat_map(kinds));
+        Self { spare: capacities.clone(), capacities, writes }
+    }
+
+    pub fn to_copy(&self, from: MemberId, to: MemberId, most: f64) -> Demand {
+        let receiving = [Kind::Speed, Kind::LinkIn, self.writes, Kind::CopiesIn].map(|kind| (to, kind, 1.0));
+        let sending = [Kind::LinkOut, Kind::DiskReads, Kind::CopiesOut].map(|kind| (from, kind, 1.0));
+        self.demand(most, receiving.into_iter().chain(sending).chain([(from, Kind::Speed, SENDING_COST)]))
+    }
+
+    pub fn to_read(&self, member: MemberId, most: f64) -> Demand {
+        self.demand(most, [(member, Kind::Speed, READING_COST), (member, Kind::DiskReads, 1.0)].into_iter())
+    }
+
+    fn demand(&self, most: f64, uses: impl Iterator<Item = (MemberId, Kind, f64)>) -> Demand {
+        let uses = uses.map(|(member, kind, cost)| (index(member, kind), cost));
+        Demand { most, uses: uses.filter(|(index, _)| self.capacities[*index].is_finite()).collect() }
+    }
+
+    /// Shares out what earlier calls have left, and returns each demand's rate.
+    pub fn take(&mut self, demands: &[Demand]) -> Vec<f64> {
+        share(&mut self.spare, demands)
+    }
+
+    /// How much of each machine's busiest resource has been taken.
+    pub fn loads(&self) -> impl Iterator<Item = f64> {
+        let load =
+            |(spare, capacity): (&f64, &f64)| if capacity.is_normal() { 1.0 - spare / capacity } else { 0.0 };
+        (self.spare.chunks(KINDS).zip(self.capacities.chunks(KINDS))).map(move |(spare, capacities)| {
+            spare.iter().zip(capacities).take(Kind::CopiesIn as usize).map(load).fold(0.0, f64::max)
+        })
+    }
+
+    /// The bytes a second that these would get together if every one of them, or every machine, were busy.
+    pub fn most_into(&self, receivers: &BTreeSet<MemberId>, sources: &BTreeSet<MemberId>) -> f64 {
+        let capacity = |member: &MemberId, kind| self.capacities[index(*member, kind)];
+        let intake = |member| {
+            [Kind::Speed, Kind::LinkIn, self.writes]
+                .map(|kind| capacity(member, kind))
+                .into_iter()
+                .fold(f64::MAX, f64::min)
+        };
+        let speed: f64 = receivers.union(sources).map(|member| capacity(member, Kind::Speed)).sum();
+        receivers.iter().map(intake).sum::<f64>().min(speed / (1.0 + SENDING_COST))
+    }
+}
+
+fn index(member: MemberId, kind: Kind) -> usize {
+    KINDS * (member.0 as usize - 1) + kind as usize
+}
